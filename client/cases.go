@@ -74,7 +74,9 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 		out.RetainedUntil = dateOf(c.RetainedUntil)
 	}
 	for _, link := range c.Links {
-		out.OtherNames = append(out.OtherNames, string(link.Path))
+		if link.Inode == 0 { // such a name may lead to somebody else's files by now
+			out.OtherNames = append(out.OtherNames, string(link.Path))
+		}
 	}
 	out.OtherNames, out.links = slices.Compact(out.OtherNames), c.Links
 	for _, path := range c.Paths {

@@ -10,9 +10,10 @@ Partly fixed. A closing now waits for a slow small backup, unless that cannot op
 
 **Tests.** `standin_test.go` in `changes`. L6's two tests held a backup up until the closing had ended, which would now wait for ever. They also cut its client off meanwhile, and demand what they did before.
 
-**Cost.** One field in `BeginRequest`. A slow small backup takes one more connection, and an upload's opening and end. A node opens 10 stand-ins a second, and 50 at once, so a flood does not feed itself.
+**Cost.** One field in `BeginReply`. A slow small backup takes one more connection, and an upload's opening and end. A node's Hello allows that to 30 tries a second, and 100 at once, so a flood does not feed itself.
 A small backup whose source hangs now holds a closing up, as a large one does, and one that is killed does so until its upload times out.
 
-**Still open.** A client that is frozen or cut off, or is refused a stand-in in a flood, still exits 5: `TestKnownBug_L36_AClosingFailsASmallBackupThatNoNodeHearsFromMeanwhile`. Nothing can tell the closing of such a backup.
+**Still open.** A client that is frozen or cut off, or whose cell has no leader, or that is allowed no stand-in in a flood, still exits 5: `TestKnownBug_L36_AClosingFailsASmallBackupThatNoNodeHearsFromMeanwhile`. Nothing can tell the closing of such a backup.
 
-**Rejected.** Keeping the paths, or hashes of them, for a while after the closing, to search the late backup. Its success or failure would let any machine of those sources test a guess at the paths.
+**Rejected.** Refusing stand-ins only as they arrive: their connections alone made a saturated night take half as long again (17 and 19 s, against 10 and 13).
+Keeping the paths, or hashes of them, for a while after the closing, to search the late backup. Its success or failure would let any machine of those sources test a guess at the paths.

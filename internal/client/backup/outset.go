@@ -45,7 +45,7 @@ func (r *run) open(ctx context.Context) (begun *api.BeginReply, err error) {
 		return nil, err
 	}
 	if err = o.check(r.ctx, r.Job, r.upload.id, begun); err == nil {
-		if o.dropStandIn(); r.small {
+		if o.dropStandIn(); r.small && begun.MayStandIn {
 			o.startStandIn(ctx, r.Job)
 		}
 		return begun, nil

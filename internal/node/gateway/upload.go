@@ -22,14 +22,9 @@ const (
 	longestRenewal = 3 * time.Second
 	// checkpointBytes is about what a checkpoint of nothing leaves in the catalog.
 	checkpointBytes = 64
-	// In a flood every small backup is slow, and a stand-in for each would make it slower still.
-	standInsPerSecond, standInsAtOnce = 10, 50
 )
 
 func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
-	if request.StandIn && !g.standIns.Allow() {
-		return nil, vault.Errorf(vault.Stale, "too many small backups are slow for each to have an upload")
-	}
 	if err := g.admitEntry(from, request); err != nil {
 		return nil, err
 	}

@@ -33,10 +33,8 @@ type BeginRequest struct {
 	WithRoot bool `protobuf:"varint,5,opt,name=with_root,json=withRoot,proto3" json:"with_root,omitempty"`
 	// Random, and the client's time in Unix milliseconds. A repeat with both the same finds
 	// the upload that it opened at that site, and leaves no second one to hold cleanup up.
-	Nonce   uint64 `protobuf:"fixed64,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	AskedAt int64  `protobuf:"varint,15,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
-	// The upload only stands in for a slow small backup, so that a closing waits. A node that has opened many such refuses it as Stale.
-	StandIn       bool `protobuf:"varint,180,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	AskedAt       int64  `protobuf:"varint,15,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,13 +118,6 @@ func (x *BeginRequest) GetAskedAt() int64 {
 	return 0
 }
 
-func (x *BeginRequest) GetStandIn() bool {
-	if x != nil {
-		return x.StandIn
-	}
-	return false
-}
-
 type BeginReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Upload []byte                 `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
@@ -145,7 +136,9 @@ type BeginReply struct {
 	// An encoded refset: the parent's chunks that are second copies. Look them up as if they were new.
 	Duplicates []byte `protobuf:"bytes,20,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
 	// For the Commit or the Save. GetTicket gives a newer one.
-	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// From Hello: if the try is slow, it may open an upload beside it, so that a closing waits. In a flood few may.
+	MayStandIn    bool `protobuf:"varint,180,opt,name=may_stand_in,json=mayStandIn,proto3" json:"may_stand_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +234,13 @@ func (x *BeginReply) GetTicket() *Ticket {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *BeginReply) GetMayStandIn() bool {
+	if x != nil {
+		return x.MayStandIn
+	}
+	return false
 }
 
 type QueryRequest struct {
@@ -967,7 +967,7 @@ var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xff\x01\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xe3\x01\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
@@ -975,8 +975,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x1b\n" +
 	"\twith_root\x18\x05 \x01(\bR\bwithRoot\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\x12\x1a\n" +
-	"\bstand_in\x18\xb4\x01 \x01(\bR\astandIn\"\xd6\x02\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xf9\x02\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -992,7 +991,9 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x14 \x01(\fR\n" +
 	"duplicates\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12!\n" +
+	"\fmay_stand_in\x18\xb4\x01 \x01(\bR\n" +
+	"mayStandInJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +

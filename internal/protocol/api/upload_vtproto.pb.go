@@ -33,7 +33,6 @@ func (m *BeginRequest) CloneVT() *BeginRequest {
 	r.WithRoot = m.WithRoot
 	r.Nonce = m.Nonce
 	r.AskedAt = m.AskedAt
-	r.StandIn = m.StandIn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -55,6 +54,7 @@ func (m *BeginReply) CloneVT() *BeginReply {
 	r.MapVersion = m.MapVersion
 	r.CutOff = m.CutOff
 	r.Ticket = m.Ticket.CloneVT()
+	r.MayStandIn = m.MayStandIn
 	if rhs := m.Upload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -429,18 +429,6 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StandIn {
-		i--
-		if m.StandIn {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.AskedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedAt))
 		i--
@@ -531,6 +519,18 @@ func (m *BeginReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayStandIn {
+		i--
+		if m.MayStandIn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Ticket != nil {
 		size, err := m.Ticket.MarshalToSizedBufferVT(dAtA[:i])
@@ -1323,9 +1323,6 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.AskedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedAt))
 	}
-	if m.StandIn {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1368,6 +1365,9 @@ func (m *BeginReply) SizeVT() (n int) {
 	if m.Ticket != nil {
 		l = m.Ticket.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayStandIn {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1834,26 +1834,6 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 180:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StandIn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2170,6 +2150,26 @@ func (m *BeginReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayStandIn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayStandIn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4206,26 +4206,6 @@ func (m *BeginRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 180:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StandIn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4530,6 +4510,26 @@ func (m *BeginReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayStandIn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayStandIn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,7 +83,7 @@ func TestACaseTakesNothingOfWhereASymlinkLedOnAnotherDay(t *testing.T) {
 			c.link("latest", patient)
 			c.backUp("s", "latest")
 		}
-		o.Opened("DSR", c.at("patients/9/chart"))
+		require.Empty(o, o.Opened("DSR", c.at("patients/9/chart")).OtherNames, "they are to be removed at the source")
 		require.NoError(o, answer(o, "DSR"))
 		require.Equal(o, []string{"patients/10/chart"}, c.kept("s"))
 	})
