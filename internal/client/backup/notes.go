@@ -153,7 +153,8 @@ func (r *run) wasEmptied(n *source.Node) bool {
 func (r *run) finishReview(manifest *api.Manifest) {
 	if last := r.parent.coverage; r.review == nil {
 		// The next backup of paths learns of the source's mounts only from this one.
-		if carried := last.OfMounts(); manifest.SizeVT()+carried.SizeVT() <= coverageBytes {
+		if carried := last.OfMounts(); carried != nil && manifest.SizeVT()+carried.SizeVT() <= coverageBytes {
+			carried.Partial = true
 			manifest.Coverage = carried
 		}
 		return

@@ -12,5 +12,5 @@ func (c *Coverage) OfMounts() *Coverage {
 	if len(c.GetMounts())+len(c.GetMoreMounts())+len(c.GetMountSums()) == 0 {
 		return nil
 	}
-	return &Coverage{Partial: true, Mounts: c.Mounts, MoreMounts: c.MoreMounts, MountSums: c.MountSums}
+	return &Coverage{Mounts: c.Mounts, MoreMounts: c.MoreMounts, MountSums: c.MountSums}
 }
