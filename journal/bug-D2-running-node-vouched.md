@@ -47,5 +47,6 @@ those denied a backup that the others had committed. Now a life [ends once its t
 A life that is cut off from the twin marks its answers, and the client then finds it behind by the twin's counts, or by the backup that it denies. No count shows a lock, a hold or a case.
 For those the twin's nodes give the [last such entry](bug-D44-marks-miss-locks.md) of each trail that both sites have had, and the client asks the node whether its log has it. For holds on sources they give a revision, and the two listings are then compared.
 `TestR16_ARivalLifeThatIsCutOffHidesNoLaterProtection` fails without that. A client that reaches nothing but the old life cannot tell it from a site that is only cut off, as in [X1](bug-X1-whole-machines-go-back.md).
+A twin that had restarted gave no such entry: [D55](bug-D55-restarted-twin-vouched-for-no-lock.md).
 To compare every listing during a cut was rejected: a lock in doubt would close the home's listings until the link mended (`TestR16_ASiteThatIsOnlyCutOffListsWhatTheOtherHasLocked`). A hold on a source that is in doubt does close those that it covers, under `--site`.
 Demanding so many answers that no rival could exist was rejected: a cell of sixteen would then not start with four nodes down.

@@ -20,7 +20,8 @@ Holds on sources, revocations, quotas and policies are in the map, of which each
 **Cost.** The mark's file has version 3, and the command for `accept-old` is 24 bytes longer. Such a change takes one more trip between the sites, and a sync on each node.
 A site that has forgotten only a lock now waits for its twin or for `accept-old`, as one that has forgotten a backup does.
 
-**Limits.** If the link fails between the twin's decision and the copy of the entry, the change is acknowledged, and marked only once the link is back.
-The issue of a credential raises no mark, since a site that is alone must go on honouring its recovery credentials.
+**Attacked.** A change was acknowledged though its entry had not been copied: [D54](bug-D54-lock-acknowledged-unmarked.md).
+
+**Limits.** The issue of a credential raises no mark, since a site that is alone must go on honouring its recovery credentials.
 
 **What was rejected.** A count of changes, like that of removals. A site that is rebuilt from its twin cannot work out the same count, so the two could not be compared, and one site's marks would not speak for both.

@@ -31,7 +31,7 @@ var ErrReplaced = vault.Errorf(vault.Unavailable, "the nodes that answered have 
 type hearsay struct {
 	heard, compared, serving bool
 	decided, mapVersion      uint64
-	holdsRevision            uint64
+	holdsRevision, accounted uint64 // the last counts its undecided changes too
 	protections              [vault.Sites]uint64
 	removed                  map[string]bool
 	settled                  bool // some node knows that a home has logged one of those removals too
@@ -39,8 +39,8 @@ type hearsay struct {
 	newestMap                wire.Caller
 }
 
-// hear asks each node, since one may lag.
-func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, ids [][]byte) *hearsay {
+// hear asks each node, since one may lag. One that lacks a protection which it is asked about does not count as compared.
+func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, about *api.BackupIDs) *hearsay {
 	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
 	defer cancel()
 	var mu sync.Mutex
@@ -49,14 +49,15 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, ids
 	for _, member := range c.Map().Members(s, cell) {
 		all.Go(func() {
 			node := c.pool.At(member.Address, member.NodeID())
-			reply, err := api.AskNode.Call(ctx, node, &api.BackupIDs{Ids: ids})
+			reply, err := api.AskNode.Call(ctx, node, about)
 			if err != nil {
 				return
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			h.heard, h.compared, h.serving = true, h.compared || reply.Compared, h.serving || reply.Serving
+			h.heard, h.compared, h.serving = true, h.compared || reply.Compared && !reply.LacksProtection, h.serving || reply.Serving
 			h.decided, h.holdsRevision = max(h.decided, reply.Decided), max(h.holdsRevision, reply.HoldsRevision)
+			h.accounted = max(h.accounted, reply.Decided+reply.Undecided)
 			for at, number := range protectionsIn(reply) {
 				h.protections[at] = max(h.protections[at], number)
 			}
@@ -76,8 +77,8 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, ids
 
 // hearOfTwin asks the twin of a node's cell, which has answered alone, and fails if the node has been replaced.
 // Another call may have learnt that first.
-func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, node wire.Caller, cell vault.CellID, ids [][]byte) (*hearsay, error) {
-	h := c.hear(ctx, s.Other(), cell, ids)
+func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, node wire.Caller, cell vault.CellID, ids [][]byte, protections ...uint64) (*hearsay, error) {
+	h := c.hear(ctx, s.Other(), cell, &api.BackupIDs{Ids: ids, Protections: protections})
 	if h.mapVersion > c.Map().Version {
 		_ = c.getMap(ctx, h.newestMap) // what the nodes have said holds without it
 	}
@@ -184,14 +185,14 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		if own, err = r.askNode(ctx, s, node, method, request, reply, nil); own == nil {
 			return err
 		}
-		if other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply)); err != nil || !own.Compared || !other.mayBeAhead(own) {
+		if other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), own.Protections...); err != nil || !other.mayBeAhead(own) {
 			return err
 		}
 		// A cell that has not restarted is behind only if a part of it has gone on elsewhere, or its memory has gone back too.
 		// More likely the twin has moved on since the answer, which a later one shows.
 		if own, err = r.askNode(ctx, s, node, method, request, reply, other.protections[:]); own != nil {
 			decided := other.decided
-			other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply))
+			other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), own.Protections...)
 			other.decided = decided
 		}
 		return err
@@ -209,7 +210,10 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		mended, whole := dropRemoved(request, reply, other.removed)
 		old = old || !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
 	}
-	if other.compared || other.serving && old {
+	if other.compared && other.accounted < own.Decided { // either is a part of its cell that went on alone, or on disks that were given up
+		return r.cluster.errBehind(from.Other())
+	}
+	if other.compared || other.serving && (old || other.holdsRevision > own.HoldsRevision) {
 		theirs := reply.ProtoReflect().New().Interface().(answer)
 		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, theirs) })
 		if err == nil && r.Reaches(from.Other()) {
@@ -242,9 +246,10 @@ func protectionsIn(h *api.Hearsay) (numbers [vault.Sites]uint64) {
 }
 
 // mayBeAhead reports whether the cell knows of anything that a node of its twin has not told of.
+// A restarted node's counts need no second look, since its cell changes nothing.
 func (h *hearsay) mayBeAhead(own *api.Hearsay) bool {
 	known := protectionsIn(own)
-	return h.outruns(own, 0) || h.holdsRevision > own.HoldsRevision || h.protections[0] > known[0] || h.protections[1] > known[1]
+	return own.Compared && (h.outruns(own, 0) || h.holdsRevision > own.HoldsRevision) || h.protections[0] > known[0] || h.protections[1] > known[1]
 }
 
 // outruns reports whether the cell knows of more commits and removals than a node of its twin can account for, with some more.

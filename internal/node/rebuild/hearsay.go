@@ -17,10 +17,13 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 		Decided: level.Committed + level.Removed - open.Commits, Undecided: open.Commits + open.Removals + open.Copies,
 		HoldsRevision: catalog.GetSourceHolds(state).GetRevision(),
 	}
+	known, asked := s.Mark.Value(), (&Marks{Protected: request.Protections}).level()
 	if reply.Compared {
-		known, asked := s.sharedProtections().Max(s.Mark.Value()), (&Marks{Protected: request.Protections}).level()
-		reply.Protections, reply.LacksProtection = known.Protected[:], lacksProtections(asked.Beyond(levelBy(state, asked)))
+		known = known.Max(s.sharedProtections())
+	} else { // it vouches only for what it still has
+		known = levelBy(state, known)
 	}
+	reply.Protections, reply.LacksProtection = known.Protected[:], lacksProtections(asked.Beyond(levelBy(state, asked)))
 	for _, raw := range request.Ids {
 		id, err := vault.ID16[vault.BackupID](raw)
 		if err != nil {

@@ -75,10 +75,10 @@ func (s *Service) markProtections() error {
 }
 
 // RaiseMarks has all but two nodes at each site mark the protections among those entries of this site's trail that the twin has copied.
-// The change is made by then, so nodes that fail are left to find it for themselves.
-func (s *Service) RaiseMarks(ctx context.Context, copied uint64) {
+// With more of them down, as many as make a quorum will do.
+func (s *Service) RaiseMarks(ctx context.Context, copied uint64) error {
 	if s.Stage() < Stage_OPEN {
-		return
+		return nil
 	}
 	self, p := s.Peers.Self(), &s.protections
 	var level highwater.Level
@@ -87,18 +87,20 @@ func (s *Service) RaiseMarks(ctx context.Context, copied uint64) {
 	raised := p.raised
 	p.mu.Unlock()
 	if level.Protected[self.Site] = last; last <= raised {
-		return
+		return nil
 	}
 	var sites sync.WaitGroup
 	var done [vault.Sites]bool
 	for at := range vault.Site(vault.Sites) {
 		sites.Go(func() { done[at] = s.raiseAt(ctx, s.Peers.Map().Members(at, self.CellID()), marksAt(level)) })
 	}
-	if sites.Wait(); done[0] && done[1] {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.raised = max(p.raised, last)
+	if sites.Wait(); !done[0] || !done[1] {
+		return vault.Errorf(vault.Unavailable, "too few nodes have raised their high-water marks")
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.raised = max(p.raised, last)
+	return nil
 }
 
 func (s *Service) raiseAt(ctx context.Context, nodes []*site.Node, marks *Marks) (done bool) {
@@ -120,7 +122,7 @@ func (s *Service) raiseAt(ctx context.Context, nodes []*site.Node, marks *Marks)
 			return true
 		}
 	}
-	return false
+	return len(nodes)-missing > vault.Voters/2
 }
 
 func (s *Service) serveRaise(_ context.Context, _ *vault.Identity, marks *Marks) (*Nothing, error) {

@@ -24,7 +24,7 @@ const (
 type BackupIDs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	// Only to one node: another's Hearsay.protections.
+	// Only to a node: another's Hearsay.protections.
 	Protections   []uint64 `protobuf:"varint,117,rep,packed,name=protections,proto3" json:"protections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

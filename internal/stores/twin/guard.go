@@ -54,8 +54,7 @@ func (s *Service) reinstate(ctx context.Context, _ *vault.Identity, request *api
 	if err != nil {
 		return nil, vault.Errorf(vault.Unknown, "backup %s is back at one site, and not yet at the other: %v", id, err.Error())
 	}
-	s.copyTrail(ctx)
-	return &api.Empty{}, nil
+	return &api.Empty{}, s.MarkProtections(ctx)
 }
 
 // heldBack is the alarm of the last guard for locks (R13).

@@ -73,7 +73,7 @@ type Config struct {
 	// Compared reports whether the cell has compared itself with its twin since it started.
 	Compared func() bool
 	// RaiseMarks, if set, is told how many entries of this site's trail the twin has, before a change is acknowledged.
-	RaiseMarks func(ctx context.Context, copied uint64)
+	RaiseMarks func(ctx context.Context, copied uint64) error
 	// Credential is the node's own. It signs erasure receipts and the audit trail.
 	Credential *pki.Credential
 }

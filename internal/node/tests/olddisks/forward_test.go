@@ -153,6 +153,46 @@ func TestR16_ARivalLifeThatIsCutOffHidesNoLaterProtection(t *testing.T) {
 	}
 }
 
+// The life that made the change dies, and west restarts. Of east only the other life is left, which has never restarted.
+func TestR16_ARivalLifeDoesNotPassForCurrentBesideARestartedTwin(t *testing.T) {
+	for _, change := range []string{"lock", "backup"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c, random := nodetest.NewClusterOf(t, nodetest.Shape{SpareNodes: 6}), rand.New(rand.NewPCG(1, 1))
+				defer c.Close()
+				ctx, west := t.Context(), c.Site(1)
+				require.NoError(t, c.Client("").WaitHealthy(ctx, nodetest.Patience))
+				saved, err := c.Client("east").Backup(ctx, nodetest.Text("rota"), client.BackupOptions{Source: "ward"})
+				require.NoError(t, err)
+				returning, running := splitIntoRivals(c, random)
+				if current := within(c, returning, running); change == "lock" {
+					_, err = current.Lock(ctx, saved.ID, client.Span{Years: 7})
+				} else {
+					_, err = current.Backup(ctx, nodetest.Text("rota"), client.BackupOptions{Source: "lab"})
+				}
+				require.NoError(t, err)
+				c.CutPower(slices.Concat(returning, west), 100, random)
+				c.Prepare(west)
+				nodetest.Split(running, west)
+				c.Run(west)
+				time.Sleep(nodetest.SettleTime)
+				_, err = c.Client("east").Describe(ctx, saved.ID)
+				require.ErrorIs(t, err, client.Unavailable)
+				for _, site := range []string{"west", "", "", "", ""} {
+					listing, err := c.Client(site).Describe(ctx, saved.ID)
+					if change == "lock" {
+						require.NoError(t, err)
+						require.False(t, listing.LockedUntil.IsZero())
+					} else if site == "west" { // counts alone do not say which of the two is right
+						require.ErrorIs(t, err, client.Unavailable)
+					}
+				}
+			})
+		})
+	}
+}
+
 // The link fails just after a lock is acknowledged, and then with another in doubt.
 func TestR16_ASiteThatIsOnlyCutOffListsWhatTheOtherHasLocked(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {

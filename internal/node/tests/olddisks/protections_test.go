@@ -2,6 +2,7 @@ package olddisks_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -94,6 +96,63 @@ func TestR16_TwoSitesThatHaveForgottenAProtectionWaitForAnOperator(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestR16_NoProtectionIsAcknowledgedUnmarked(t *testing.T) {
+	for step, lost := range map[string]func(*nodetest.HeldCall) bool{
+		"copy": func(h *nodetest.HeldCall) bool {
+			sent, _ := h.Request.(*catalog.Command)
+			return slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetMirror() != nil })
+		},
+		"marks": func(h *nodetest.HeldCall) bool { return h.Method == "rebuild.raise" },
+	} {
+		for name, protect := range protections {
+			t.Run(name+" without its "+step, func(t *testing.T) {
+				t.Parallel()
+				nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+					id := s.Save("east", "records")
+					s.Steer(func(h *nodetest.HeldCall) error {
+						if lost(h) {
+							return vault.Errorf(vault.Unavailable, "lost")
+						}
+						return h.Send()
+					})
+					require.ErrorIs(t, protect(s, id), client.Unknown)
+				})
+			})
+		}
+	}
+}
+
+func TestR16_AProtectionNeedsNoMoreNodesThanAQuorum(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.Save("east", "records")
+		s.Halt(slices.Concat(s.Site(0)[:3], s.Site(1)[:3]))
+		time.Sleep(nodetest.SettleTime)
+		require.NoError(t, protections["lock"](s, id))
+	})
+}
+
+// The link is cut, and both sites restart. East is on images of whole machines, and the client reaches both.
+func TestR16_ATwinThatHasRestartedStillShowsAnOldImageToLackAProtection(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		east, west, id := s.Site(0), s.Site(1), s.Save("east", "records")
+		images := s.CopyDisks(east)
+		require.NoError(t, protections["lock"](s, id))
+		s.Halt(west)
+		s.PutBack(east, images)
+		s.Prepare(s.Machines)
+		nodetest.Split(east, west)
+		s.Run(s.Machines)
+		time.Sleep(nodetest.SettleTime)
+		_, err := s.Client("east").Describe(t.Context(), id)
+		require.ErrorIs(t, err, client.Unavailable)
+		for _, site := range []string{"west", "", "", "", ""} {
+			listing, err := s.Client(site).Describe(t.Context(), id)
+			require.NoError(t, err)
+			require.False(t, listing.LockedUntil.IsZero())
+		}
+	})
 }
 
 func TestR16_APolicysLockIsMarkedThoughNoClientWaitsForIt(t *testing.T) {
