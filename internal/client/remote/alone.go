@@ -205,15 +205,15 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		return nil
 	}
 	r.cluster.unheard.Store(!other.heard)
-	old := own.LacksProtection
-	if mayBeOld { // else a change to the holds on sources may only have been on its way as the link failed
+	old, unsure := false, own.LacksProtection // until the other's answer shows whether that bears on this one
+	if mayBeOld {                             // else a change to the holds on sources may only have been on its way as the link failed
 		mended, whole := dropRemoved(request, reply, other.removed)
-		old = old || !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
+		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
 	}
 	if other.compared && other.accounted < own.Decided { // either is a part of its cell that went on alone, or on disks that were given up
 		return r.cluster.errBehind(from.Other())
 	}
-	if other.compared || other.serving && (old || other.holdsRevision > own.HoldsRevision) {
+	if other.compared || other.serving && (old || unsure || other.holdsRevision > own.HoldsRevision) {
 		theirs := reply.ProtoReflect().New().Interface().(answer)
 		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, theirs) })
 		if err == nil && r.Reaches(from.Other()) {
@@ -221,9 +221,9 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 			proto.Merge(reply, theirs)
 			return nil
 		}
-		old = old || err == nil && protectsOtherwise(reply, theirs)
+		old, unsure = old || err == nil && protectsOtherwise(reply, theirs), unsure && err != nil
 	}
-	if old {
+	if old || unsure {
 		return r.cluster.errBehind(from)
 	}
 	return context.Cause(ctx)
