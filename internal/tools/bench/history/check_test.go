@@ -143,6 +143,8 @@ func TestTheCheckExcusesNoListingOfWhatOneLogLacks(t *testing.T) {
 		"0-1 backup done; 2-20 erase unavailable; 3-4 list done twin; 5-9 fault done wipe twin; 10-11 list done twin committed",
 		"0-1 backup done; 2-3 erase unknown; 4-5 list done twin; 6-7 list done unconfirmed",
 		"0-1 backup done; 2-3 erase done; 4-5 list done twin unconfirmed",
+		"0-1 backup done; 2-3 erase unknown; 4-5 list done twin; 6-7 list done twin unconfirmed",
+		"0-1 backup done keep=2; 10-11 list done twin; 12-13 list done twin unconfirmed",
 		"0-1 backup done; 3-4 erase unknown; 2-5 restore not-found twin; 6-7 list done unconfirmed",
 		"0-1 backup done; 2-3 erase unknown; 4-5 list done twin unconfirmed; 6-7 list done twin committed",
 		"0-1 backup done lock=50; 2-20 erase locked; 3-4 list done twin unconfirmed; 5-9 fault done wipe twin; 10-11 list done twin committed",

@@ -44,6 +44,8 @@ type state struct {
 	shownAtHome bool
 	// swapping means that the removal is a redaction, whose copy the twin lists in its place.
 	swapping bool
+	// dropped means that the twin has left it out of a listing since it was gone.
+	dropped bool
 	// undecided means that the twin lost a removal which the home had not heard of.
 	undecided bool
 	// refused means that such a removal was refused in the end, and so cannot be made again.
@@ -250,17 +252,25 @@ func (l *life) missing(e *Event, s *state) bool {
 	if s.phase == removing {
 		return s.swapping && e.Verb == verbList && e.Site != l.home
 	}
+	s.dropped = s.dropped || s.phase == gone && e.Verb == verbList && e.Site == otherSite(l.home)
 	return s.phase != live
 }
 
-// leaving says whether the twin may have removed the backup, and not know that the home has.
+// leaving says whether the twin may have removed the backup, and not know that the home has. It forgets that only with its log.
 func (l *life) leaving(e *Event, s *state) bool {
+	if s.dropped && !l.twinLostLogBy(e.End) {
+		return false
+	}
 	return e.Site != l.home && !s.swapping && (s.phase == removing || s.phase == gone && e.Start < l.erased())
 }
 
 // lostLogBy says whether its cell lost a log between the backup's start and a time.
 func (l *life) lostLogBy(end time.Duration) bool {
 	return slices.ContainsFunc(l.losses, func(loss *Event) bool { return l.backup.Start < loss.End && loss.Start < end })
+}
+
+func (l *life) twinLostLogBy(end time.Duration) bool {
+	return slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.Site != l.home && l.backup.Start < loss.End && loss.Start < end })
 }
 
 // lasted says whether the backup was confirmed in the end, or may have been removed before anyone saw that.
@@ -282,9 +292,7 @@ func (l *life) mayBeOneSided(e *Event, s *state) bool {
 		return atTwin || l.original == nil
 	case live: // the twin is told before the client is, but may lose that
 		told := l.backup.Answer == done && l.backup.End < e.Start
-		return atHome || !told || slices.ContainsFunc(l.losses, func(loss *Event) bool {
-			return loss.Site != l.home && l.backup.Start < loss.End && loss.Start < e.End
-		})
+		return atHome || !told || l.twinLostLogBy(e.End)
 	default:
 		return atHome && s.phase == removing
 	}
