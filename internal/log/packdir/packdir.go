@@ -18,7 +18,7 @@ import (
 )
 
 // formatVersion is the first byte of a command. Records gain fields as protocol buffers do.
-const formatVersion = 2
+const formatVersion = 3
 
 // The second byte of each key.
 const (
