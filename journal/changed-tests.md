@@ -1,6 +1,6 @@
 # Tests that the fixes changed
 
-Every test, checker and rig of 45713c4 that has changed since was read by someone who did not write the change. No test was deleted,
+Every test, checker and rig of 45713c4 or e88158f that has changed since was read by someone who did not write the change. No test was deleted,
 but for those of known bugs that became ordinary ones. Changes that only add cases or follow a new signature are left out.
 
 ## Made strict again
@@ -16,6 +16,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestPromisesHoldUnderTheWiderFaults` | It dealt every kind, and then only seven: `alone`, `keys`, `unmounted`, `reshape`, `regrow` and `replace` had left it. | Those are dealt again. Their earlier seeds were run once more, and pass. |
 | `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` | It drops the call that [L30](bug-L30-lost-map-change-returns.md) added, so that the numbers still collide. It fails without P18's fix, but no longer tried the faults as they were. | It runs both ways. With no call dropped the repeat is rightly told that the hold stands, and the erasure must be refused for it. |
 | The history check, `returnsAfter` and `beganAfterRemoval` | A twin could omit a backup, and a running restore exit 4, before the home had settled the removal. | Neither passes, but for a redaction's original in a listing. The twin may list the backup as `unconfirmed` until the erasure is acknowledged. |
+| The history check, `leaving` | After an expiry, or an erasure of unknown outcome, the twin could omit a backup and later list it as `unconfirmed` again. | Only a twin that has lost its log or is alone may. Two new scripts must fail. |
 
 ## As strict, with another expectation
 
@@ -40,6 +41,16 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | Tests that open cases | They give `--allow-absent`. | They reach the same refusals as before. |
 | The alerts' test of a healthy node | It has six nodes. | One alone is now rightly critical. |
 | The history check's model, for a refused removal | The step that it may take is no longer forced. | The model was wrong: it took that step whenever it could, and so rejected a true record. The step is still confined to the request. Three new scripts must fail: with a lock, with a hold, and with the backup omitted again afterwards. |
+| `TestR15_ARepeatedErasureThatTookEffect...` | In doubt, the twin lists the backup as `unconfirmed`, where it omitted it. | Omitting it was L32. Both sites must still end without it. |
+| The history check, `undoneBy` | More listings let a lost log take back a removal in doubt. | The step still needs a loss at the twin, and never takes back a removal that is settled. |
+| `TestR20_AHoldThatHasNotReachedACell...` | The trail has a refusal beside the hold. | Refused holds on sources are now recorded. It demands exactly one of each. |
+| `TestR20_ACellsStrayHoldDoesNotPass...`, where the numbers collide | The repeat is told that the hold stands, and the stray hold stands beside it. An empty reply takes the place of a lost call, which the site would now wait out. | Both sites must list the acknowledged hold before the stray one is released, and the erasure must be refused for it. |
+| `TestARestoreKilledDuringItsRenames...` | An entry that was removed from its place comes back, where the restore refused. | The result must be whole. A foreign file must still be refused. |
+| The known bug L2 | Two tests apply the plan day by day. | They demand the very locks that the preview lists, where it compared two counts. The first has its backups and its rules. |
+| The known bugs A15, A17, A24, C41, C43, D2, D42, L5, L30, L32, L33, L34, T3 and T13 | They are ordinary tests. | Each demands at least what it expected. L30's loses the new calls for a minute, since the site waits for them. C43's clears the digests of 120 mounts, where it cut the record of 20. |
+| The known bugs A25, L5 and L36 | Each has a harder scenario. | The earlier one is an ordinary test. In L36's the closing now waits for the backup. |
+| `TestOneDeepPathInAManifest...`, `TestOneBackupOfManyRepeats...`, `TestACostlyPatternStopsWithItsCaller`, `TestAListingStopsOnceItsCallerHasGone` and `TestAStoppedRestoreLeavesAFileThatIsOpenForWriting` | Each has lost an early return or a skip, or gained a demand. | They are stricter. |
+| `lostLog`, in the tests of the settings | Its reply has the two new fields. | The demands are the same. |
 
 ## As strict, with another workload or limit
 
@@ -55,6 +66,8 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestAResumeTrustsNothingThatWasInPlaceForAWhile` | Its edits are made in the hidden folder, not in place. | What was edited in place now stays there, which other tests demand. The edits and demands are the same. Without C40's fix it fails for each of the seven entries. |
 | The script `erased-chunk-ids-stay-in-index` | `TestNoFileConfirmsAGuessAboutErasedData` replaces it. | The script's control needed the bug. The test searches for less of the ID, and sooner, in a smaller store. With IDs stored in the clear it fails, on the index and its standby. |
 | The scripts `commit-settled-by-its-abort` and `failed-backup-returns-committed` | Two cases of `TestR5_AnInterruptedChangeEndsOneWayWhateverDisksReturn` replace them. | The scripts wait for a listing that is now withheld. The cases deal the same disks, and demand equal listings that never change. Both fail without the rules that let an abort stand against its commit. |
+| Two tests of a small backup that outlasts a case | Its client is cut off during the closing, which would otherwise wait for it. | The demands are the same. Without L6's fix all five of their closings fail, and without the cut-off's token the same one as before. `TestAClosingWaitsForASmallBackupWhoseSourceIsSlow` has the client that is not cut off. |
+| `TestR16_AHomeOnOldDisksConfirmsNoRepeatedCommit...` | It waits for the second site to be in touch. | That comes before any fault, and the demands are the same. But it passes with the home's fetch taken out, and did so in e88158f: **it does not guard that fix.** |
 
 ## Less strict, as the cost of a fix
 
@@ -63,6 +76,8 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The simulation's `untidy` | After old disks, key shards may stay if neither site's log has heard of their upload. | Destroying such shards was [D5](bug-D5-old-data-destroys-keys.md). They open no backup. Any other leftover still fails, as does each in a run without old disks. |
 | The history check's model | A removal that is refused in the end may show, as `unconfirmed`, at a twin that then loses its log. | The twin decides first, and no client had been told. It needs a loss during that very request, and no lock or hold. |
 | The simulation's `checkKept` | Old disks may lack a chunk that they had reclaimed, until their site is whole. | Cleanup did not take it after the return, and the site must have it back before it says that it is whole. |
+| The history check's model | A twin that is alone, or has lost its log, may list as `unconfirmed` a backup that it had omitted, until an erasure is acknowledged. | It keeps the row until it hears from the home, and a client that reaches the home may drop it first. The last listings must still agree, with nothing unconfirmed. |
+| The known bug C41 | What is left of it needs FUSE, so its test is skipped without root. | On a local disk a lease shows every writer. |
 
 ## The last changes
 

@@ -257,8 +257,9 @@ func (l *life) missing(e *Event, s *state) bool {
 }
 
 // leaving says whether the twin may have removed the backup, and not know that the home has. It forgets that only with its log.
-func (l *life) leaving(e *Event, s *state) bool {
-	if s.dropped && !l.twinLostLogBy(e.End) {
+// But from the listing of a twin that is alone, a client drops what it hears from the home to be gone, and the next may not hear that.
+func (l *life) leaving(e *Event, row Listed, s *state) bool {
+	if s.dropped && !row.Alone && !l.twinLostLogBy(e.End) {
 		return false
 	}
 	return e.Site != l.home && !s.swapping && (s.phase == removing || s.phase == gone && e.Start < l.erased())
@@ -325,7 +326,7 @@ func (l *life) listing(e *Event) step {
 	return func(s *state) bool {
 		if row.Unconfirmed {
 			s.shownAtHome = s.shownAtHome || s.phase == offered && e.Site == l.home && !row.Alone
-			return l.mayBeOneSided(e, s) || l.leaving(e, s)
+			return l.mayBeOneSided(e, s) || l.leaving(e, row, s)
 		}
 		if policyLock {
 			s.lockEnds = max(s.lockEnds, l.backup.Start+sevenYears)
