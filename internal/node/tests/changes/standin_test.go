@@ -1,6 +1,9 @@
+//go:build unix
+
 package changes_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,15 +74,40 @@ func TestAClosingWaitsForASmallBackupWhoseSourceIsSlow(t *testing.T) {
 }
 
 func TestAClosingWaitsForASmallBackupWhoseNodeIsSlow(t *testing.T) {
-	nodetest.InOffice(t, func(o nodetest.Office) {
-		open := o.Opened("DSR", "rota")
-		own, line := cuttable(o)
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		o := nodetest.Office{T: t, Client: s.Client("west"), Cluster: s.Cluster, Ctx: t.Context()}
+		open, well := o.Opened("DSR", "letter"), make(chan struct{})
+		status, err := o.Status(o.Ctx)
+		require.NoError(t, err)
+		// Each client picks its entry node. Without its leader, a cell would take no upload either.
+		var own *client.Client
+		var entry *nodetest.Machine
+		for entry == nil || entry.Config.Self().Name == status.Sites[0].Leaders[0] {
+			network := &watchedNetwork{Network: &s.Network}
+			own = s.ClientOn("east", network)
+			_, err := own.Backup(o.Ctx, rota(), client.BackupOptions{Source: "other"})
+			require.NoError(t, err)
+			entry = s.Machines[slices.IndexFunc(s.Machines, func(m *nodetest.Machine) bool { return m.Config.Self().Address == *network.last.Load() })]
+		}
 		resume, saved := slowWard(o, own)
-		line.jam.Begin()
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.From == entry && h.Method != "cell.Exchange" {
+				return h.Until(well)
+			}
+			return h.Send()
+		})
+		time.AfterFunc(4*time.Second, func() { close(well) })
+		ahead := make(chan error) // the next group waits for this one's pack
+		go func() {
+			_, err := own.Backup(o.Ctx, client.FromFS(nodetest.Archive{Files: 1, FileBytes: 100}), client.BackupOptions{Source: "ahead"})
+			ahead <- err
+		}()
+		time.Sleep(100 * time.Millisecond)
 		resume()
-		require.ErrorIs(o, o.CloseCase(o.Ctx, open), client.Failed)
+		require.NoError(o, o.CloseCase(o.Ctx, open))
+		require.NoError(o, <-ahead)
 		require.NoError(o, <-saved)
-		line.mend()
+		<-well
 		requireNoUploads(o)
 	})
 }
