@@ -1,6 +1,6 @@
 # C48: A lost terminal committed a cut-off dump
 
-Fixed. A piped backup fails on a hang-up that may have killed its writer, and a command after `--` outlives one.
+Fixed. A piped backup fails on a hang-up that may have killed its writer, and a command after `--` outlives one under `nohup`. [C67](bug-C67-hang-up-still-cut-a-dump.md) has replaced part of this fix.
 
 **How it showed.** Found by a tester of the clients. In `dump | lockvault backup --stdin-name`, SIGHUP killed the dump, and its first part became `latest` with exit 0. A command after `--` was killed even under `nohup`.
 

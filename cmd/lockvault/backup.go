@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"os/signal"
 	"slices"
@@ -120,23 +119,21 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 
 // backupInput also prepares the process to outlive its terminal.
 func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
-	var fragile *os.File
+	// A command keeps the terminal, at which it may ask for a password, unless the user has given that up.
+	stream, shielded := a.stdin, len(args) > 0 && f.stdinName != "" && (signal.Ignored(syscall.SIGHUP) || !hasTerminal())
 	if f.stdinName != "" {
-		fragile = a.fragileInput()
-	}
-	stream := a.stdin
-	if fragile != nil {
-		stream = watchForHangUp(fragile)
+		if watch := a.watchInput(); watch != nil {
+			stream, shielded = watch, shielded && !watch.fragile.Load() // or else it would outlive what feeds it, and take that for the end
+		}
 	}
 	switch a.outliveOutput(); {
 	case f.stdinName == "":
 		return client.Paths(args...), nil
 	case len(args) > 0:
-		if fragile == nil { // or else it would outlive what feeds it, and take that for the end
-			signal.Ignore(syscall.SIGHUP) // the command inherits this, as from nohup
-		}
 		command := exec.Command(args[0], args[1:]...) //nolint:noctx // the backup stops it
-		command.Stdin, command.Stderr = a.stdin, a.stderr
+		if command.Stdin, command.Stderr = a.stdin, a.stderr; shielded {
+			shield(command)
+		}
 		return client.Command(f.stdinName, command), nil
 	case human.IsTerminal(a.stdin):
 		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: pipe the data in, or give a command after --")

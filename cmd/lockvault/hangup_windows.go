@@ -1,6 +1,10 @@
 package main
 
+import "os/exec"
+
 // Windows has no hang-up.
 
-func jobOutlivesHangUp() bool { return true }
-func awaitSignals()           {}
+func feedingJob() job                { return job{} }
+func (job) outlivesHangUp(bool) bool { return true }
+func shield(*exec.Cmd)               {}
+func awaitSignals()                  {}

@@ -104,6 +104,9 @@ func TestR17_AHangUpNeverCutsADumpShort(t *testing.T) {
 		{`trap "" HUP; ` + dump + ` | "$@" -- cat`, true},
 		{`"$@" -- ` + dump, true},
 		{`nohup "$@" -- ` + dump, true},
+		// These writers do not ignore the signal, whatever they inherit.
+		{`trap "" HUP; (head -c 3000000 /dev/zero; env --default-signal=HUP sh -c 'sleep 3; kill -HUP 0; echo') | "$@"`, false},
+		{`JOB=$$ "$@" -- sh -c 'env --default-signal=HUP sh -c "head -c 3000000 /dev/zero; kill -HUP -$JOB; sleep 1; echo" | cat'`, true},
 	} {
 		source := fmt.Sprint("job", i)
 		command := c.Command("backup", "--source", source, "--stdin-name", "dump")

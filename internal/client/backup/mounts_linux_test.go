@@ -278,3 +278,18 @@ func TestWritesThroughAMemoryMapAreSavedFromTmpfsAndOverlays(t *testing.T) {
 	defer func() { _ = unix.Unmount(merged, unix.MNT_DETACH) }()
 	requireMappedWritesAreSaved(t, merged)
 }
+
+// Another layer may be mounted under the same options, with a twin of the file in it.
+func TestAFileInAReadOnlyOverlayIsReadEachTime(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, layer, merged := newGateway(t, 1024), stampedFolder(t, map[string]string{"conf": "one"}), t.TempDir()
+	if unix.Mount("overlay", merged, "overlay", 0, "lowerdir="+layer+":"+t.TempDir()) != nil {
+		t.Skip("this user cannot mount an overlay")
+	}
+	defer func() { _ = unix.Unmount(merged, unix.MNT_DETACH) }()
+	for range 3 {
+		require.NotEmpty(t, g.opened(merged, false))
+	}
+}

@@ -139,6 +139,9 @@ func (d *Disk) groundOf(n *Node) (v volume, identity uint32) {
 	v, realPath := d.volumeOf(n.Device, h), d.realPath(n.Path)
 	text, mount := h.volumeName(), n.mount // a cloned disk has its original's name, but another mount
 	if m := d.mounts[d.mounts.holding(realPath)]; m != nil && v.mapping == overlaid {
+		if !strings.Contains(m.VFSOptions, "upperdir=") { // it has no name of its own, and its layers' paths may lead elsewhere by now
+			return v, 0
+		}
 		text, mount = append(text, m.VFSOptions...), 0
 	} else if m != nil {
 		mount = cmp.Or(mount, mountIdentity(m))
