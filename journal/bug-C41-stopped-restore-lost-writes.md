@@ -15,7 +15,7 @@ If the backup is gone, it goes all the same, and is named. Any failure to put an
 **Cost.** One more `stat` of each restored entry, and 8 bytes for each that is renamed. A folder stays whole for one changed file, and a later erasure does not reach it.
 
 **Later writes.** A program may hold a folder that is taken back, as its working folder, and no call shows that. Its writes landed in the hidden folder, and the resume dropped them.
-Now the files move into new folders and the old ones are removed (`restore/rehouse.go`), so such a write fails. One that comes first makes the removal fail, and the folder returns to `DEST` with it, in folders that only the restoring user may enter.
+Now the files move into new folders and the old ones are removed (`restore/rehouse.go`), so such a write fails. One that comes first makes the removal fail, and the folder returns to `DEST` with it. The new folders have the metadata of the old ([C69](bug-C69-rehoused-folders-lost-metadata.md)).
 That costs a rename for each file. On a share or FUSE, where no lease tells of a writer, Linux's lists of open files are read once (`restore/writers_linux.go`).
 
 **Still open.** A writer on another machine, outside Linux, or that those lists do not show. A descriptor cannot be revoked, and its write lands in the staged file: `TestKnownBug_C41_AnotherMachineWritesLaterToAFileThatWasTakenBack`.

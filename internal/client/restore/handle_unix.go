@@ -22,6 +22,8 @@ const (
 	direntBytes = 8 << 10
 	// maxXattrListBytes is Linux's limit.
 	maxXattrListBytes = 64 << 10
+	// labelXattr is one that the system itself puts on everything.
+	labelXattr = "security.selinux"
 )
 
 var kindBits = [...]uint32{
@@ -348,7 +350,33 @@ func (t target) xattrNames() (names []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(strings.Split(string(list[:size]), "\x00"), func(name string) bool { return name == "" || name == "security.selinux" }), nil
+	return slices.DeleteFunc(strings.Split(string(list[:size]), "\x00"), func(name string) bool { return name == "" || name == labelXattr }), nil
+}
+
+// xattrs reads all that the handle has, with its label.
+func (h handle) xattrs() (xattrs []tree.Xattr, _ error) {
+	names, err := h.xattrNames()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range append(names, labelXattr) {
+		var value []byte
+		err := h.at(func(fd int) error {
+			size, err := unix.Fgetxattr(fd, name, nil)
+			if err == nil && size > 0 {
+				value = make([]byte, size)
+				size, err = unix.Fgetxattr(fd, name, value)
+				value = value[:max(size, 0)]
+			}
+			return err
+		})
+		if err == nil {
+			xattrs = append(xattrs, tree.Xattr{Name: name, Value: string(value)})
+		} else if name != labelXattr {
+			return xattrs, fmt.Errorf("read %s: %w", name, err)
+		}
+	}
+	return xattrs, nil
 }
 
 func (h handle) removeXattrs(unwanted func(name string) bool) error {

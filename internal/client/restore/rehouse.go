@@ -1,8 +1,12 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 // Nothing shows that a program holds a folder, as its working folder or otherwise. It could write there after the folder was
@@ -25,12 +29,15 @@ func (u *undoing) rehouse(staged handle, step moved) (changed bool, _ error) {
 	if err := move(staged, step.name, staged, old); err != nil {
 		return false, removeAll(staged, step.name)
 	}
+	u.unlike = nil
 	now, err := u.moveContents(staged, old, staged, step.name)
 	switch {
 	case errors.Is(err, errBeingFilled) || errors.Is(err, fs.ErrExist):
 		return false, err
 	case err != nil: // as on a full disk: a resume fetches it again
 		return false, errors.Join(removeAll(staged, old), removeAll(staged, step.name))
+	case now != step.appearance && u.unlike != nil: // in the destination, no resume would mend it
+		return false, fmt.Errorf("keep a folder's metadata: %w", u.unlike)
 	}
 	return now != step.appearance, nil
 }
@@ -62,12 +69,32 @@ func (u *undoing) moveContents(from handle, name string, to handle, as string) (
 		if err != nil {
 			return 0, err
 		}
+		xattrs, unread := old.xattrs()
 		beforeRemovingFolder()
 		if err := from.rmdir(name); !errors.Is(err, fs.ErrExist) { // which stands for "not empty" too
+			u.unlike = cmp.Or(u.unlike, unread, target{in: to, name: as, self: fresh}.makeLike(found, xattrs))
 			return hashLook(as, found, below), err
 		}
 	}
 	return 0, errBeingFilled
+}
+
+// makeLike gives a new folder the metadata of the one that it replaces.
+func (t target) makeLike(old status, xattrs []tree.Xattr) error {
+	now, err := t.in.stat(t.name)
+	if err == nil && (now.uid != old.uid || now.gid != old.gid) {
+		err = t.chown(int(old.uid), int(old.gid))
+	}
+	err = cmp.Or(err, t.self.disinherit(), t.setModTime(old.modified))
+	for _, xattr := range xattrs { // the old folder was unlocked, so its ACL forbids none of this
+		if !t.hasXattr(xattr) {
+			err = cmp.Or(err, t.setXattr(xattr))
+		}
+	}
+	if now, _ = t.in.stat(t.name); now.mode != old.mode { // a volume without modes may refuse even the same
+		err = cmp.Or(err, t.chmod(old.mode))
+	}
+	return err
 }
 
 // beforeRemovingFolder is where tests write as late as a program can.

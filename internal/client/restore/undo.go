@@ -92,6 +92,7 @@ type undoing struct {
 	changed []string
 	count   int // of those, named or not
 	writers writers
+	unlike  error // why some folder that was last rehoused lacks its metadata
 }
 
 // undoAfter undoes a merge, and returns why with what it could not or would not take back.

@@ -201,6 +201,44 @@ func TestAWriteIntoAFolderThatWasTakenBackIsKeptOrFails(t *testing.T) {
 	}
 }
 
+func TestAFolderThatReturnsWithALateWriteKeepsItsMetadata(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	entries := []tree.Entry{folder("d", 0o2775), folder("d/idle", 0o555), g.file("d/idle/f", nil), folder("d/sub", 0o751)}
+	for i := range entries {
+		if entries[i].Xattrs = []tree.Xattr{{Name: "user.a", Value: "1"}, {Name: "user.empty"}}; os.Geteuid() == 0 {
+			entries[i].UID, entries[i].GID, entries[i].User, entries[i].Group = 1234, 1235, "", ""
+		}
+	}
+	look := func() (all []any) {
+		for _, path := range []string{"d", "d/idle", "d/sub"} {
+			found, names := statOf(t, dest+"/"+path), make([]byte, 100)
+			size, _ := unix.Listxattr(dest+"/"+path, names)
+			all = append(all, found.Mode, found.Uid, found.Gid, size)
+		}
+		return append(all, statOf(t, dest+"/d/idle").Mtim)
+	}
+	t.Cleanup(func() { _ = os.Chmod(dest+"/d/idle", 0o700) })
+	var held *os.File
+	var want []any
+	id := g.save(entries...)
+	ctx, interrupt := context.WithCancel(t.Context())
+	after(t, restore.AfterRename, 1, func() {
+		held, _ = os.Open(dest + "/d")
+		want = look()
+		interrupt()
+	})
+	after(t, restore.BeforeRemovingFolder, 1, func() {
+		require.NoError(t, unix.Mkdirat(int(held.Fd()), "made", 0o755))
+		require.NoError(t, held.Close())
+	})
+	_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{})
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.DirExists(t, dest+"/d/made")
+	require.Equal(t, want, look())
+}
+
 // No call shows a writer on another machine. A descriptor that waits in a socket stands for one here.
 func TestKnownBug_C41_AnotherMachineWritesLaterToAFileThatWasTakenBack(t *testing.T) {
 	dest, _ := mountExFAT(t)
