@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path"
 	"testing"
 	"time"
@@ -64,10 +65,8 @@ func TestAnArchiveOfSomePathsHasTheFoldersThatLeadToThem(t *testing.T) {
 	require.Equal(t, []string{"ana", "ana/a", "ana/c"}, names)
 }
 
-// A killed process leaves what it had written, and a full pipe has taken a part of a long write.
-func TestAnArchiveOfAKilledRestoreNeverReadsAsWhole(t *testing.T) {
-	g := newGateways(t)
-	var entries []tree.Entry
+// filesOfManySizes end their headers and bytes at every block of a page.
+func filesOfManySizes(g *gateways) (entries []tree.Entry) {
 	for i := range 400 {
 		e := g.file(fmt.Sprint(1000+i), random(1, []int{0, 1, 511, 512, 1024, 9000}[i/7%6]))
 		if i%3 > 0 {
@@ -75,6 +74,65 @@ func TestAnArchiveOfAKilledRestoreNeverReadsAsWhole(t *testing.T) {
 		}
 		entries = append(entries, e)
 	}
+	return entries
+}
+
+// readAsTar counts the entries of an archive, and returns io.EOF if it passes for whole. Tar ignores a part of a block.
+func readAsTar(raw []byte) (count int, err error) {
+	archive := tar.NewReader(bytes.NewReader(raw[:len(raw)-len(raw)%512]))
+	for _, err = archive.Next(); err == nil; _, err = archive.Next() {
+		count++
+	}
+	return count, err
+}
+
+// A kill or a full disk stops a write to a file at the end of any page.
+func TestAnArchiveThatEndsWithAPageNeverReadsAsWhole(t *testing.T) {
+	g := newGateways(t)
+	entries := filesOfManySizes(g)
+	var out bytes.Buffer
+	require.NoError(t, g.client("").WriteTar(t.Context(), &out, g.save(entries...), client.ReadOptions{}, nil))
+	all, err := readAsTar(out.Bytes())
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, len(entries)+1, all)
+	for cut := 4096; cut < out.Len()-1024; cut += 4096 {
+		_, err := readAsTar(out.Bytes()[:cut])
+		require.NotErrorIs(t, err, io.EOF, "cut at %d", cut)
+	}
+}
+
+// A limit on the size of files stops a write anywhere. It holds for a whole process, so the test runs in its own.
+func TestAnArchiveThatMeetsAFileSizeLimitNeverReadsAsWhole(t *testing.T) {
+	const alone = "LOCKVAULT_TEST_ALONE"
+	if os.Getenv(alone) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), alone+"=1")
+		said, err := child.CombinedOutput()
+		require.NoError(t, err, string(said))
+		return
+	}
+	g := newGateways(t)
+	id, c, name := g.save(filesOfManySizes(g)...), g.client(""), t.TempDir()+"/t.tar"
+	var was unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &was))
+	for limit := uint64(100 << 10); limit < 116<<10; limit += 512 {
+		out, err := os.Create(name)
+		require.NoError(t, err)
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: was.Max}))
+		err = c.WriteTar(t.Context(), out, id, client.ReadOptions{}, nil)
+		require.NoError(t, errors.Join(unix.Setrlimit(unix.RLIMIT_FSIZE, &was), out.Close()))
+		require.ErrorIs(t, err, unix.EFBIG)
+		stump, err := os.ReadFile(name)
+		require.NoError(t, err)
+		_, err = readAsTar(stump)
+		require.NotErrorIs(t, err, io.EOF, "limit of %d", limit)
+	}
+}
+
+// A killed process leaves what it had written, and a full pipe has taken a part of a long write.
+func TestAnArchiveOfAKilledRestoreNeverReadsAsWhole(t *testing.T) {
+	g := newGateways(t)
+	entries := filesOfManySizes(g)
 	id := g.save(entries...)
 	// A socket of packets shows where each write ends.
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET, 0)
@@ -100,11 +158,7 @@ func TestAnArchiveOfAKilledRestoreNeverReadsAsWhole(t *testing.T) {
 	require.NoError(t, <-written)
 	require.Greater(t, len(cuts), 100)
 	for _, cut := range append(cuts[1:], len(whole)) {
-		// Tar ignores a part of a block.
-		archive, count := tar.NewReader(bytes.NewReader(whole[:cut-cut%512])), 0
-		for _, err = archive.Next(); err == nil; _, err = archive.Next() {
-			count++
-		}
+		count, err := readAsTar(whole[:cut])
 		require.True(t, !errors.Is(err, io.EOF) || count > len(entries), "cut at %d", cut)
 		require.Equal(t, cut == len(whole), errors.Is(err, io.EOF))
 	}

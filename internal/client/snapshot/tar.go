@@ -19,6 +19,8 @@ const (
 	tarBlockBytes  = 512
 	// atomicBytes go into a pipe whole or not at all, under Linux.
 	atomicBytes = 4096
+	// pageBytes divides each length at which a kill or a full disk stops a write to a file.
+	pageBytes = 4096
 	// maxRecordBytes is what package tar writes for one entry, less room for its own records but the names.
 	maxRecordBytes = 1<<20 - 4<<10
 	recordOverhead = len("1048576 =\n")
@@ -47,7 +49,8 @@ var tarFailure = fmt.Appendf(nil, "%-1024s", "The restore failed, so this archiv
 // marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
 	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress}
-	if file, ok := out.(*os.File); ok {
+	file, isFile := out.(*os.File)
+	if isFile {
 		w.piped = waitsForReader(file)
 	}
 	w.archive = tar.NewWriter(&w.pending)
@@ -73,7 +76,9 @@ func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(do
 		err = w.send(w.pending.Len())
 	}
 	if err != nil && w.sent > 0 && !w.cutShows() {
-		_, _ = out.Write(tarFailure) // err says more
+		if !isFile || !w.cutBack(file) {
+			_, _ = out.Write(tarFailure) // err says more
+		}
 	}
 	if err == nil && w.trimmed > 0 {
 		return fmt.Errorf("the archive has every file, but no room for some extended attributes of %q and %d more: restore those to a folder", w.firstTrimmed, w.trimmed-1)
@@ -83,6 +88,7 @@ func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(do
 
 // tarWriter passes an archive on. Tar takes one that ends between two entries, or in a header, for whole. A process
 // that is killed cannot say otherwise, so each write ends where tar expects more: in a file's bytes, or in an entry's records.
+// So does each page, since a write to a file may stop at any.
 type tarWriter struct {
 	archive *tar.Writer // writes to pending
 	pending bytes.Buffer
@@ -91,6 +97,7 @@ type tarWriter struct {
 	sent    int64
 	// bodies holds where those start and end in the archive that are not all sent.
 	bodies [][2]int64
+	shown  int64 // the last byte of the last body that is all sent
 
 	trimmed      int // entries that lack attributes
 	firstTrimmed string
@@ -108,7 +115,7 @@ func (w *tarWriter) begin(e *tree.Entry) error {
 		w.trimmed, w.firstTrimmed = w.trimmed+1, cmp.Or(w.firstTrimmed, strings.Clone(cmp.Or(e.Path, ".")))
 	}
 	headerStart := w.written()
-	if err := w.archive.WriteHeader(header); err != nil {
+	if err := w.writeHeader(header); err != nil {
 		return fmt.Errorf("archive %q: %w", e.Path, err)
 	}
 	// Records lie between a block that announces them and the header itself. Their last block may be mostly padding.
@@ -119,6 +126,24 @@ func (w *tarWriter) begin(e *tree.Entry) error {
 		}
 	}
 	return nil
+}
+
+// writeHeader pads an entry's records until no page ends just after them, or with the entry.
+func (w *tarWriter) writeHeader(header *tar.Header) error {
+	before := w.pending.Len()
+	for {
+		if err := w.archive.WriteHeader(header); err != nil {
+			return err
+		}
+		own := w.written() - tarBlockBytes
+		end := w.written() + (header.Size+tarBlockBytes-1)/tarBlockBytes*tarBlockBytes
+		if end%pageBytes != 0 && (own%pageBytes != 0 || own == 0) {
+			return nil
+		}
+		w.pending.Truncate(before)
+		w.archive = tar.NewWriter(&w.pending)
+		header.PAXRecords["comment"] += strings.Repeat("-", tarBlockBytes)
+	}
 }
 
 func (w *tarWriter) written() int64 { return w.sent + int64(w.pending.Len()) }
@@ -168,13 +193,23 @@ func (w *tarWriter) send(count int) error {
 	n, err := w.out.Write(w.pending.Bytes()[:count])
 	w.pending.Next(n)
 	for w.sent += int64(n); len(w.bodies) > 0 && w.bodies[0][1] <= w.sent; {
-		w.bodies = w.bodies[1:]
+		w.shown, w.bodies = w.bodies[0][1]-1, w.bodies[1:]
 	}
 	return err
 }
 
 // cutShows reports whether the next byte would be a body's. Tar then fails at the end of its input.
 func (w *tarWriter) cutShows() bool { return len(w.bodies) > 0 && w.bodies[0][0] <= w.sent }
+
+// cutBack shortens a file that ends with the archive until the cut shows. It may have no room for tarFailure, as at a limit on its size.
+func (w *tarWriter) cutBack(file *os.File) bool {
+	end, err := file.Seek(0, io.SeekCurrent)
+	info, statErr := file.Stat()
+	if err != nil || statErr != nil || !info.Mode().IsRegular() || info.Size() != end || w.shown == 0 {
+		return false
+	}
+	return file.Truncate(end-w.sent+w.shown) == nil
+}
 
 func (s *Snapshot) withHardLinks(entries iter.Seq2[*tree.Entry, error]) iter.Seq2[*tree.Entry, error] {
 	return func(yield func(*tree.Entry, error) bool) {
