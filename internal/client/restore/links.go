@@ -20,19 +20,26 @@ type inode struct {
 
 // inodes numbers those that a walk has met. One that is made takes no more memory than its number and a hash.
 type inodes struct {
-	numbers map[[2]uint64]int
+	numbers map[inodeKey]int
 	unmade  sync.Map // of *inode, by name
 }
 
 var inodeSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-// find belongs to the walk. later says that an earlier entry makes the inode.
-func (all *inodes) find(key tree.LinkKey, on *volume) (_ *inode, later bool) {
+// inodeKey stands for an inode of the backup on one volume, or with none on any.
+type inodeKey [2]uint64
+
+func hashInode(key tree.LinkKey, on *volume) inodeKey {
 	type placed struct {
 		tree.LinkKey
 		*volume
 	}
-	hash := [2]uint64{maphash.Comparable(inodeSeeds[0], placed{key, on}), maphash.Comparable(inodeSeeds[1], placed{key, on})}
+	return inodeKey{maphash.Comparable(inodeSeeds[0], placed{key, on}), maphash.Comparable(inodeSeeds[1], placed{key, on})}
+}
+
+// find belongs to the walk. later says that an earlier entry makes the inode.
+func (all *inodes) find(key tree.LinkKey, on *volume) (_ *inode, later bool) {
+	hash := hashInode(key, on)
 	if number, met := all.numbers[hash]; met {
 		name := strconv.Itoa(number)
 		if i, waits := all.unmade.Load(name); waits {
@@ -41,7 +48,7 @@ func (all *inodes) find(key tree.LinkKey, on *volume) (_ *inode, later bool) {
 		return &inode{name: name}, true
 	}
 	if all.numbers == nil {
-		all.numbers = map[[2]uint64]int{}
+		all.numbers = map[inodeKey]int{}
 	}
 	i := &inode{name: strconv.Itoa(len(all.numbers)), made: make(chan struct{})}
 	all.numbers[hash] = len(all.numbers)
@@ -53,7 +60,11 @@ func (all *inodes) find(key tree.LinkKey, on *volume) (_ *inode, later bool) {
 func (s *stager) contentOf(n *node) (tree.Content, error) {
 	key, linked, err := s.snapshot.LinkKey(n.entry)
 	if linked {
-		if n.inode, n.later = s.inodes.find(key, n.volume); n.later {
+		if n.inode, n.later = s.inodes.find(key, n.volume); !n.later && s.adoptPlaced(n, key) {
+			s.inodes.unmade.Delete(n.inode.name)
+			n.inode.made, n.later = nil, true
+		}
+		if n.later {
 			return tree.Content{}, nil
 		}
 	}

@@ -91,6 +91,71 @@ func TestARestoreKilledDuringItsRenamesIsFinishedByTheSameCall(t *testing.T) {
 	require.Equal(t, "new work", string(kept), "nothing is replaced without Overwrite")
 }
 
+func TestAResumeJoinsTheStagedNamesOfAnInodeToThoseInPlace(t *testing.T) {
+	g := newGateways(t)
+	var entries []tree.Entry
+	names := []string{"fifo", "file", "symlink"}
+	for _, in := range []string{"a", "b", "c"} {
+		entries = append(entries, folder(in, 0o755))
+		for i, name := range names {
+			e := g.file(in+"/"+name, nil)
+			switch name {
+			case "fifo":
+				e.Kind = tree.FIFO
+			case "file":
+				e = g.file(e.Path, []byte("backup"))
+			case "symlink":
+				e.Kind, e.Target = tree.Symlink, "file"
+			}
+			e.Linked, e.Inode, e.Mode = true, uint64(i+1), 0o644
+			entries = append(entries, e)
+		}
+	}
+	id, c, dest, image := g.save(entries...), g.client(""), t.TempDir(), t.TempDir()
+	copyAll := func(from, to string) {
+		require.NoError(t, exec.CommandContext(t.Context(), "/bin/cp", "-a", from+"/.", to).Run())
+	}
+	after(t, restore.AfterRename, 3, func() { copyAll(dest, image) })
+	_, err := c.Restore(t.Context(), id, dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	staging, _ := filepath.Glob(image + "/" + tree.StagingMark + "*")
+
+	for _, turn := range [][3]string{{"a", "b", "c"}, {"c", "a", "b"}} {
+		for _, fate := range []string{"untouched", "removed", "edited", "replaced"} {
+			dest := t.TempDir()
+			copyAll(image, dest)
+			placed, staged := dest+"/"+turn[0], filepath.Join(dest, filepath.Base(staging[0]))
+			for _, in := range turn[1:] {
+				require.NoError(t, os.Rename(dest+"/"+in, staged+"/"+in))
+				if fate == "removed" {
+					require.NoError(t, os.RemoveAll(staged+"/"+in))
+				}
+			}
+			want := "backup"
+			if fate == "replaced" {
+				require.NoError(t, os.Remove(placed+"/file"))
+			}
+			if fate == "edited" || fate == "replaced" {
+				want = "BACKUP"
+				require.NoError(t, os.WriteFile(placed+"/file", []byte(want), 0o644))
+			}
+			mode := statOf(t, placed+"/file").Mode
+			_, err := c.Restore(t.Context(), id, dest, client.RestoreOptions{})
+			require.NoError(t, err)
+			requireHolds(t, placed+"/file", want)
+			require.Equal(t, mode, statOf(t, placed+"/file").Mode, fate)
+			requireHolds(t, dest+"/"+turn[1]+"/file", "backup")
+			for _, name := range names {
+				links := 3
+				if name == "file" && want != "backup" {
+					links = 2
+				}
+				require.EqualValues(t, links, statOf(t, dest+"/"+turn[1]+"/"+name).Nlink, "%s, %s", name, fate)
+			}
+		}
+	}
+}
+
 func TestARestoreKilledDuringItsRenamesIntoNewVolumesIsFinishedByTheSameCall(t *testing.T) {
 	g := newGateways(t)
 	linked := g.file("a", []byte("a"))

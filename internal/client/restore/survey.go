@@ -84,6 +84,9 @@ func (j *job) survey() error {
 	if !j.merging && !j.resuming {
 		return nil
 	}
+	if err := j.findPlacedLinks(); err != nil {
+		return err
+	}
 	s := &surveyor{job: j}
 	s.tasks.SetLimit(snapshot.Workers())
 	present, staged := newMirror(j.root, j.before), newMirror(j.staging, j.owner)
@@ -121,7 +124,7 @@ func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 func (s *surveyor) findStaged(e *tree.Entry, staged *mirror, present *level) {
 	t, _ := staged.visit(e) // only a left can fail
 	switch {
-	case e.Kind == tree.File && t.err == nil && t.kind == tree.File && (e.Linked || t.links <= 1):
+	case e.Kind == tree.File && t.err == nil && t.kind == tree.File && (e.Linked || t.links <= 1) && !s.placedLinks.has(t.status):
 		file, err := t.in.folder.openFile(t.name)
 		if err != nil {
 			return
@@ -182,10 +185,10 @@ func (s *surveyor) start(c *comparison, piece []tree.Extent, offset int64) {
 	})
 }
 
-func (s *surveyor) holds(file handle, extent *tree.Extent, offset int64, buffer *[]byte) bool {
+func (j *job) holds(file handle, extent *tree.Extent, offset int64, buffer *[]byte) bool {
 	*buffer = slices.Grow((*buffer)[:0], max(int(extent.Size), writeBytes))
 	if found := (*buffer)[:extent.Size]; !extent.IsHole() {
-		return file.readAt(found, offset) && s.snapshot.Matches(&extent.Pointer, found)
+		return file.readAt(found, offset) && j.snapshot.Matches(&extent.Pointer, found)
 	}
 	end := offset + extent.Length
 	for offset = file.nextData(offset); offset < end; offset = file.nextData(offset + writeBytes) {
