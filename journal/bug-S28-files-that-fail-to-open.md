@@ -18,12 +18,12 @@ Fixed. A file that fails to open counts as one that fails every read: its shards
 | A read, in part | The file's other shards were vouched for | They are read first |
 | A `stat`, in a health report | Ignored | All the file's shards are damaged |
 | An open or a removal, in a rewrite | No later file was compacted | Only that file stays |
-| An open or a `stat`, at a start | The node did not start | It starts, is silent about that file, and rebuilds |
 | Reads of what a repair has just written | The repair passed for done | For an hour after a failed read, a write counts only once it has been read back |
 
 Running out of descriptors or memory is silence, and marks nothing. A file that may not be opened is repaired, but never counts as rotten, so it is not deleted while it has a shard that is needed.
-At a start, both still stop the node with the error, as does a journal of wipes that cannot be carried out.
+At a start, a file that must be read and fails to open still stops the node with the error, as does a journal of wipes that cannot be carried out.
+Going on without it was tried, and undone: [D56](bug-D56-repair-beside-an-unread-file.md).
 
-**Tests.** `TestAFileThatFailsIsNotVouchedForAndIsRepaired`, `TestARepairThatCannotBeReadBackIsNotDone`, `TestRunningOutOfFilesIsSilenceAndNoDamage`, `TestABadFileHoldsUpNoOtherAndIsKept` and `TestAStoreOpensThoughOneFileDoesNot`. All fail without the fix.
+**Tests.** `TestAFileThatFailsIsNotVouchedForAndIsRepaired`, `TestARepairThatCannotBeReadBackIsNotDone`, `TestRunningOutOfFilesIsSilenceAndNoDamage` and `TestABadFileHoldsUpNoOtherAndIsKept`. All fail without the fix.
 
 **Cost.** A commit opens each file that holds its older chunks, where it only asked for its size. A bad sector under a shard's table has the whole file rebuilt, about 16 MiB.

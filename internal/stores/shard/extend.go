@@ -30,7 +30,7 @@ func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, beg
 		return err
 	}
 	defer done()
-	earlier, err := s.earlier(key, refset.Slots(nil).Or(needed).AndNot(parsed.Slots))
+	earlier, err := s.earlier(key, refset.Slots(nil).Or(needed).AndNot(parsed.Slots), repair)
 	if err != nil {
 		return err
 	}
@@ -41,9 +41,10 @@ func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, beg
 	return s.append(ctx, put{key, begun, uint16(slots), raw, nil}, repair)
 }
 
-// earlier returns the stored copy's sound pieces of some slots, or nil if it has none.
-func (s *Store) earlier(key Key, slots refset.Slots) (*pack.Shard, error) {
-	if _, known, err := s.find(key); err != nil || !known || slots.Empty() {
+// earlier returns the stored copy's sound pieces of some slots, or nil if it has none. For a repair it fails
+// while a file that could not be read may hold a copy.
+func (s *Store) earlier(key Key, slots refset.Slots, repair bool) (*pack.Shard, error) {
+	if _, known, err := s.find(key); err != nil || slots.Empty() || !known && (!repair || len(s.unlisted()) == 0) {
 		return nil, err
 	}
 	reader := s.NewReader()

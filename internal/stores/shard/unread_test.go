@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -214,26 +215,31 @@ func TestABadFileHoldsUpNoOtherAndIsKept(t *testing.T) {
 	}
 }
 
-func TestAStoreOpensThoughOneFileDoesNot(t *testing.T) {
+func TestAStoreDoesNotOpenWithoutAFileWhoseErrorMayPass(t *testing.T) {
 	for _, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpStat} {
 		disk := withBadFile(syscall.EIO, kind)
+		config := StoreConfig{FS: disk, Dir: testDir, Logger: slog.New(slog.DiscardHandler), OnDamage: func() {}}
 		s := open(t, disk, testDir)
-		bad, badRaw := mustPut(t, s, 0, 1000)
-		s.retire(nil)
-		good, goodRaw := mustPut(t, s, 1, 1000)
+		key, raw := mustPut(t, s, 0, 1000)
 		require.NoError(t, s.Close())
 		disk.failing.Store(true)
-		s = open(t, disk, testDir)
-		require.Equal(t, goodRaw, read(t, s, good, everySlot))
-		require.False(t, vouchesFor(s, bad))
-		_, err := s.NewReader().Read(bad, everySlot, false)
-		require.ErrorIs(t, err, errUnread)
-		_, err = s.Compact(t.Context(), nil, Squeeze)
-		require.ErrorIs(t, err, errUnread)
-
+		_, err := OpenStore(config)
+		require.ErrorIs(t, err, syscall.EIO)
 		disk.failing.Store(false)
-		_, err = s.Compact(t.Context(), nil, Squeeze)
-		require.NoError(t, err)
-		require.Equal(t, badRaw, read(t, s, bad, everySlot))
+		require.Equal(t, raw, read(t, open(t, disk, testDir), key, everySlot))
 	}
+}
+
+func TestARepairTakesNoSlotFromACopyThatCouldNotBeListed(t *testing.T) {
+	disk := withBadFile(syscall.EIO, errorfs.OpFileReadAt)
+	s := open(t, disk, testDir)
+	key, raw := mustPut(t, s, 0, 1000)
+	require.NoError(t, s.Close())
+	disk.failing.Store(true)
+	s = open(t, disk, testDir)
+	require.ErrorIs(t, s.Repair(t.Context(), narrowed(raw), refset.Slots{3}, 2), errUnread)
+	disk.failing.Store(false)
+	_, err := s.Compact(t.Context(), nil, Squeeze)
+	require.NoError(t, err)
+	require.Equal(t, raw, read(t, s, key, everySlot))
 }
