@@ -54,8 +54,8 @@ forget an unconfirmed commit whose client was interrupted, or went on to repeat 
 
 After those fixes, 600 seeds at 5aea797 (16,247 backups, 640,555 logged commands), about 480 at 8a082c5 and 450 more broke no promise.
 
-Seed 300002 of the kind `some` once ended with a key shard of no backup at east, whose log had been lost. A small backup had joined four groups. West had logged three, and east copied their ends back.
-Only the lost log knew the fourth, so R14 keeps its shards. The watcher excuses such a shard only if the twin never logged the backup's ID, where it should ask about the group that opened the secret. It is unchanged.
+Seed 300002 of the kind `some` ended with a key shard of no backup at east, whose log had been lost. A small backup had joined four groups. West had logged three, and east copied their ends back.
+Only the lost log knew the fourth, so R14 keeps its shards. The watcher excused such a shard only if the twin never logged the backup's ID. It now also does if only a lost log opened the secret's group. Seed 306141 of `keys` showed the same at west.
 The trace does not name the shard's secret, so this is an inference. `TestR14_AGroupThatIsLostWithALogLosesItsShardsIfTheTwinHeardOfIt` stages both cases: only the unheard group's shards stay.
 
 One alarm is unexplained. Under the planted bug about cut-offs, seed 437 found a chunk of an open upload's parent missing at a site, in a plan with old disks. Its trace was not kept, and 112 more

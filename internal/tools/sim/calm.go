@@ -107,7 +107,7 @@ func (w *world) untidy(all states) error {
 			}
 			for id := range holders.up {
 				// Only a log's word destroys a shard (R14). An upload that was lost with a log, before the twin heard of it, has none.
-				if c.era.Load() == 0 || c.heardOf(id) || w.cells[c.site.Other()][c.id].heardOf(id) {
+				if c.era.Load() == 0 || !c.lostItsOpening(id, w.cells[c.site.Other()][c.id]) {
 					return fmt.Errorf("%v keeps a secret of %v, which is no backup", c, id)
 				}
 			}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -27,10 +28,38 @@ func (c *cell) remember(command described) {
 }
 
 // heardOf reports whether the cell has logged an ID since it was last on old disks.
-func (c *cell) heardOf(id vault.BackupID) bool {
+func (c *cell) heardOf(id vault.BackupID) bool { return c.hasLogged(c.era.Load(), id[:]) }
+
+// lostItsOpening reports whether only a lost log knew of the secrets that the cell keeps of a backup. One that has tried
+// several groups may be known to the logs by the others.
+func (c *cell) lostItsOpening(id vault.BackupID, twin *cell) bool {
+	if !c.heardOf(id) && !twin.heardOf(id) {
+		return true
+	}
+	for _, m := range c.machines {
+		if p := m.serving(); p != nil {
+			for _, secret := range p.keys.Secrets(id) {
+				group := binary.BigEndian.AppendUint32(nil, uint32(secret>>32)) // the end of its group's ID, if it has one
+				lost := false
+				for era := range c.era.Load() {
+					lost = lost || c.hasLogged(era, group, id[:])
+				}
+				if !lost || c.hasLogged(c.era.Load(), group) || twin.hasLogged(twin.era.Load(), group) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+// hasLogged reports whether one command of an era holds all the parts.
+func (c *cell) hasLogged(era int64, parts ...[]byte) bool {
 	c.logged.mu.Lock()
 	defer c.logged.mu.Unlock()
-	return slices.ContainsFunc(c.logged.byEra[c.era.Load()], func(d described) bool { return bytes.Contains(d.command, id[:]) })
+	return slices.ContainsFunc(c.logged.byEra[era], func(d described) bool {
+		return !slices.ContainsFunc(parts, func(part []byte) bool { return !bytes.Contains(d.command, part) })
+	})
 }
 
 // reclaimedEarlier returns a pack's slots that the cell had reclaimed before it was last on old disks.
