@@ -19,8 +19,8 @@ If neither has, `settings.merge` makes a third. It is a pure function, and every
 | --- | --- | --- |
 | Holds on sources | That history's | All that either has. A hold that one had released comes back, and can be released again. |
 | Revocations | All of both | All of both |
-| A policy | That history's | Both stay, one under its name and a suffix |
-| A quota | That history's | The larger |
+| Policies | That history's | Each on which they differ stays, and [keeps every backup](bug-L43-merge-dropped-a-policys-removal.md) |
+| A quota | That history's | The larger, or none |
 | Nodes and cells | That history's | Those of the history that has replaced a site, or has more cells, or has added more nodes |
 
 A `hold --source` that is told that its hold stands already counts as a change to the holds, or a returning release would lift it.
@@ -31,9 +31,11 @@ Every leader also asks for [its site's seal](bug-A17-rewritten-trail-adopted.md)
 **Tests.** In `olddisks`: `TestR16_AReturningMapLiftsNoAcknowledgedHold` and those after it, and the seeded `TestR16_PartedHistoriesMeetWithAllThatEitherAdded`, which varies the changes, the cells, the site, and which nodes return in what order.
 `settings/merge_test.go` lets four logs change, go back and meet, for 2,000 seeds.
 
-**Cost.** About 15 bytes of the map for each life that changes it, up to 1,024, and 20 for each policy and quota. Calls that compare maps carry the first. The commands about maps and cases have a new version.
+**Cost.** About 15 bytes of the map for each life that changes it, up to 1,024, and 20 for each quota. Calls that compare maps carry the first. The commands about maps and cases have a new version.
 Cell 0's leader reads the twin's cases and credentials every two minutes. A repeated hold logs a map.
 
 **Limits.** Two histories that both added nodes have given the same IDs to different ones, so only one's stay. A map from before this fix has no lineage, and is ordered by its version among its like.
+
+**Attacked.** The first form of this fix caused [D50](bug-D50-config-brought-back-a-policy.md), [L43](bug-L43-merge-dropped-a-policys-removal.md) and [L45](bug-L45-repeated-hold-undid-a-release.md), and left [L44](bug-L44-client-listed-a-lost-map.md).
 
 **Rejected.** Having the first site's cell 0 make the merged map. The returning site would serve by its own until both had opened.

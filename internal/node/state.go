@@ -20,7 +20,7 @@ func (n *node) stateDir() string {
 
 // knownMap returns the newest of the node's maps.
 func (n *node) knownMap() (*site.Map, error) {
-	known, err := settings.Cached(n.host.FS, n.dir(settingsDir), n.config.Map)
+	known, err := settings.Cached(n.host.FS, n.dir(settingsDir), settings.FromConfig(n.config.Map))
 	if err != nil || n.config.StateRoot() == "" {
 		return known, err
 	}

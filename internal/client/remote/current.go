@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -21,6 +22,7 @@ func (c *Cluster) CurrentFrom(ctx context.Context, route Route) (*site.Map, erro
 		reply    *api.GetMapReply
 		answered vault.Site
 	)
+	known := c.Map()
 	err := route.With(Query).Do(ctx, func(at vault.Site, node wire.Caller) (err error) {
 		answered = at
 		reply, err = api.CurrentMap.Call(ctx, node, &api.GetMapRequest{})
@@ -32,8 +34,15 @@ func (c *Cluster) CurrentFrom(ctx context.Context, route Route) (*site.Map, erro
 	c.Learn(reply.Map)
 	if reply.Alone { // it may be on old disks, and the other site in this client's reach (R16)
 		_ = c.getMap(ctx, route.At(answered.Other()).With(BestEffort))
+	} else if stillJudges(known, reply.Map, answered) {
+		c.replace(known, reply.Map) // the cluster may have gone back, and lost a higher version
 	}
 	return c.Map(), nil
+}
+
+// stillJudges reports whether, for all that a client knows, the cell 0 which has confirmed a map is still the site's.
+func stillJudges(known, confirmed *site.Map, at vault.Site) bool {
+	return mayFollow(confirmed, known) && slices.ContainsFunc(confirmed.Members(at, 0), func(n *site.Node) bool { return known.Node(n.NodeID()) != nil })
 }
 
 // KnowCell makes sure that the map has a backup's cell, and fails as NotFound if the cluster has no such cell.

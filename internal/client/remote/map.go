@@ -89,20 +89,26 @@ func (c *Cluster) Learn(m *site.Map) {
 	}
 }
 
-// supersedes reports whether m is a later map of the same cluster. No version
-// number brings back a site that has been replaced (R8).
+// replace takes up a confirmed map, unless another has been learnt since the question.
+func (c *Cluster) replace(known, confirmed *site.Map) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.Map() == known && (confirmed.Version != known.Version || confirmed.Change != known.Change) {
+		c.current.Store(confirmed)
+		saveMap(c.cache, confirmed)
+	}
+}
+
+// mayFollow reports whether m is a map of the same cluster. No version number brings back a site that has been replaced (R8).
+func mayFollow(m, known *site.Map) bool {
+	return bytes.Equal(m.GetClusterId(), known.ClusterId) && len(m.GetSites()) == vault.Sites && len(m.GetCells()) > 0 &&
+		m.Sites[0].Incarnation >= known.Sites[0].Incarnation && m.Sites[1].Incarnation >= known.Sites[1].Incarnation
+}
+
+// supersedes reports whether m is a later map of the same cluster.
 func supersedes(m, known *site.Map) bool {
-	if !bytes.Equal(m.GetClusterId(), known.ClusterId) || len(m.GetSites()) != vault.Sites || len(m.GetCells()) == 0 {
-		return false
-	}
-	newer := m.Version > known.Version
-	for s, info := range m.Sites {
-		if info.Incarnation < known.Sites[s].Incarnation {
-			return false
-		}
-		newer = newer || info.Incarnation > known.Sites[s].Incarnation
-	}
-	return newer
+	return mayFollow(m, known) &&
+		(m.Version > known.Version || m.Sites[0].Incarnation > known.Sites[0].Incarnation || m.Sites[1].Incarnation > known.Sites[1].Incarnation)
 }
 
 // A cached map is its SHA-256 hash and then its encoding.

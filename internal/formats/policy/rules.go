@@ -80,6 +80,15 @@ func (r *Rules) Summary(span func(years uint32, rest time.Duration) string) stri
 	return text + " (" + r.Zone + ")"
 }
 
+// KeepAll has a policy, which may be nil, keep every backup of its sources for as long as any can, also after a waiting change.
+func (p *Policy) KeepAll() {
+	for _, rules := range []*Rules{p.GetRules(), p.GetPending().GetRules()} {
+		if rules != nil {
+			rules.Within = int64(maxAge)
+		}
+	}
+}
+
 // Named returns the policy with the name, or nil.
 func (s *Set) Named(name string) *Policy {
 	for _, p := range s.GetPolicies() {

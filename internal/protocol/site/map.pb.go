@@ -201,7 +201,9 @@ type Lineage struct {
 	// The last change to each part of the map. A part has several only where histories have met.
 	Edits []*Step `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
 	// Lives that made nothing after this version are no longer listed.
-	Forgotten     uint64 `protobuf:"varint,5,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten uint64 `protobuf:"varint,5,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The map is from a node's config, and says only where the nodes are and which credentials have ended.
+	Provisional   bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *Lineage) GetForgotten() uint64 {
 		return x.Forgotten
 	}
 	return 0
+}
+
+func (x *Lineage) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 // Step names a change to the map.
@@ -856,13 +865,14 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x06change\x18* \x01(\x06R\x06change\x121\n" +
 	"\alineage\x18+ \x01(\v2\x17.lockvault.site.LineageR\alineage\x12\x1f\n" +
 	"\vrival_holds\x18, \x03(\fR\n" +
-	"rivalHolds\"\xc9\x01\n" +
+	"rivalHolds\"\xeb\x01\n" +
 	"\aLineage\x12\x1c\n" +
 	"\tinherited\x18\x01 \x01(\x04R\tinherited\x12(\n" +
 	"\x04made\x18\x02 \x03(\v2\x14.lockvault.site.StepR\x04made\x12,\n" +
 	"\x06voided\x18\x03 \x03(\v2\x14.lockvault.site.StepR\x06voided\x12*\n" +
 	"\x05edits\x18\x04 \x03(\v2\x14.lockvault.site.StepR\x05edits\x12\x1c\n" +
-	"\tforgotten\x18\x05 \x01(\x04R\tforgotten\"H\n" +
+	"\tforgotten\x18\x05 \x01(\x04R\tforgotten\x12 \n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"H\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

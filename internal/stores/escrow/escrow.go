@@ -50,8 +50,10 @@ func Register(peers site.Peers, server wire.Registrar, log rsm.Log, logger *slog
 // Lodge completes a request's events, and leaves them at the second site with the rest of the deposit. It comes before
 // the first site logs the request, which may be nil, and so fails as Unavailable.
 func Lodge(ctx context.Context, peers site.Peers, trail requests.Trail, q *requests.Request, d *Deposit) error {
-	if d.Events = q.GetEvents(); len(d.Events) == 0 {
+	if d.Events = q.GetEvents(); q == nil || len(d.Events) == 0 && d.Name == nil {
 		return nil
+	} else if len(d.Events) == 0 {
+		d.Command = nil // it can be voided, but no entry will ever finish it
 	}
 	d.Request = q.GetTicket().GetRequest()
 	q.Complete(trail)

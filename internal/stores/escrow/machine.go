@@ -103,7 +103,7 @@ func take(store rsm.Writer, d *Deposit, version byte) {
 			drop(store, old.Key)
 		}
 	}
-	if store.Get(depositKey(d.Key)) != nil || IsVoid(store, d.Key) || len(d.missing(store)) == 0 {
+	if store.Get(depositKey(d.Key)) != nil || IsVoid(store, d.Key) || len(d.Events) > 0 && len(d.missing(store)) == 0 {
 		return
 	}
 	if len(d.Command) > 0 {

@@ -41,8 +41,9 @@ func void(store rsm.Writer, d *Deposit) {
 	if d == nil || own.GetRedeemed() || IsVoid(store, d.Key) {
 		return
 	}
-	drop(store, d.Key)
-	store.Set(voidKey(d.Key), encode(d))
+	if drop(store, d.Key); len(d.Events) > 0 {
+		store.Set(voidKey(d.Key), encode(d))
+	}
 }
 
 // IsVoid reports whether the change with a key was lost by the first site.

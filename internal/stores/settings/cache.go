@@ -42,6 +42,9 @@ func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
 	if err := cached.Check(); err != nil {
 		return nil, err
 	}
+	if isProvisional(first) && cached.Version >= first.Version {
+		return cached, nil
+	}
 	return merge(first, cached), nil
 }
 

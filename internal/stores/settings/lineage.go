@@ -17,16 +17,17 @@ import (
 const (
 	shapePart uint32 = iota + 1
 	holdsPart
-	firstPolicyPart
-	firstQuotaPart = firstPolicyPart + partsByName
+	// policiesPart is one, since what a policy lets expire depends on the others.
+	policiesPart
+	firstQuotaPart
 
-	// partsByName bounds the edits that a lineage lists. Two names that share a part count as changed together.
+	// partsByName bounds the edits that a lineage lists. Two quotas that share a part count as changed together.
 	partsByName = 4096
 	maxLives    = 1024
 )
 
-func partOf(first uint32, name string) uint32 {
-	return first + crc32.ChecksumIEEE([]byte(name))%partsByName
+func quotaPart(sources string) uint32 {
+	return firstQuotaPart + crc32.ChecksumIEEE([]byte(sources))%partsByName
 }
 
 func lineageOf(m *site.Map) *site.Lineage {
@@ -96,6 +97,7 @@ func latest(steps []*site.Step) (last *site.Step) {
 // follow makes next, an edited copy of base, the change of a life that has that version. The lost changes become void.
 func follow(base, next *site.Map, step *site.Step, lost []*site.Step) {
 	l := lineageOf(base).CloneVT()
+	l.Provisional = false
 	for _, part := range partsChanged(base, next) {
 		l.Edits = slices.DeleteFunc(l.Edits, func(e *site.Step) bool { return e.GetPart() == part })
 		l.Edits = append(l.Edits, &site.Step{Life: step.Life, Version: step.Version, Part: part})
@@ -116,14 +118,12 @@ func partsChanged(a, b *site.Map) (parts []uint32) {
 	if !sameHolds(a, b) {
 		parts = append(parts, holdsPart)
 	}
-	for _, p := range pairs(a.Policies.GetPolicies(), b.Policies.GetPolicies(), policyName) {
-		if !proto.Equal(p.a, p.b) {
-			parts = append(parts, partOf(firstPolicyPart, p.name))
-		}
+	if !samePolicies(a, b) {
+		parts = append(parts, policiesPart)
 	}
 	for _, q := range pairs(a.Quotas, b.Quotas, (*site.Quota).GetSources) {
 		if !proto.Equal(q.a, q.b) {
-			parts = append(parts, partOf(firstQuotaPart, q.name))
+			parts = append(parts, quotaPart(q.name))
 		}
 	}
 	return parts

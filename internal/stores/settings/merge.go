@@ -18,11 +18,14 @@ import (
 // merge returns the map that all take up who meet these two, in either order: one of them, or a new one whose version
 // and revisions are above both. It has every change that either has, unless the other has made that void (R16).
 func merge(a, b *site.Map) *site.Map {
-	if a.Version == b.Version && a.Change == b.Change {
+	if a.Version == b.Version && a.Change == b.Change && isProvisional(a) == isProvisional(b) {
 		return a
 	}
 	if cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Change, b.Change)) < 0 {
 		a, b = b, a
+	}
+	if isProvisional(a) || isProvisional(b) {
+		return mergeProvisional(a, b)
 	}
 	var m *site.Map
 	switch ahead, behind := covers(lineageOf(a), lineageOf(b)), covers(lineageOf(b), lineageOf(a)); {
@@ -155,21 +158,33 @@ func (x pair[T]) kept(a, b bool) (items []*T) {
 	return items
 }
 
-func policyName(p *policy.Policy) string { return p.GetName() }
+func samePolicy(a, b *policy.Policy) bool { return proto.Equal(a, b) }
 
-// policies keeps both of two that have one name, since a backup stays while any policy keeps it (R17).
+func samePolicies(a, b *site.Map) bool {
+	return slices.EqualFunc(a.Policies.GetPolicies(), b.Policies.GetPolicies(), samePolicy)
+}
+
+// policies takes those of the only history that has changed any. Otherwise no choice is safe: a policy may be what lets a backup
+// expire, or what keeps it from another. So each on which they differ stays, with its locks, and keeps every backup until it is set again (R17).
 func (p parted) policies() *policy.Set {
-	if p.a.Policies == nil && p.b.Policies == nil {
-		return nil
+	switch a, b := p.takes(policiesPart); {
+	case !b || p.a.Policies == nil && p.b.Policies == nil:
+		return p.a.Policies
+	case !a:
+		return p.b.Policies
 	}
 	set := new(policy.Set)
 	var rivals []*policy.Policy
-	for _, both := range pairs(p.a.Policies.GetPolicies(), p.b.Policies.GetPolicies(), policyName) {
-		kept := both.kept(p.takes(partOf(firstPolicyPart, both.name)))
-		if len(kept) > 1 && !proto.Equal(kept[0], kept[1]) {
-			rivals = append(rivals, kept[1])
+	for _, both := range pairs(p.a.Policies.GetPolicies(), p.b.Policies.GetPolicies(), (*policy.Policy).GetName) {
+		kept := both.kept(true, true)
+		if !samePolicy(both.a, both.b) {
+			both.a.KeepAll()
+			both.b.KeepAll()
 		}
-		set.Policies = append(set.Policies, kept[:min(len(kept), 1)]...)
+		if len(kept) > 1 && !samePolicy(both.a, both.b) {
+			rivals = append(rivals, both.b)
+		}
+		set.Policies = append(set.Policies, kept[0])
 	}
 	for _, rival := range rivals {
 		raw, _ := rival.MarshalVT() // no field can fail
@@ -182,10 +197,11 @@ func (p parted) policies() *policy.Set {
 	return set
 }
 
-// quotas takes the larger of two for one pattern, which refuses no backup that either would take.
+// quotas takes the larger of two for one pattern, or none if one was removed, which refuses no backup that either would take.
 func (p parted) quotas() (all []*site.Quota) {
 	for _, both := range pairs(p.a.Quotas, p.b.Quotas, (*site.Quota).GetSources) {
-		if kept := both.kept(p.takes(partOf(firstQuotaPart, both.name))); len(kept) > 0 {
+		a, b := p.takes(quotaPart(both.name))
+		if kept := both.kept(a, b); len(kept) == 2 || len(kept) == 1 && a != b {
 			all = append(all, slices.MaxFunc(kept, func(a, b *site.Quota) int { return cmp.Compare(a.Bytes, b.Bytes) }))
 		}
 	}

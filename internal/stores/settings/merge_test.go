@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -97,15 +98,60 @@ func TestR16_MapsThatMeetInAnyOrderEndAsOneWithEveryHoldAndRevocation(t *testing
 	}
 }
 
-func TestR17_OfTwoChangesToOnePolicyBothStay(t *testing.T) {
-	base := changed(changed(changed(foundingMap(), 1, keep("both", 1)), 1, keep("removed", 1)), 1, keep("lengthened", 1))
-	a := changed(changed(base, 1, keep("both", 30)), 1, keep("removed", 0))
-	b := changed(changed(base, 2, keep("both", 7)), 2, keep("lengthened", 90))
-	var days []int64
-	for _, rules := range merge(a, b).Policies.InForce() {
-		days = append(days, rules.Within)
+// Each history changes policies that overlap. Whatever the merged ones let expire, both histories would have.
+func TestR17_AMergeLetsNothingExpireThatEitherHistoryKeeps(t *testing.T) {
+	const day = 24 * time.Hour
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	backups := []policy.Backup{{Created: now.Add(-50 * day), Counted: 50 * day}, {Created: now.Add(-5 * day), Counted: 5 * day}, {Created: now}}
+	expires := func(set *policy.Set, source string) (ages []bool) {
+		planner, err := set.Planner()
+		require.NoError(t, err)
+		for i, fate := range planner.Plan(source, backups) {
+			ages = append(ages, fate.Expire && fate.Age <= backups[i].Counted)
+		}
+		return ages
 	}
-	require.ElementsMatch(t, []int64{30, 7, 90}, days)
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		edit := func(m *site.Map, life uint64) *site.Map {
+			for began := m; samePolicies(m, began) || random.IntN(2) == 0; {
+				m = changed(m, life, func(m *site.Map) {
+					name, change := fmt.Sprint(random.IntN(3)), &policy.Pending{Rules: &policy.Rules{
+						Sources: []string{[]string{"a", "b", "*"}[random.IntN(3)]}, Zone: "UTC", Within: int64(day) << random.IntN(7), Tiers: []*policy.Tier{{}, {}, {}, {}},
+					}}
+					_ = m.Policies.Propose(name, []*policy.Pending{change, change, {}, nil}[random.IntN(4)]) // there may be nothing to remove or undo
+					if random.IntN(3) > 0 {
+						m.Policies.Activate(name)
+					}
+				})
+			}
+			return m
+		}
+		base := edit(foundingMap(), 1)
+		a, b := edit(base, 1), edit(base, 2)
+		merged := merge(a, b).Policies
+		for _, source := range []string{"a", "b"} {
+			for i, goes := range expires(merged, source) {
+				require.False(t, goes && (!expires(a.Policies, source)[i] || !expires(b.Policies, source)[i]), "seed %d", seed)
+			}
+		}
+	}
+}
+
+func TestR17_AConfigsMapBringsBackNoPolicyAndNoHold(t *testing.T) {
+	then := changed(changed(foundingMap(), 1<<60+1, keep("harsh", 1)), 1<<60+1, hold('h'))
+	then = changed(then, 1<<60+1, func(m *site.Map) { m.Nodes = append(m.Nodes, &site.Node{Id: 2, Address: "b:1"}) })
+	now := changed(changed(then, 2, keep("harsh", 0)), 2, func(m *site.Map) { m.SealedHolds, m.HoldsRevision = nil, 2 })
+	stripped, rounded := then.CloneVT(), then.CloneVT()
+	stripped.Lineage, rounded.Lineage.Made[0].Life = nil, 1<<60
+	for _, config := range []*site.Map{FromConfig(stripped), FromConfig(rounded)} {
+		require.Same(t, now, merge(config, now))
+		require.True(t, samePolicies(then, merge(config, then)))
+		lagging := merge(config, changed(foundingMap(), 1<<60+1, keep("harsh", 1)))
+		require.Len(t, lagging.Nodes, 2)
+		require.Empty(t, merge(lagging, now).Policies.Policies)
+		require.Empty(t, holdsOf(merge(lagging, now)))
+	}
 }
 
 func TestR16_AMergeKeepsWhatOnlyOneHistoryChanged(t *testing.T) {

@@ -106,8 +106,16 @@ func (s *Service) fetch(ctx context.Context, from wire.Caller) error {
 	return err
 }
 
-func (s *Service) serveOffer(_ context.Context, _ *vault.Identity, offer *Offer) (*Noted, error) {
-	return &Noted{}, s.take(offer.Map)
+// serveOffer passes a map from another cell on to this one's leader, who would otherwise find it only at its next poll.
+func (s *Service) serveOffer(ctx context.Context, from *vault.Identity, offer *Offer) (*Noted, error) {
+	had := s.Map()
+	err := s.take(offer.Map)
+	if leader, _ := s.config.Log.Leader(); s.Map() != had && leader != 0 && s.isOutsider(from.Node) {
+		ctx, cancel := context.WithTimeout(ctx, retryInterval)
+		defer cancel()
+		_, _ = noticeMethod.Call(ctx, s.config.Peers.Node(leader), noticeOf(s.Map()))
+	}
+	return &Noted{}, err
 }
 
 func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *FetchRequest) (reply *FetchReply, err error) {

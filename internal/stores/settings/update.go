@@ -29,7 +29,7 @@ var proposeMethod = wire.NewMethod[Command, Outcome]("settings.propose", vault.R
 // Unknown or Stale the change may still take effect; after any other error it never does.
 //
 // The request, which may be nil, is judged and recorded in the entry that logs the map, so change may give it
-// its events. If it has acted already, Update returns the newest map.
+// its events. If it has acted already, Update returns the newest map. Without one the change cannot be made void, so it must leave the holds and policies alone.
 func (s *Service) Update(ctx context.Context, request *requests.Request, change func(*site.Map) error) (*site.Map, error) {
 	next, err := s.updateBoth(ctx, request, change)
 	if err != nil || request == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node/cases"
+	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -299,14 +300,68 @@ func TestR17_APolicyThatWasLengthenedOutlivesAReturningShorterOne(t *testing.T) 
 		})
 		set, err := s.Client("").Policies(t.Context())
 		require.NoError(t, err)
-		var kept []time.Duration
-		for _, rules := range set.InForce() {
-			kept = append(kept, time.Duration(rules.Within))
-		}
-		require.ElementsMatch(t, []time.Duration{time.Minute, 1000 * time.Hour}, kept)
+		require.Len(t, set.InForce(), 1)
+		require.Greater(t, time.Duration(set.InForce()[0].Within), 1000*time.Hour)
 		for _, p := range set.Policies {
 			set, err = s.Client("").SetPolicy(t.Context(), set, p.Name, nil)
 			require.NoError(t, err, "remove %s", p.Name)
+		}
+	})
+}
+
+func TestR18_ARepeatedHoldThatWasLostWithItsDisksUndoesNoLaterRelease(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx := t.Context()
+		_, err := s.Client("").HoldSources(ctx, "*", "court", "an order")
+		require.NoError(t, err)
+		strayMap(s, func(c *client.Client) error {
+			_, err := c.HoldSources(ctx, "*", "court", "an order")
+			require.Error(t, err)
+			return client.Unknown
+		}, func() {
+			_, err := s.Client("").ReleaseSources(ctx, "*", "court", "it has ended")
+			require.NoError(t, err)
+		})
+		require.Empty(t, shownAtBoth(s))
+	})
+}
+
+func TestR20_AClientListsWhatCell0ConfirmsThoughItHasSeenAHigherVersion(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin, old := t.Context(), s.Client(""), s.CopyDisks(s.Machines)
+		for _, sources := range []string{"a", "b"} {
+			require.NoError(t, admin.SetQuota(ctx, client.Quota{Sources: sources, Bytes: 1 << 30}))
+		}
+		_, err := admin.Quotas(ctx)
+		require.NoError(t, err)
+		s.PutBack(s.Machines, old)
+		s.Boot(s.Machines)
+		s.Healthy()
+		set := client.Quota{Sources: "c", Bytes: 1 << 30}
+		require.NoError(t, admin.SetQuota(ctx, set))
+		listed, err := admin.Quotas(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []client.Quota{set}, listed)
+	})
+}
+
+func TestR17_ANodesConfigBringsBackNoPolicy(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		s.SetPolicy(time.Minute, 0)
+		one := s.Machines[3:4]
+		written, err := settings.Cached(one[0].Disk, "/data/settings", one[0].Config.Map)
+		require.NoError(t, err)
+		require.NotEmpty(t, written.Policies.GetPolicies())
+		written.Lineage = nil // as release 0.4.0 writes it
+		s.SetPolicy(0, 0)
+		for _, disks := range [][]*disktest.Disk{imagesOf(one), emptyDisks(1)} {
+			s.PutBack(one, disks)
+			one[0].Config.Map = written
+			s.BootAndSettle(one)
+			s.Healthy()
+			set, err := s.Client("").Policies(t.Context())
+			require.NoError(t, err)
+			require.Empty(t, set.GetPolicies())
 		}
 	})
 }
