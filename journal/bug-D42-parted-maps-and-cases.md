@@ -28,7 +28,7 @@ A reference that was opened in both histories is one case with the paths and sou
 Whenever cell 0's leader reads its twin's summaries it also reads its cases and credentials, and logs those that would change its own.
 Every leader also asks for [its site's seal](bug-A17-rewritten-trail-adopted.md) on the twin's copy of its trail, and ends the cell's life if it lacks that entry. If both histories had written entries, the next life records `trail-forked`.
 
-**Tests.** In `olddisks`: `TestR16_AReturningMapLiftsNoAcknowledgedHold` and those after it, and the seeded `TestR16_PartedHistoriesMeetWithAllThatEitherAdded`, which varies the changes, the cells, the site, and which nodes return in what order.
+**Tests.** In `histories`: `TestR16_AReturningMapLiftsNoAcknowledgedHold` and those after it, and the seeded `TestR16_PartedHistoriesMeetWithAllThatEitherAdded`, which varies the changes, the cells, the site, and which nodes return in what order.
 `settings/merge_test.go` lets four logs change, go back and meet, for 2,000 seeds.
 
 **Cost.** About 15 bytes of the map for each life that changes it, up to 1,024, and 20 for each quota. Calls that compare maps carry the first. The commands about maps and cases have a new version.

@@ -11,6 +11,6 @@ They stood again at both sites, and three of five backups expired.
 
 **Fix.** `settings.FromConfig` keeps the shape, the settings and the credentials, and marks the map. If it has the higher version, as for a node that was just added, only its nodes and revocations pass to the other map.
 
-**Tests.** `TestR17_ANodesConfigBringsBackNoPolicy` in `olddisks`, and `TestR17_AConfigsMapBringsBackNoPolicyAndNoHold` in `settings`.
+**Tests.** `TestR17_ANodesConfigBringsBackNoPolicy` in `histories`, and `TestR17_AConfigsMapBringsBackNoPolicyAndNoHold` in `settings`.
 
 **Cost.** A new node that meets a map of its config's version raises that by one. If every disk of both sites is lost, the configs no longer bring back the policies and quotas of their day.

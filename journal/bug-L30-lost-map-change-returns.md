@@ -15,7 +15,7 @@ As a step of its comparison with the twin, cell 0 logs a map whose lineage lists
 If the second site goes back to the moment of the deposit, an acknowledged change passes for a lost one, as in [L31](bug-L31-cancelled-lock-returns.md). So both sites log one more step before the client is answered.
 No deposit names that one, and disks that return with it are merged.
 
-**Tests.** `TestR18_ALostReleaseIsVoidBeforeItsSiteServes`, `TestR16_AnAcknowledgedChangeReturnsThoughItsDepositWasMadeVoid` and the seeded `TestR18_AChangeThatWasLostWithItsDisksNeverActs`, in `olddisks`.
+**Tests.** `TestR18_ALostReleaseIsVoidBeforeItsSiteServes`, `TestR16_AnAcknowledgedChangeReturnsThoughItsDepositWasMadeVoid` and the seeded `TestR18_AChangeThatWasLostWithItsDisksNeverActs`, in `histories`.
 
 **Cost.** One call at each start of that cell. Each change that a client makes to the map is logged twice at each site, which takes two more crossings of the link. Both sites keep the entries of a void change for good.
 

@@ -10,7 +10,7 @@ But the trail now ended with its release, which was not marked as refused, and `
 **Fix.** Both sites keep the entries of a change that is [void](bug-L30-lost-map-change-returns.md). If the first site's cell 0 finds one in its trail as it starts, and lacks the change, it records the refusal:
 "it was logged on disks that the site then ran without, so its earlier entry never took effect". It also forgets that the request was used, so that a repeat is not told that it has acted.
 
-**Tests.** `TestR18_TheTrailRetractsAReleaseThatNeverActed`, and the seeded test of L30, in `olddisks`.
+**Tests.** `TestR18_TheTrailRetractsAReleaseThatNeverActed`, and the seeded test of L30, in `histories`.
 
 **Cost.** The first entry stays as it was, so a reader who counts entries must take off the refusal.
 

@@ -10,6 +10,6 @@ Found by a tester of locks and holds.
 
 **Fix.** `rebuild/holds.go` is a step of the comparison, and of what a cell does before it reads alone. It takes the twin's copy too, since a cell is given a hold before it has the map.
 
-**Test.** `TestR16_ASiteThatHasCaughtUpListsASourcesHoldFromItsFirstAnswer` in `olddisks`, which fails without the fix.
+**Test.** `TestR16_ASiteThatHasCaughtUpListsASourcesHoldFromItsFirstAnswer` in `histories`, which fails without the fix.
 
 **Cost.** The holds cross the link at each start of a cell.

@@ -10,6 +10,6 @@ Found by a tester of the fix of [D42](bug-D42-parted-maps-and-cases.md).
 
 **Fix.** `CurrentFrom` replaces its map, unless the cell answered alone, or the client knows that cell or its site to have been replaced.
 
-**Test.** `TestR20_AClientListsWhatCell0ConfirmsThoughItHasSeenAHigherVersion` in `olddisks`.
+**Test.** `TestR20_AClientListsWhatCell0ConfirmsThoughItHasSeenAHigherVersion` in `histories`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by a tester of the fix of [D42](bug-D42-parted-maps-and-cases.md), which c
 
 **Fix.** A change to the map is deposited whenever it has a request. A node that is offered a newer map from another cell also tells its leader at once: the sites had disagreed until the next poll.
 
-**Test.** `TestR18_ARepeatedHoldThatWasLostWithItsDisksUndoesNoLaterRelease` in `olddisks`.
+**Test.** `TestR18_ARepeatedHoldThatWasLostWithItsDisksUndoesNoLaterRelease` in `histories`.
 
 **Cost.** A repeated hold takes as long as a first one.

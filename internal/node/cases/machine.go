@@ -96,7 +96,7 @@ func (c *Command) merge(store rsm.Writer, at *rsm.Entry, version byte) ([]byte, 
 		merged, err = sent.CloneVT(), nil
 		merged.Tentative = 0
 	case err != nil || !current || c.Request != nil && sent.Deadline != 0:
-	case sent.Deadline != 0 && (!includes(sent, merged) || !includes(merged, sent)):
+	case sent.Deadline != 0 && haveParted(merged, sent):
 		merged, closes = join(merged, sent), false
 	case closes && !includes(sent, merged): // it has not searched for all the paths
 		idle, closes = true, false

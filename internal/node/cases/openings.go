@@ -31,9 +31,21 @@ func dropPaths(c *api.Case) {
 	}
 }
 
-// join returns what a site keeps of its own record of a reference and the other's, which differ in their openings.
+// haveParted reports whether two records of a reference differ by more than a closing or a review that one has yet to hear of.
+func haveParted(a, b *api.Case) bool {
+	return !includes(a, b) || !includes(b, a) || a.Nonce != b.Nonce || !slices.Equal(a.Sources, b.Sources) ||
+		a.Closed != 0 && b.Closed != 0 && compareClosings(a, b) != 0
+}
+
+func compareClosings(a, b *api.Case) int {
+	return cmp.Or(cmp.Compare(a.Closed, b.Closed), cmp.Compare(a.ClosedBy, b.ClosedBy), cmp.Compare(a.Nonce, b.Nonce), slices.Compare(a.Sources, b.Sources))
+}
+
+// join returns what a site keeps of its own record of a reference and the other's, which have parted. Of two closings the later stays.
 func join(own, sent *api.Case) *api.Case {
-	ends := func(c, other *api.Case) bool { return c.Closed != 0 && (other.Closed != 0 || includes(c, other)) }
+	ends := func(c, other *api.Case) bool {
+		return c.Closed != 0 && (other.Closed == 0 && includes(c, other) || other.Closed != 0 && compareClosings(c, other) >= 0)
+	}
 	kept, other := own, sent
 	switch {
 	case ends(own, sent):

@@ -1,4 +1,4 @@
-package olddisks_test
+package histories_test
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package olddisks_test
+package histories_test
 
 import (
 	"testing"
@@ -364,4 +364,32 @@ func TestR17_ANodesConfigBringsBackNoPolicy(t *testing.T) {
 			require.Empty(t, set.GetPolicies())
 		}
 	})
+}
+
+func TestR16_ACaseThatBothHistoriesClosedCanBeExported(t *testing.T) {
+	for _, openedBefore := range []bool{true, false} {
+		nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+			var open *client.Case
+			opens := func() {
+				var err error
+				open, err = openCase(s, s.Client(""), "chart")
+				require.NoError(t, err)
+			}
+			closes := func() {
+				if !openedBefore {
+					opens()
+				}
+				require.NoError(t, s.Client("").CloseCase(t.Context(), open))
+			}
+			if openedBefore {
+				opens()
+			}
+			partHistories(s, closes, closes)
+			for _, name := range nodetest.SiteNames {
+				export, err := s.Client(name).ExportCase(t.Context(), open)
+				require.NoError(t, err, name)
+				require.Equal(t, "closed", export.State)
+			}
+		})
+	}
 }
