@@ -304,7 +304,7 @@ func review(ctx context.Context, to wire.Caller, change *api.CaseChange, waiting
 // OpenCasesIn returns the references of the open cases whose files a backup holds, under some paths or, with none, anywhere.
 // It needs the right to restore the backup. It gives up after a few seconds, so that a restore can go on without it.
 func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, casesPatience)
+	ctx, cancel := context.WithTimeoutCause(ctx, casesPatience, vault.Errorf(Unavailable, "the sites did not answer within %v", casesPatience))
 	defer cancel()
 	if err := c.cluster.KnowCell(ctx, id); err != nil {
 		return nil, err
