@@ -1,6 +1,6 @@
 # D52: A site's own whole disks were called short after one start without them
 
-Fixed. The marks count only new packs, and not those that a cell copies from its twin.
+Fixed. The packs that a cell copies from its twin are not counted on top of the marks.
 
 Found by a tester of the fix of [D46](bug-D46-older-disks-counted-more-packs.md), which caused it.
 
@@ -13,4 +13,6 @@ Found by a tester of the fix of [D46](bug-D46-older-disks-counted-more-packs.md)
 
 **Test.** `TestR16_ASitesOwnDisksAreWholeAfterOneStartWithoutThem` fails both ways without the fix.
 
-**Cost.** One field in that command, and one in the directory's totals. A pack that reached a site only as a copy, because the site went back while it was being stored, raises no mark there.
+**Cost.** One field in that command, and one in the directory's totals.
+
+**Attacked.** Marks that had never counted the copied packs stayed too low: [D57](bug-D57-copied-packs-raised-no-mark.md).

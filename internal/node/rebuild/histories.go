@@ -13,15 +13,31 @@ import (
 // So a log that takes over counts its packs on from the marks. Both sites share the other counts, which fall only on an
 // operator's word. The history that goes on then begins a new era, and no log of an earlier one reaches its marks.
 
-// newPacks leaves out those that the log has copied. The marks have counted them before, and the disks that it replaced have them.
-func newPacks(r rsm.Reader) uint64 {
+// packCounts returns two counts, of which a log's is the higher. One goes on from the marks, and leaves out copied packs, which
+// those may have counted before. They may not have, so the other goes on from the log's own count as it took over, with every pack.
+func packCounts(r rsm.Reader) (fromMarks, fromOwn uint64) {
 	totals := packdir.Sum(r)
-	return totals.RegisteredPacks - totals.CopiedPacks
+	return numberAt(r, earlierPacksKey) + totals.RegisteredPacks - totals.CopiedPacks, numberAt(r, ownPacksKey) + totals.RegisteredPacks
+}
+
+func packCount(r rsm.Reader) uint64 {
+	fromMarks, fromOwn := packCounts(r)
+	return max(fromMarks, fromOwn)
+}
+
+// countPacksOn has both counts go on from where the log takes over.
+func countPacksOn(store rsm.Writer, marked uint64) {
+	fromMarks, fromOwn := packCounts(store)
+	raiseNumber(store, ownPacksKey, numberAt(store, ownPacksKey)+max(fromMarks, fromOwn)-fromOwn)
+	raiseNumber(store, earlierPacksKey, numberAt(store, earlierPacksKey)+max(fromMarks, marked)-fromMarks)
 }
 
 // rise logs that the cell's era and its count of packs are no lower than these.
 func (s *Service) rise(ctx context.Context, era, packs uint64) error {
-	if has := view(s, levelOf); era <= has.Era && packs <= has.Packs {
+	if view(s, func(r rsm.Reader) bool {
+		fromMarks, fromOwn := packCounts(r)
+		return era <= numberAt(r, eraKey) && max(packs, fromMarks) <= fromOwn
+	}) {
 		return nil
 	}
 	_, err := s.Log.Propose(ctx, rsm.Rebuild, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{riseCommand}, era), packs))

@@ -33,7 +33,8 @@ var (
 	soughtKey      = []byte{byte(rsm.Rebuild), 's'}
 	pardonKey      = []byte{byte(rsm.Rebuild), 'p'}
 	eraKey         = []byte{byte(rsm.Rebuild), 'r'}
-	// earlierPacksKey holds how many packs were counted before this log's own.
+	// These hold what packCounts adds to the log's totals.
+	ownPacksKey     = []byte{byte(rsm.Rebuild), 'o'}
 	earlierPacksKey = []byte{byte(rsm.Rebuild), 'k'}
 )
 
@@ -58,7 +59,7 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	case len(command) == 1+8+8 && command[0] == riseCommand:
 		era, packs := binary.BigEndian.Uint64(command[1:]), binary.BigEndian.Uint64(command[9:])
 		raiseNumber(store, eraKey, era)
-		raiseNumber(store, earlierPacksKey, packs-min(packs, newPacks(store)))
+		countPacksOn(store, packs)
 	default:
 		return nil, vault.Errorf(vault.Invalid, "a rebuild command is not known to this program: %w", rsm.ErrNewerFormat)
 	}

@@ -77,7 +77,7 @@ func (m *Marks) level() highwater.Level {
 func levelOf(r rsm.Reader) highwater.Level {
 	backups, removed := catalog.Totals(r)
 	return highwater.Level{
-		Removed: removed, Committed: backups + removed, Packs: numberAt(r, earlierPacksKey) + newPacks(r),
+		Removed: removed, Committed: backups + removed, Packs: packCount(r),
 		Founded: established(r), Era: numberAt(r, eraKey),
 	}
 }

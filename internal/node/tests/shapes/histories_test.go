@@ -18,46 +18,93 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// East's second cell starts once with its disks unmounted, and gets them back when west is down.
-func TestR16_DisksFromBeforeACellWasRebuiltDoNotPassForTheLastCopy(t *testing.T) {
+// packCell is east's second cell, with a source whose records are in the first. So none of its marks counts a commit.
+type packCell struct {
+	*nodetest.Steered
+	machines []*nodetest.Machine
+	source   string
+	seed     uint64
+}
+
+// withPackCell gives it a history of four packs that are gone.
+func withPackCell(t *testing.T, test func(*packCell)) {
 	t.Parallel()
 	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
-		second, source, seed := s.Site(0)[config.MinCellNodes:], "a", uint64(0)
-		for s.Save("", source).Cell() != 0 { // so that no mark of the second cell counts a commit
-			source += "a"
+		c := &packCell{Steered: s, machines: s.Site(0)[config.MinCellNodes:], source: "a", seed: 100}
+		for s.Save("", c.source).Cell() != 0 {
+			c.source += "a"
 		}
-		packs := func() (count uint64) {
-			time.Sleep(time.Second)
-			s.View(second[0], func(r rsm.Reader) { count = packdir.Sum(r).Packs })
-			return count
-		}
-		addPacks := func(count uint64) (ids []client.BackupID) {
-			for wanted := packs() + count; packs() < wanted; seed++ {
-				saved, err := s.Client("").Backup(t.Context(), nodetest.Noise(100+seed, 2<<20), client.BackupOptions{Source: source})
-				require.NoError(t, err)
-				ids = append(ids, saved.ID)
-			}
-			return ids
-		}
-		for _, id := range addPacks(4) {
+		for _, id := range c.addPacks(4) {
 			_, err := s.Client("").Erase(t.Context(), id)
 			require.NoError(t, err)
 		}
 		_, err := s.Client("").GC(t.Context())
 		require.NoError(t, err)
-		s.Halt(second)
-		unmounted := swapData(s, second, nil)
-		s.Boot(second)
-		s.Healthy()
-		addPacks(1)
-
-		s.Halt(s.Site(1))
-		s.Halt(second)
-		swapData(s, second, unmounted)
-		s.BootAndSettle(second)
-		_, err = s.Client("east").Reshape(t.Context(), withNodes(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes), 1, 1, config.MinCellNodes))
-		require.ErrorContains(t, err, "could drop the last copies")
+		test(c)
 	})
+}
+
+func (c *packCell) packs() (count uint64) {
+	time.Sleep(time.Second)
+	c.View(c.machines[0], func(r rsm.Reader) { count = packdir.Sum(r).Packs })
+	return count
+}
+
+func (c *packCell) addPacks(count uint64) (ids []client.BackupID) {
+	for wanted := c.packs() + count; c.packs() < wanted; c.seed++ {
+		saved, err := c.Client("").Backup(c.T.Context(), nodetest.Noise(c.seed, 2<<20), client.BackupOptions{Source: c.source})
+		require.NoError(c.T, err)
+		ids = append(ids, saved.ID)
+	}
+	return ids
+}
+
+// rebuild has it start once with its disks unmounted, and returns those.
+func (c *packCell) rebuild() []*disktest.Disk {
+	c.Halt(c.machines)
+	unmounted := swapData(c.Steered, c.machines, nil)
+	c.Boot(c.machines)
+	c.Healthy()
+	return unmounted
+}
+
+// requireNoLastCopy gives it other data folders while west is down, and demands that west cannot be replaced.
+func (c *packCell) requireNoLastCopy(data []*disktest.Disk) {
+	c.Halt(c.Site(1))
+	c.Halt(c.machines)
+	swapData(c.Steered, c.machines, data)
+	c.BootAndSettle(c.machines)
+	change := withNodes(c.Steered, &client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes)
+	_, err := c.Client("east").Reshape(c.T.Context(), withNodes(c.Steered, change, 1, 1, config.MinCellNodes))
+	require.ErrorContains(c.T, err, "could drop the last copies")
+}
+
+func TestR16_DisksFromBeforeACellWasRebuiltDoNotPassForTheLastCopy(t *testing.T) {
+	withPackCell(t, func(c *packCell) {
+		unmounted := c.rebuild()
+		c.addPacks(1)
+		c.requireNoLastCopy(unmounted)
+	})
+}
+
+// The cell's whole machines go back, and it copies a pack. Then only its data folders go back.
+func TestR16_APackThatWasCopiedRaisesMarksThatHaveNotCountedIt(t *testing.T) {
+	for name, rebuilt := range map[string]bool{"first log": false, "rebuilt log": true} {
+		t.Run(name, func(t *testing.T) {
+			withPackCell(t, func(c *packCell) {
+				if rebuilt {
+					c.rebuild()
+				}
+				images, data := c.CopyDisks(c.machines), c.CopyDisks(c.machines)
+				c.addPacks(1)
+				c.PutBack(c.machines, images)
+				c.Boot(c.machines)
+				c.Healthy()
+				time.Sleep(nodetest.SettleTime)
+				c.requireNoLastCopy(data)
+			})
+		})
+	}
 }
 
 func TestR16_ASitesOwnDisksAreWholeAfterOneStartWithoutThem(t *testing.T) {
