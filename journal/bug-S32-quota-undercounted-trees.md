@@ -12,4 +12,4 @@ Fixed. Such a backup is bounded by the sizes of its packs, and measured if the v
 
 **Test.** `TestBackupsWithNoChargeCountMoreThanTheirFiles` fails without the fix.
 
-**Cost.** Each node reads the lists of chunks of those backups once, at the source's first commit through it, and the tables of their packs in other cells.
+**Cost.** Each node reads the lists of chunks of those backups once, at the source's first commit through it. Reading their tables in other cells too caused [S35](bug-S35-quota-needed-every-cell.md).

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -146,8 +147,26 @@ func (from *sender) foundRoom() {
 }
 
 // bound returns no less than the chunks' size. It reads tables only for packs that this replica does not list.
-func (s *Service) bound(ctx context.Context, refs refset.Set) (size uint64, err error) {
-	unlisted := refset.Set{}
+func (s *Service) bound(ctx context.Context, refs refset.Set) (uint64, error) {
+	size, unlisted := s.listedPacks(refs)
+	if len(unlisted) == 0 {
+		return size, nil
+	}
+	rest, err := s.config.Size(ctx, unlisted)
+	return size + rest, err
+}
+
+// boundHere is bound without a call, so that old backups do not make a commit wait for their cells.
+// A chunk elsewhere counts as the largest that a client cuts.
+func (s *Service) boundHere(_ context.Context, refs refset.Set) (uint64, error) {
+	size, unlisted := s.listedPacks(refs)
+	largest := uint64(s.config.Peers.Map().Settings.ChunkSize)*(chunk.MaxSize/chunk.MaxAverage) + chunk.Overhead
+	return size + uint64(unlisted.Len())*largest, nil
+}
+
+// listedPacks returns the whole size of the packs that this replica lists, and the other refs.
+func (s *Service) listedPacks(refs refset.Set) (size uint64, unlisted refset.Set) {
+	unlisted = refset.Set{}
 	s.config.Log.View(func(r rsm.Reader) {
 		for id, slots := range refs {
 			if p := packdir.Get(r, id); p != nil {
@@ -157,11 +176,7 @@ func (s *Service) bound(ctx context.Context, refs refset.Set) (size uint64, err 
 			}
 		}
 	})
-	if len(unlisted) == 0 {
-		return size, nil
-	}
-	rest, err := s.config.Size(ctx, unlisted)
-	return size + rest, err
+	return size, unlisted
 }
 
 // measure reads the sizes of what a backup adds and drops, or if its parent's whole is not known, of what it adds and keeps.

@@ -136,6 +136,25 @@ func TestBackupsWithNoChargeCountMoreThanTheirFiles(t *testing.T) {
 	require.ErrorIs(t, err, vault.Full)
 }
 
+func TestOldBackupsInACellThatIsDownHoldUpNoSourceFarUnderItsQuota(t *testing.T) {
+	l := newLaptop(t, 1000*perBackup)
+	id, away := vault.NewBackupID(0, 0, 1, 1<<40), vault.NewPackID(1, 1, 1)
+	refs := refset.Set{}
+	refs.Add(vault.Ref{Pack: away})
+	_, parts := catalog.Staged(id, 0, [][]byte{refs.Encode()})
+	l.log(&catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: &catalog.Upload{Id: id[:], Source: "laptop"}}}})
+	l.log(&catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: &catalog.Backup{Files: 1, Wraps: []*catalog.Wrap{{}, {}}}, Refs: parts}}})
+	l.config.Size = func(_ context.Context, refs refset.Set) (uint64, error) {
+		if refs[away] != nil {
+			return 0, vault.Unavailable
+		}
+		return uint64(refs.Len()) * chunkBytes, nil
+	}
+	next := vault.NewBackupID(0, 0, 1, 1<<41)
+	_, err := l.Charge(t.Context(), Backup{Upload: &catalog.Upload{Id: next[:], Source: "laptop"}, Refs: refset.Set{}})
+	require.NoError(t, err)
+}
+
 // Of each round's backups only the last is in the sum that the next round sees.
 func TestBackupsSideBySideCannotHideFromTheSumForLong(t *testing.T) {
 	const fit, round = 1000, 200

@@ -117,7 +117,7 @@ func (s *Service) measureShare(ctx context.Context, of share) (uint64, error) {
 	}
 	size := s.config.Size
 	if of.byPacks {
-		size = s.bound
+		size = s.boundHere
 	}
 	bytes, err := size(ctx, refs.Without(parentRefs))
 	if err == nil && own != nil {
