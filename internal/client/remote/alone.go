@@ -210,12 +210,13 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		mended, whole := dropRemoved(request, reply, other.removed)
 		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
 	}
-	if other.compared && other.accounted < own.Decided { // either is a part of its cell that went on alone, or on disks that were given up
-		return r.cluster.errBehind(from.Other())
-	}
 	if other.compared || other.serving && (old || unsure || other.holdsRevision > own.HoldsRevision) {
 		theirs := reply.ProtoReflect().New().Interface().(answer)
 		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, theirs) })
+		// Either is a part of its cell that went on alone, or on disks that were given up. Nodes that give no answer may only lag.
+		if err == nil && other.compared && other.accounted < own.Decided {
+			return r.cluster.errBehind(from.Other())
+		}
 		if err == nil && r.Reaches(from.Other()) {
 			reply.Reset()
 			proto.Merge(reply, theirs)

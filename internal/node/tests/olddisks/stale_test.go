@@ -1,6 +1,7 @@
 package olddisks_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -138,6 +139,24 @@ func TestR16_ASiteThatHasForgottenACaseDoesNotDenyIt(t *testing.T) {
 		for _, c := range append(someClients(s), s.Client("east")) {
 			_, err := c.Case(ctx, "never opened")
 			require.ErrorIs(t, err, client.NotFound)
+		}
+	})
+}
+
+func TestR16_AStragglerOfALostTwinStopsNoListing(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		s.Save("east", "records")
+		straggler, rest := s.Site(1)[7:], slices.Concat(s.Site(0), s.Site(1)[:7])
+		nodetest.Split(straggler, rest)
+		time.Sleep(nodetest.SettleTime)
+		newest := s.Save("east", "records")
+		s.Halt(rest)
+		s.BootAndSettle(s.Site(0))
+		for _, c := range append(someClients(s), s.Client("east")) {
+			id, err := c.Resolve(t.Context(), client.Latest, "records")
+			require.NoError(t, err)
+			require.Equal(t, newest, id)
 		}
 	})
 }
