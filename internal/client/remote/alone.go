@@ -185,14 +185,14 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		if own, err = r.askNode(ctx, s, node, method, request, reply, nil); own == nil {
 			return err
 		}
-		if other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), own.Protections...); err != nil || !other.mayBeAhead(own) {
+		if other, err = r.hearAgainst(ctx, s, node, reply, own); err != nil || !other.mayBeAhead(own) {
 			return err
 		}
 		// A cell that has not restarted is behind only if a part of it has gone on elsewhere, or its memory has gone back too.
 		// More likely the twin has moved on since the answer, which a later one shows.
 		if own, err = r.askNode(ctx, s, node, method, request, reply, other.protections[:]); own != nil {
 			decided := other.decided
-			other, err = r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), own.Protections...)
+			other, err = r.hearAgainst(ctx, s, node, reply, own)
 			other.decided = decided
 		}
 		return err
@@ -228,6 +228,20 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		return r.cluster.errBehind(from)
 	}
 	return context.Cause(ctx)
+}
+
+// hearAgainst asks the twin about an answer. Before it lets that pass for the current cell, it has it vouch for the protections
+// that any node of a restarted cell knows of, since the one that answered may have missed their marking.
+func (r Route) hearAgainst(ctx context.Context, s vault.Site, node wire.Caller, reply answer, own *api.Hearsay) (*hearsay, error) {
+	other, err := r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), own.Protections...)
+	if err != nil || own.Compared || !other.compared {
+		return other, err
+	}
+	asked, known := protectionsIn(own), r.cluster.hear(ctx, s, r.cell, new(api.BackupIDs)).protections
+	if known[0] <= asked[0] && known[1] <= asked[1] {
+		return other, nil
+	}
+	return r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), max(known[0], asked[0]), max(known[1], asked[1]))
 }
 
 // askNode also returns how far the node is, and whether it has its twin's protections, if it has marked its answer.

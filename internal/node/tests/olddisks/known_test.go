@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,5 +85,24 @@ func TestKnownBug_X4_ASiteThatRestoredWhileCutOffIsDestroyed(t *testing.T) {
 		s.BootAndSettle(s.Site(1))
 		recorded := slices.ContainsFunc(nodetest.Collect(t, s.Client("west").Audit(t.Context())), func(e *client.AuditEvent) bool { return e.Action == "restore" })
 		knowntest.Expect(t, recorded, "each restore is in the audit trail at both sites")
+	})
+}
+
+func TestKnownBug_L47_OldImagesHideASourcesHoldFromAFewNodesOfTheTwin(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, few := t.Context(), slices.Clone(s.Site(1)[:2])
+		s.Save("east", "records")
+		restartCutOff(s, func() {
+			_, err := s.Client("").HoldSources(ctx, "records", "court", "an order")
+			require.NoError(t, err)
+			time.Sleep(nodetest.SettleTime)
+		})
+		s.Halt(s.Site(1))
+		s.Prepare(few)
+		nodetest.Split(s.Site(0), few)
+		s.Run(few)
+		time.Sleep(nodetest.SettleTime)
+		holds, err := s.Client("east").SourceHolds(ctx)
+		knowntest.Expect(t, err != nil || len(holds) == 1, "no answer hides a hold that nodes within the client's reach have")
 	})
 }
