@@ -155,8 +155,20 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D42 | [After both sites went back, a returning map lifted a hold, and a returning case stayed at one site](bug-D42-parted-maps-and-cases.md) | Fixed |
 | D43 | [A lawful replacement was refused just after nodes had come back](bug-D43-replace-refused-on-old-count.md) | Fixed |
 | D44 | [Old disks that lacked only locks, holds or cases passed the marks](bug-D44-marks-miss-locks.md) | Fixed |
+| D45 | [`site accept-old` exited 5, and had opened some cells](bug-D45-accept-old-acted-in-part.md) | Fixed |
 | D46 | [A rebuilt cell's older disks passed the marks by their higher count of packs](bug-D46-older-disks-counted-more-packs.md) | Fixed |
 | D47 | [Disks of a history that had been given up passed the marks, and restored an erased backup](bug-D47-given-up-history-passed-the-marks.md) | Fixed |
+| D48 | [A twin's node with a longer log of an old history hid another's erasure](bug-D48-longer-old-log-hid-a-witness.md) | Fixed |
+| D49 | [A site that woke from suspension thought itself in touch with its twin](bug-D49-suspended-site-thought-itself-in-touch.md) | Fixed |
+| D50 | [A node's config brought back a removed policy, and backups expired](bug-D50-config-brought-back-a-policy.md) | Fixed |
+| D51 | [Given-up disks and an old copy of the present history passed the marks together](bug-D51-two-histories-added-up.md) | Fixed |
+| D52 | [A site's own whole disks were called short after one start without them](bug-D52-own-disks-called-short.md) | Fixed |
+| D53 | [Formats changed their meaning and kept their versions](bug-D53-versions-not-raised.md) | Fixed |
+| D54 | [A lock that was acknowledged as the link failed was never marked](bug-D54-lock-acknowledged-unmarked.md) | Fixed |
+| D55 | [Beside a twin that had restarted, an old site listed a backup without its lock](bug-D55-restarted-twin-vouched-for-no-lock.md) | Fixed |
+| D56 | [A passing error at a start let repair destroy a node's pieces of a missing chunk](bug-D56-repair-beside-an-unread-file.md) | Fixed |
+| D57 | [Packs that a cell had copied raised no mark, so a replacement dropped their last copies](bug-D57-copied-packs-raised-no-mark.md) | Fixed |
+| D58 | [A restarted node that had missed a lock's marking let a rival life pass for current](bug-D58-unmarked-node-trusted-a-rival.md) | Fixed |
 
 ### Two whole copies, and space
 
@@ -195,6 +207,8 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S31 | [One source at its quota blocked other sources' large backups](bug-S31-one-quota-blocks-all-backups.md) | Fixed |
 | S32 | [A backup with no recorded charge counted as its logical size, so the next passed the quota](bug-S32-quota-undercounted-trees.md) | Fixed |
 | S33 | [With three pieces and a silent node at each site, the sites never pooled them](bug-S33-sites-waited-for-their-fourth-piece.md) | Fixed |
+| S34 | [After a passing error at a start, sound shards stayed unreadable for ten minutes](bug-S34-start-outlasted-its-error.md) | Fixed |
+| S35 | [A source far under its quota could not back up while a cell of packs was down](bug-S35-quota-needed-every-cell.md) | Fixed |
 
 ### Locks, refusals, erasure, retention and listings
 
@@ -241,6 +255,12 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L39 | [Fast clocks ended a running backup whose parent was erased](bug-L39-fast-clocks-ended-an-upload.md) | Fixed |
 | L40 | [A site that had just caught up listed backups without the hold on their source](bug-L40-caught-up-site-omits-source-hold.md) | Fixed |
 | L41 | [With two catalog cells, `list` was out of order after one backup under a fast clock](bug-L41-listing-out-of-order.md) | Fixed |
+| L42 | [The twin lists a backup whose removal is in doubt, and cannot restore it](bug-L42-row-in-doubt-does-not-restore.md) | Open |
+| L43 | [Merging two maps dropped a policy's removal, and backups expired](bug-L43-merge-dropped-a-policys-removal.md) | Fixed |
+| L44 | [After both sites went back, a client listed policies and quotas from its cache](bug-L44-client-listed-a-lost-map.md) | Fixed |
+| L45 | [A repeated hold that exited 5 undid a later release](bug-L45-repeated-hold-undid-a-release.md) | Fixed |
+| L46 | [A case that two histories had closed could never be exported](bug-L46-case-closed-twice-had-no-export.md) | Fixed |
+| L47 | [A site on old images hides a hold on a source from a client that reaches a few nodes of the twin](bug-L47-old-images-hide-a-sources-hold.md) | Open |
 
 ### The user's files
 
@@ -310,6 +330,11 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C62 | [A dry run missed the attributes of symlinks and special files](bug-C62-dry-run-misses-special-files-attributes.md) | Fixed |
 | C63 | [A file that was longer than its stated size was cut, with no error](bug-C63-file-cut-to-its-size.md) | Fixed |
 | C64 | [A file on tmpfs that was written through a memory map while it was read was not marked as torn](bug-C64-mapped-write-in-memory-not-torn.md) | Fixed |
+| C65 | [A resume after a kill in the final renames parted hard links](bug-C65-resume-parted-hard-links.md) | Fixed |
+| C66 | [A cut-off `restore --tar > FILE` passed for whole](bug-C66-cut-tar-file-reads-as-whole.md) | Fixed |
+| C67 | [A lost terminal still committed a cut-off stream](bug-C67-hang-up-still-cut-a-dump.md) | Fixed |
+| C68 | [A read-only overlay over a twin volume was saved with the other's bytes](bug-C68-read-only-overlay-over-a-twin.md) | Fixed |
+| C69 | [A folder that returned after a stop had lost its metadata](bug-C69-rehoused-folders-lost-metadata.md) | Fixed |
 
 ### Access, and requests from a faulty client
 
@@ -371,6 +396,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | P16 | [A change was refused for good while the twin held a slow election](bug-P16-change-refused-during-slow-election.md) | Fixed |
 | P17 | [A leader handed over although all disks were equally slow](bug-P17-leader-blamed-when-all-are-slow.md) | Fixed |
 | P18 | [A stray map passed for the current one](bug-P18-stray-map-passed-for-current.md) | Fixed |
+| P19 | [One stale node of a lost site stopped every listing at the other](bug-P19-straggler-stopped-listings.md) | Fixed |
 
 ### Status, reports and tests
 

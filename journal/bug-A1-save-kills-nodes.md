@@ -2,6 +2,8 @@
 
 Fixed. Such a Save is refused, and a panic in work for one client fails that client alone.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A Save with a chunk's key and without the chunk ended the node with `index out of range`. The client repeated it at the
 next node, and so killed five of eight.
 

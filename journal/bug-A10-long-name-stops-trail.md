@@ -2,6 +2,8 @@
 
 Fixed. The name to revoke is checked, and every text of an event is cut at 64 KiB.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 Revoking a name of almost 1 MiB made an entry that no command could carry to the twin. It and all later ones stayed uncopied.

@@ -2,6 +2,8 @@
 
 Fixed. `check` reads each node of extents once, and a case makes the readings of a path one at a time.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A file that repeats a chunk 2^52 times through four nodes, beside a wrong key, kept `check --read-data` from ever answering. A manifest

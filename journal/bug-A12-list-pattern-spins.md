@@ -2,6 +2,8 @@
 
 Fixed. A pattern of sources may stand for 256 patterns, like one of paths.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 Four groups of 250 commas were four billion tries for each backup.

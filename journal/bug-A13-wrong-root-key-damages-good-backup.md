@@ -2,6 +2,8 @@
 
 Fixed. A slot without a name counts as spoilt only if a tree's own pointer fails to open it.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A faulty client listed its parent's root as a file's chunk, under a wrong key. `check --read-data` then logged that root as spoilt at both sites, and marked the sound parent damaged.

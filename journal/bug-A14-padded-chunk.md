@@ -2,6 +2,8 @@
 
 Fixed. A gateway refuses a chunk that is larger than sealing can make it.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A client stored 200 bytes as 4 MB, with a skippable zstd frame. Another source's backup of those 200 bytes was refused as over its quota of 1 MiB.

@@ -2,6 +2,8 @@
 
 Fixed. Log entries and records are counted, the logs hold parallel commits to the quota, and a source's repeated restores and renewals share entries of the audit trail.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 Under a quota of 1 MiB, 20 Begins with an unknown field put 155 MiB on a site's disks, and 255 backups with large labels 122 MiB. Twelve backups at once committed 6 MiB under a quota of 4.

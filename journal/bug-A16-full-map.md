@@ -2,6 +2,8 @@
 
 Fixed. A change to the map may take 6 MiB, which holds all of its parts at their limits.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 After 63 policies of long patterns, a revocation failed with "a command of 1048608 bytes is past the limit".

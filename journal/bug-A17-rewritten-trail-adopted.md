@@ -2,6 +2,8 @@
 
 Fixed. `audit verify` fails on an edit, a cut or a gap, and on entries that were added to the twin's copy, before a restart and after it.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 West's copy of east's trail was edited and its chain mended. At its next start east took that copy and put its own entries after it, and `audit verify` passed. An edit on one node was found in 7 runs of 44.

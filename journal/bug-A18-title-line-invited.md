@@ -2,6 +2,8 @@
 
 Fixed. `--names` refuses a first name with a space in it, unless it is in double quotes.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** A list that began with `Tibafo report` made a token for a machine of that name.
 
 **Cause.** Only known headings were refused, and names may have spaces.

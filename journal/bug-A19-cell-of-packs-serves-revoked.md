@@ -2,6 +2,8 @@
 
 Fixed. Such a cell's nodes ask a cell 0 for the map before each client's call.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `revoke` exited 0 while such a cell had yet to hear of it. The revoked administrator then had one of its nodes issue a new administrator's credential.
 
 **Cause.** A revocation waits only for the catalog cells, and a node's lease on the map came from its own cell. Any node passes a change on to cell 0.

@@ -2,6 +2,8 @@
 
 Fixed. A survey now holds one inner node a level and the leaves that it is reading, and refuses a made-up ref before it keeps one.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A tree of 197 KiB, whose inner nodes shared their children, took a node from 51 MiB to 4.4 GB before it was refused. One with its paths

@@ -2,6 +2,8 @@
 
 Fixed. A hard link that was seen in one source counts in another only for a file that begins with the same bytes.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** A machine saved a case's path as a hard link of `/srv/ledger`, with the size and time of another source's file of that name. That source's backups were then `due`, and `case redact` would have removed the file.
 
 **Cause.** A case knew a link by its path, size and time, all of which are a client's word.

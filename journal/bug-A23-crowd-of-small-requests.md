@@ -2,6 +2,8 @@
 
 Fixed. Calls that are small to send and large to answer take turns, eight of a credential's at a time.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** A thousand `find` calls at once, over a backup of 40,000 files, took a real node from 53 to 2,271 MiB. As many commits of 200 bytes, whose root opens to 4 MiB, took 2,169.
 A node lets in sixteen times as many calls.
 

@@ -2,6 +2,8 @@
 
 Fixed. All tries of an issue give certificates of one date, so a late copy cannot move a credential past its revocation.
 
+**Who found it.** A developer who ran the simulation and the history check.
+
 **How it showed.** In the [wider simulation](wider-simulation.md) (`cuts` 192007, `late` 193002), the network held up the first try of `credential issue`, and then the answer to `revoke`.
 The copy arrived between the revocation's two tries. The client was told that no credential had that name, though it was revoked.
 

@@ -2,6 +2,8 @@
 
 Partly fixed. Old or empty data disks no longer end it; a site that is replaced still does, and no fix of that keeps [A4](bug-A4-recovery-credential-returns.md) fixed.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** In the recorded check (seeds 6003 and 6004), a recovery credential was denied within its life, after its site had gone back to old disks.
 
 **Cause.** The site's marks showed that its log had lost changes to these credentials. It could not tell which, so it ended them all.

@@ -2,6 +2,8 @@
 
 Fixed. A client's request is weighed before it is decoded, and charged for what it will take.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 Four commits of 15 MiB, all empty `Mount`s, took a node from 47 to 2,274 MiB. The budget would have let in 17 times as many.

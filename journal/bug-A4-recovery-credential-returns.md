@@ -2,6 +2,8 @@
 
 Partly fixed. Its end reaches the twin, and a site that has forgotten a change to its recovery credentials ends them, unless its marks went back too and the twin never heard.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A recovery credential was revoked, or ran out. Its site then started on older disks, or was replaced, and became healthy. The credential restored backups again.

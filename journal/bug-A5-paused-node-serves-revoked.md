@@ -2,6 +2,8 @@
 
 Fixed. A node relies on its map for one second after most of its voters have shown it theirs, and a revocation waits that long for a node that it cannot reach.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 Two nodes stood still during a revocation. Clients that began after it was acknowledged got listings from them as they went on.

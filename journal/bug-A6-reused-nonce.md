@@ -2,6 +2,8 @@
 
 Fixed. A change and its audit entry are one entry of the log, and a request's ID serves one caller and one change.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A release of a hold on a source carried the nonce of an earlier `case open`. It was done, and not recorded. A hold that carried an earlier hold's nonce was recorded and answered as done, but not placed.

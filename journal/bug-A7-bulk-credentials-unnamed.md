@@ -2,6 +2,8 @@
 
 Fixed. The trail names each one with its serial, 81 to an entry.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 An administrator invited a new laptop and an existing database in one command, and read the database's backups with the second token. The trail said "and 1 more sources".

@@ -2,6 +2,8 @@
 
 Fixed. Both sites sign an export, and a file that can be read in two ways is refused.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 It exited 0 for an open case edited into a closed one, for a receipt whose signed values had moved to keys in capitals, and for an unsigned receipt with a true one inside.

@@ -2,6 +2,8 @@
 
 Fixed. A read of chunks is recorded once for each credential, backup and site, unless its restore has been.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A program took a backup's root from Hello, and fetched its tree and files without opening it.

@@ -2,6 +2,8 @@
 
 Fixed. A destination that does not fit the backup's top is refused before anything changes, and the folder that was probably meant is named.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The manual's step `{to: /, paths: [/home]}`, with `delete`, met a backup of `/home` alone. `/etc` and `/var` were deleted, the homes landed in `/`, and the exit code was 0.
 
 **Cause.** An absolute path at or above the top means the whole backup, and the destination stands for the top. Nothing compared the two.

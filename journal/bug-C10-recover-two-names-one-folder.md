@@ -2,6 +2,8 @@
 
 Fixed. Destinations are compared by where they lead.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** With `srv -> data`, a step into `srv` with `delete` removed the source in `data/records`, and both were listed as restored.
 
 **Cause.** Destinations were compared as text.

@@ -2,6 +2,8 @@
 
 Fixed. The staging keeps only what the present try has finished.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A restore was stopped in a large file, and the part of the tree that lists it was then lost. The resume renamed the stump over the user's copy.
 
 **Cause.** The renames moved all that the staging held, and the resume never came to that file.

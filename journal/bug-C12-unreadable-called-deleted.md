@@ -2,6 +2,8 @@
 
 Fixed. A file counts as deleted only once its folder no longer lists it.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** On a read-only ext4 with a damaged folder index, 220 of 382 files were "vanished", with exit 0, every night. A share that cannot spell a name gives the same error.
 
 **Cause.** Every `ENOENT` was taken for a deletion, even from a read.

@@ -2,6 +2,8 @@
 
 Fixed. Such files are read in every backup.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** On exFAT, a container was edited and its modification time put back, as encryption tools do. The next backup exited 0 with the old bytes.
 
 **Cause.** The volume shows another time in place of the change time, so two of the four stamps were one.

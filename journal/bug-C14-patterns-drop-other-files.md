@@ -2,6 +2,8 @@
 
 Fixed. Bytes that are not UTF-8 match only themselves, and a last `/**` is about a folder.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** One folder's name in Windows-1251, with `/*`, also emptied every other of its length. `build/**` also dropped a plain file `bin/build`. There was no note.
 
 **Cause.** The matching library compares letters, and reads each stray byte as the same one. And it lets `/**` match nothing.

@@ -2,6 +2,8 @@
 
 Fixed. The recipe stays on the base backup's timeline.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A database was recovered by the manual to a moment that proved too early, and then to a later one. PostgreSQL reported success, and lacked the rows in between.
 
 **Cause.** The recipe left `recovery_target_timeline` at `latest`, so the second try followed the timeline that the first had archived.

@@ -2,6 +2,8 @@
 
 Fixed. A source is passed over only if its place has some of the backup's names.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The database's new volume was mounted between two runs. The second said "restored earlier" of a folder that held only `lost+found`.
 
 **Cause.** The journal was trusted if the folder had any entry, or could not be read.

@@ -2,6 +2,8 @@
 
 Fixed. A pattern in a plan means its matches, and a source of just that name too.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After one backup under the name `web*`, the step `sources: 'web*'` restored only that, with exit 0.
 
 **Cause.** The plan used the rule of `list`, that a name beats a pattern.

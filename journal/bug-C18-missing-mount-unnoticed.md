@@ -2,6 +2,8 @@
 
 Fixed. Any number of mounts is noticed, also after streams and backups of other paths: see [C43](bug-C43-mounts-forgotten-after-stream.md).
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** One of 300 home volumes was missing, or a share after one stream of the same source, and the backup exited 0.
 
 **Cause.** Only 8 KiB of mounts were recorded, in silence. A stream recorded none, and a backup of other paths only its own.

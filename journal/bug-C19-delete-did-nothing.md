@@ -2,6 +2,8 @@
 
 Fixed. No error is taken for "not in the backup", and a folder that cannot be listed is opened or named.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After a passing outage, a rollback to a redacted copy spared everything. Without root, a folder with no read bit was passed over in silence.
 
 **Cause.** The errors of a look-up and of opening a folder were dropped.

@@ -2,6 +2,8 @@
 
 Fixed. A file's stamps are saved only where they prove that it has not changed since it was read.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A backup read a file during one `write()`, and saved half old and half new bytes. The file's stamps never moved again, so every later backup inherited the mix, with exit 0.
 One direct write of 400 MiB to ext4 did it six times of six.
 

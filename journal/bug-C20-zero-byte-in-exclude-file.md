@@ -2,6 +2,8 @@
 
 Fixed. A byte order mark decides the encoding, and any other file with a zero byte is refused.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A UTF-8 file to which PowerShell had added, or a list from `find -print0`, was read as UTF-16. No pattern worked, nothing was said, and what was to stay out was saved.
 
 **Cause.** Any zero byte was taken as a sign of UTF-16 with no mark.

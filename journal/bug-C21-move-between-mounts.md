@@ -2,6 +2,8 @@
 
 Fixed. Such a file is named, with exit 7.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `mv` from a mount ahead of the walk to a folder behind it lost the file, with exit 0.
 
 **Cause.** The move makes a new file, which was taken for one made after the backup began.

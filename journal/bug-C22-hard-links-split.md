@@ -2,6 +2,8 @@
 
 Fixed. Names with the same bytes stay one file, and a name that was written in between is torn.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A third link, made during the backup, parted the other two with no note.
 
 **Cause.** A restore knows a file's names by their change time too, since an inode may be changed or reused between two readings.

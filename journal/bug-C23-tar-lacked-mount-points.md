@@ -2,6 +2,8 @@
 
 Fixed. An archive has every folder, and attributes that do not fit cost only themselves.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A system saved with `--one-file-system` came out of tar with no `/proc`. One file with nearly 1 MiB of attributes made the whole archive fail.
 
 **Cause.** All implied folders were passed over, and not only the top. Package `tar` writes at most 1 MiB of records for an entry.

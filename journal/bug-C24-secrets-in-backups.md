@@ -2,6 +2,8 @@
 
 Fixed. A file that is no longer named is judged again, and key shards are found behind any number of zeros.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A credential that was named once was in every later backup of its folder. A file of key shards that began with free slots or a hole was saved.
 
 **Cause.** Only a reading judges a file, and only by its first bytes.

@@ -2,6 +2,8 @@
 
 Fixed. A file for whose size there is no room is named, with exit 7.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After `truncate -s 5E`, or three files of 3 EiB, no backup was made of anything.
 
 **Cause.** The tree and the gateway refused the size, and that failed the whole backup.

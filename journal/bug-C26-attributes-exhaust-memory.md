@@ -2,6 +2,8 @@
 
 Fixed. The attributes of files and of folders count against budgets, in a backup and in a restore.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** 16,000 files with 60 KB each took 1,017 MB to back up, and 636 MB to restore. They now take 240 and 251 MB.
 
 **Cause.** A backup weighed a file before its attributes were read, and a restore counted only records.

@@ -2,6 +2,8 @@
 
 Fixed. In a skipped folder, the way to a named path is only a way.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** With `--exclude-caches`, naming one file deep in a cache saved all that lay beside it.
 
 **Cause.** The folders on the way were described as if the cache had listed them, and so were listed in turn.

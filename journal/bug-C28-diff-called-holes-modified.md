@@ -2,6 +2,8 @@
 
 Fixed. Where holes lie differently, `diff` compares the bytes.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After `fallocate --dig-holes`, `diff` listed a file as `modified`.
 
 **Cause.** Files were compared by their chunks alone.

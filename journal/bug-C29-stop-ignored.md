@@ -2,6 +2,8 @@
 
 Fixed. One signal ends a command whose output is not read, but on Windows, and `Client.Close` ends running calls.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `cat` and `ls` still ran a minute after SIGTERM. A backup of a silent stream outlived `Close`, and other calls went on trying for seconds.
 
 **Cause.** A waiting write sees no context. `Close` only closed connections, which looks like any outage.

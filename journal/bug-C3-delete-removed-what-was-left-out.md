@@ -2,6 +2,8 @@
 
 Fixed. A rollback spares all that the record of the backup may stand for, also inside a folder that it replaces, and a redacted copy keeps that record.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `--delete` removed a skipped credential and caches under a named path, an excluded key in a folder that a link replaced, and an excluded database after a redaction. Each time the exit code was 0.
 
 **Cause.** The record let a folder stand for all under it, but its reader stopped climbing at a named path. Replacing a folder asked nobody. A redaction dropped the record.

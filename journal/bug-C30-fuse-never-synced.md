@@ -2,6 +2,8 @@
 
 Fixed. Only file systems on which `syncfs` is known to work are synced as a whole.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After exit 0 and a power cut, 236 of 300 files on bindfs were empty.
 
 **Cause.** Past 64 entries the restore counted on `syncfs`, which Linux answers for FUSE without asking the program.

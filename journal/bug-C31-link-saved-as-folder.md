@@ -2,6 +2,8 @@
 
 Fixed. A link that is saved as a folder is recorded as left out, and in older backups such a folder is doubted.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `backup srv srv/data/db`, where `data` was a link, saved `data` as a folder that held only `db`, with no note. The link was later replaced by the folder that it led to. `--delete` then removed all else in it, which no backup had, with exit 0.
 
 **Cause.** Whatever stood on the way to a named path gave way to that path's folder in silence, even an error of its `lstat`. The record then spoke for all of the folder.

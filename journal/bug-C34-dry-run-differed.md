@@ -2,6 +2,8 @@
 
 Fixed. It lists changes to hard links, and foresees mounted files and folders that may not be written to.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** It listed nothing where the real run joined or parted names. It exited 0 for a file that is mounted, as `/etc/resolv.conf` is in a container, and for a read-only mount, where the real run exits 1. And a folder with a socket in it gave way to a file, though `--delete` spares sockets.
 
 **Cause.** It compared one name at a time, and never asked for permission.

@@ -2,6 +2,8 @@
 
 Fixed. A backup records the names in its ACLs.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** An ACL named an account that owned no restored file. On a machine with other numbers it kept the old one, with no note.
 
 **Cause.** An ACL holds only numbers, and names were known only of owners.

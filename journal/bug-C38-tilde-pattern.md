@@ -2,6 +2,8 @@
 
 Fixed. `~name/` with only wildcards after it is a folder of that name.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `~backup/` and `~mail/*` left out `/var/backups` and `/var/mail`, with no note.
 
 **Cause.** Any `~name/` was taken for that account's home, and Debian has accounts with such names.

@@ -2,6 +2,8 @@
 
 Fixed. No file is cut before its first byte. The bug came with the fix of [C26](bug-C26-attributes-exhaust-memory.md), and was never released.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** A new test of folders' attributes hung within six runs, with two workers each waiting for the other. The restore went on renewing its lease.
 
 **Cause.** If a file's attributes filled a batch, that batch ended with an empty part of the file. The next began with a part from byte 0 to the end, which the stager takes for a file that no other worker makes.

@@ -2,6 +2,8 @@
 
 Fixed. Backups skip a restore's hidden folders, and a restore refuses a backup that was made of its own unfinished work.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A restore of `latest` to a new disk was interrupted. The nightly backup saved the folder, which held only the hidden one. The same restore command then chose that backup, exited 0, and brought back nothing.
 
 **Cause.** The walk knew nothing of a restore's folders. That also put one backup's plain data into another, under a path that no erasure case names.

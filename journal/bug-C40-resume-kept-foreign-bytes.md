@@ -2,6 +2,8 @@
 
 Fixed. A resume builds only on a staged file that writing its missing chunks makes right.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `--overwrite` placed a folder, a program wrote to its files, and Ctrl-C had the merge take it out again. The resume then placed a file with the program's bytes at its end, in a hole, or in place of none, and counted it as restored.
 It also wrote through a hard link to a file outside, and changed the mode of what a new symlink led to.
 

@@ -2,6 +2,8 @@
 
 Partly fixed. What was changed or is open for writing stays and is named, and a later write into a folder that was taken back fails; one to an open file is still lost if no call shows its writer, as on another machine.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** A restore placed a file or a folder, a program wrote to it, and Ctrl-C, an outage or a full disk had the restore take it back. The resume, or the removal of the hidden folder, then dropped the writes in silence. Release 0.4.0 took nothing back under `--overwrite`.
 Also, if taking back failed, the hidden folder could be removed with the user's old file in it.
 

@@ -2,6 +2,8 @@
 
 Partly fixed. A kill during the renames is resumed with volumes mounted too; after one at the very end nothing is lost or wrong, and `--overwrite` finishes it without fetching anything.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** By reading. A restore that is killed after it has removed its hidden folder leaves a `DEST` that is not empty, so the same command exits 1. So did a kill during the renames, if volumes are mounted in `DEST`.
 
 **Why the first cannot be fixed.** A restore must leave nothing of its own in `DEST`, and must refuse a `DEST` that is not empty, even one that it has just filled. Killed just before its exit, it leaves what a finished one does. A mark kept elsewhere has to go before the exit too, which only moves the moment.

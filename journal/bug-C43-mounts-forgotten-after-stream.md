@@ -2,6 +2,8 @@
 
 Fixed. The mounts for which a manifest has no room are summed up in it, and a sum that the mounts of the day do not explain makes the backup incomplete.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** With 2,400 mounts, a backup, a stream of the same source, and the last mount gone, the next backup exited 0.
 
 **Cause.** [C18](bug-C18-missing-mount-unnoticed.md) finds such mounts in the last backup's tree. A stream has no such tree, and carried on only the manifest's paths and 2,048 digests.

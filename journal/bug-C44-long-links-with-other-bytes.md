@@ -2,6 +2,8 @@
 
 Fixed. Long files without a change time are linked only if their chunks are equal.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** Two files of over 1,024 chunks had one inode number, size and modification time, as on two branches of a union, and other bytes. The restore and `--tar` gave both names the first one's, with exit 0.
 
 **Cause.** The fix of [C32](bug-C32-links-with-other-bytes.md) compared only the extents that an entry holds itself. For the same reason a backup gave the second of two such files the first one's change time.

@@ -2,6 +2,8 @@
 
 Fixed. A restore goes by how a folder lists a name, and not by whether it can be opened.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** On exFAT, `--delete` removed `DOCS` after restoring `Docs` into it. A resume wrote `MARK.h` and `mark.h` into one file. A second try with `--overwrite` exited 0 with one of the two.
 
 **Cause.** Another spelling was known only by its inode number, and FUSE gives each spelling its own. A resume opened staged files without `O_EXCL`. A file that was kept in place never met its twin in the staging.

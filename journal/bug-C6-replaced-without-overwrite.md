@@ -2,6 +2,8 @@
 
 Fixed. Without `--overwrite`, no rename replaces anything.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A file saved in the destination while the restore ran, and files in `.snapshot`, were replaced with exit 0.
 
 **Cause.** The destination was judged once, at the start, and a plain rename put the entries in place.

@@ -2,6 +2,8 @@
 
 Fixed. A locked staging is never removed, and a restore counts its staging before it places it.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** On exFAT, a second restore into one folder made the first exit 0 with files missing.
 
 **Cause.** A staging that was not private was removed before its lock was tried, and `--delete` spared only private ones. Nothing checked that what was staged was still there.

@@ -2,6 +2,8 @@
 
 Fixed. A link that the backup may have followed, or that leads to a chosen path, stays and is named, with exit 1.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After `backup /etc /lib/systemd`, a rollback of the unchanged tree made `/lib` a folder that held only `systemd`.
 
 **Cause.** A backup follows links at and on the way to its named paths, and saves them as plain folders or files. The restore replaced whatever stood there.

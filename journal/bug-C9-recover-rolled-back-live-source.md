@@ -2,6 +2,8 @@
 
 Fixed. A source that an unfinished recovery has brought back is restored again only if its place is empty, or with `--restart`.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** One source was back and in use while another kept failing. A run every second day, or a later `at` that chose the same backup, deleted the first one's new files.
 
 **Cause.** The journal's age was that of its last news. A source was known only by a hash of its whole step, and only to the run with the same plan and `--only`.

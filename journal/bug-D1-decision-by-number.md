@@ -2,6 +2,8 @@
 
 Fixed. Intents have names, both sites keep them with the outcome, and only an equal name settles or repeats a decision.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 - East died with an erasure logged as number 2, started on empty disks, and a lock for seven years became number 2. When the real disks

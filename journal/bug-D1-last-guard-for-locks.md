@@ -2,6 +2,8 @@
 
 Fixed. A site whose own record has a later lock in force keeps the key and the data, raises an alarm, and `reinstate` gives the backup back.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Once one site had a tombstone, for whatever reason, the other adopted it at its next start and destroyed the last copy.
 That needs no bug at all: both sites go back to images from before a lock, the backup is erased, and one site's own disks return.
 

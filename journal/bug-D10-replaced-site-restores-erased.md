@@ -2,6 +2,8 @@
 
 Fixed. A node that is out of touch with its twin has the client check each answer and each lease with the other site.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The link was cut, east was replaced, and a backup was erased. A client with the old map restored it from the old east, though it reached every node.
 
 **Cause.** Only a cell that had restarted marked its answers as given alone. Lease renewals were never marked.

@@ -2,6 +2,8 @@
 
 Fixed. The client takes the current site's answer whenever it reaches it, and an answer that is known to be old exits 5.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** East started on old disks with the link cut, and clients reached both sites. About half of all commands restored Monday's backup as the latest,
 listed 6 of 24, or exited 4 for a saved WAL segment, which PostgreSQL takes for the end of its log.
 

@@ -2,6 +2,8 @@
 
 Fixed. A cell is unfinished only while a backup needs something that it has yet to copy.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 East restarted, and noted that it lacked a pack which it had reclaimed and west had not. West was then destroyed. East restored every backup, yet
 `site replace west` was refused for ever. If west came back with empty disks, each site waited for the other.

@@ -2,6 +2,8 @@
 
 Fixed. `node replace`, `cell replace` and `site replace` all work while a new cell has yet to start.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After `cell add`, one host never started, or a site was lost before its half ran. No command could end that: cleanup and `check` waited for ever, and with a site lost no backup could commit again.
 
 **Cause.** A replacement demanded a complete twin, and a new half becomes that only beside the other half. A cell's first start needs every member, and only its own leader dropped one that was leaving.

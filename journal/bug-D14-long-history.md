@@ -2,6 +2,8 @@
 
 Fixed. A backup's requests and audit events are now copied in commands of bounded size.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After 500 holds and releases with reasons of 1,000 bytes, a home on empty disks said "a command of 1097444 bytes is past the limit"
 at every try, and never opened. No backup could be made at either site, and erasing the backup did not help.
 

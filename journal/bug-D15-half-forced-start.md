@@ -2,6 +2,8 @@
 
 Fixed. A forced start is now an ordinary new life with a lower bar, and leaves nothing on disk that others wait for.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The operator forced the first of four voters, and then the other nodes returned. All eight were up on sound disks, and nothing restored, even with every node forced.
 
 **Cause.** The forced node stored a term of the next era. The others waited for that era to get a leader, and the flag worked only while too few answered.

@@ -2,6 +2,8 @@
 
 Fixed. A site that has copied a tombstone destroys its own shards before it vouches for the erasure.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Simulation seed 547. The twin finished an erasure, and the home went back before it had. The client's repeat got exit 0 and a receipt,
 while six nodes of the home were still starting, with their shards.
 

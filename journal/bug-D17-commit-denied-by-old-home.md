@@ -2,6 +2,8 @@
 
 Fixed. A cell that is alone answers no commit and no abort, so the client exits 6.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The twin decided a commit, and the home came back on old disks with the link down. The client exited 5, and the locked backup was then listed at both sites.
 
 **Cause.** Such a cell served every call but those marked as needing the twin, and `Commit` and `Abort` were not marked.

@@ -2,6 +2,8 @@
 
 Fixed. It lists such a backup as `copying`, or as `unconfirmed` if its commit was never confirmed.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** An emptied east listed a backup as committed before it had its key or packs. With west lost just then, the restore exited 5.
 A twin that caught up during a commit listed that as committed too, although it was never saved.
 

@@ -2,6 +2,8 @@
 
 Fixed. Four voters with their logs begin a life if every node of the cell has answered.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Three nodes were replaced, and the cell went back to disks from before that. Every node ran, and `status` said to start more.
 
 **Cause.** The old roster named three voters that had left the map. The poll wanted five of the seven, and the cell gave up its history only below four.

@@ -2,6 +2,8 @@
 
 Fixed. Only sure voters count, each new life compares itself with its twin, and a client checks a life that is cut off against the twin.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** One voter was paused while the others accepted a lock and an erasure, and then went back to older disks. The cell was healthy at once. It
 restored the erased backup, and let the locked one be erased. One old disk and one empty one were enough, with two more voters down.
 

@@ -2,6 +2,8 @@
 
 Fixed. The voters copy the learner's state, and begin a life from that.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The twin was gone, the seven voters had old disks, and the eighth node had its own. No leader was elected, with or without a forced start.
 
 **Cause.** No vote went to a log behind what the learner had committed. No voter could reach that, and only the twin could let the learner drop it.

@@ -2,6 +2,8 @@
 
 Fixed. A node refuses another's folder before it writes, and new hardware may not overlap a node's folder.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The configs of a second `init` started on the first cluster's disks. They were healthy, listed its backups and could open none. And `cell add`, run twice with one
 file, made a cell that cannot be removed on the folders of another.
 

@@ -2,6 +2,8 @@
 
 Fixed. A client writes the cluster's nodes into its config once that lists one which is gone.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After both sites had had new hardware, a machine whose cache was deleted got exit 5 from a healthy cluster, until it enrolled again.
 
 **Cause.** A newer map went only into the cache. The config got one at its renewal, every 180 days.

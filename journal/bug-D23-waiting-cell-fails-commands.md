@@ -2,6 +2,8 @@
 
 Fixed. A client that needs the map falls back to cells that serve.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After `cell add`, with one of the new nodes not yet running, two in five `credential issue` exited 5.
 
 **Cause.** The client asked the first node that connected for the map. If that refused, it asked the same cell again.

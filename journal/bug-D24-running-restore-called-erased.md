@@ -2,6 +2,8 @@
 
 Fixed. A site says "no such backup" to a restore, running or not, only if the other site cannot know better.
 
+**Who found it.** It turned up while the first fixes were made; who saw it was not recorded.
+
 **How it showed.** East returned on images from before a backup, out of west's reach. A restore of that backup which was running there exited 4, "was erased", and removed what it had fetched.
 
 **Cause.** A cell that is alone turns a denial without a tombstone into exit 5. Lease renewals and reads skip the look at the twin, and with it they skipped that rule.

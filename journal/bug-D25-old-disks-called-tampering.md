@@ -2,6 +2,8 @@
 
 Fixed. A difference between copies is damage only once both cells have compared themselves with their twins.
 
+**Who found it.** It turned up while the first fixes were made; who saw it was not recorded.
+
 **How it showed.** East was on old disks and cut off. Its trail was shorter than west's copy of it, and `audit verify` exited 1.
 
 **Cause.** A page of the trail did not say that its cell might be behind.

@@ -2,6 +2,8 @@
 
 Fixed. A redaction's intent takes over the round of its copy's upload, as a commit's does.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** In the [wider simulation](wider-simulation.md), a twin on old disks listed a redacted copy whose key it could not read, under an intent that was not marked as suspect.
 The home happened to wait there, since the twin was also copying packs.
 

@@ -2,6 +2,8 @@
 
 Fixed. A client checks "no such backup" with the other site, and drops a node that has been replaced.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** East was cut off and replaced, and kept running. A client with the old map got exit 4 from it for a restore or a hold of a later backup, though it reached every node.
 
 **Cause.** The fix of [D10](bug-D10-replaced-site-restores-erased.md) marks answers, and an error carries no mark. By reading, it also judged by the map at the time of the check:

@@ -2,6 +2,8 @@
 
 Fixed. Both sites take the removal that the home has settled.
 
+**Who found it.** A developer who ran the simulation and the history check.
+
 **How it showed.** In the [wider simulation](wider-simulation.md) (`forward` 10551), a home logged an erasure and lost its log. The client's repeat was done, with a later date.
 Then the first disks returned. `erase` exited 0 with a receipt that did not verify, and neither site ever gave a valid one.
 

@@ -2,6 +2,8 @@
 
 Fixed. No two branches of a log share a term, and a node whose log does not fit copies the cell's state before it takes part.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Seven nodes started on old disks, caught up from the twin and went on. The eighth came later with its newer disk. It kept its own state for good, denied
 committed backups, and handed its state to a rebuilt twin. With a higher term it won an election and stopped the cell.
 

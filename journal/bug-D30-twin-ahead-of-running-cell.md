@@ -2,6 +2,8 @@
 
 Fixed. A cell's leader watches its twin, and ends the cell's life if that has a record which no change under way explains.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** Both sites went back to images of whole machines, and served. East then got its own disks again. West kept running and was "healthy", but lacked a committed backup
 and a hold, and restored a backup whose erasure had been acknowledged. That lasted until west's next restart. A `reinstate` that exited 6 half way stayed so too.
 

@@ -2,6 +2,8 @@
 
 Fixed. The site fetches every slot that such a backup reaches, in whichever of its cells.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `reinstate` exited 0, `status` was healthy, and with the site that had kept the backup gone, the other could not restore it.
 A backup that one catalog cell adopted from newer disks likewise lacked its chunks in the site's other cell.
 

@@ -2,6 +2,8 @@
 
 Fixed. What was saved before some nodes started on empty or old folders is still whole when they get the right disks back.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** Three nodes at each site started on empty mount points, and ran for a minute. With all disks mounted again, up to a third of the backups had no key at either site,
 or lacked chunks.
 

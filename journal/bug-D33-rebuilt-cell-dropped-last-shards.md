@@ -2,6 +2,8 @@
 
 Fixed. While a cell is copying, or has missing chunks, its nodes keep the shards of unknown packs that they found on their disks.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** East lost its logs and kept its shards, and west lost its shards. East copied west's catalog, and its nodes removed every shard, since the new directory had none of the packs yet.
 The backup was lost.
 

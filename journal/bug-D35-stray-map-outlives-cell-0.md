@@ -2,6 +2,8 @@
 
 Fixed. The map that replaces a cell 0 skips the revisions which that may have used, and a node takes it whatever shape its own has.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** The link failed as east's cell 0 logged a change, which reached only east's other cells. Cell 0 was then destroyed, and replaced from west.
 If the change was a hold on a source, the next hold exited 0 and was not in force in those cells, which kept the stray one. If it added a cell, they refused every later map, and their backups stopped for good.
 

@@ -2,6 +2,8 @@
 
 Fixed. A node says which of its removals are in doubt, and those alone give no exit 4.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** The link failed after the twin had logged an erasure. The home offered the backup, as it should, but the client checked that with the twin's nodes and exited 4.
 Had the twin then lost its disks, the erasure would have been cancelled, and the backup been there again.
 

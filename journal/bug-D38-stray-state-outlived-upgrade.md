@@ -2,6 +2,8 @@
 
 Fixed. Replicas compare a fingerprint of the state that they inherited, and one that differs from the majority copies theirs before it serves.
 
+**Who found it.** A developer who tested upgrades.
+
 **How it showed.** [D3](bug-D3-abandoned-history.md) was brought about under 0.4.0, and 440 more backups were made. After the upgrade `status` was healthy,
 and one node listed an erased backup and denied an acknowledged one.
 

@@ -2,6 +2,8 @@
 
 Fixed. A cell that has served and is empty at both sites serves nothing, until its disks are back or an administrator gives it up.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** All nodes started on empty mount points, founded a new cell and were "healthy". They wiped every key in `key_dir`, and set their marks to 0. If only the catalog
 cell was empty, cleanup took the other cells' packs. If only a cell of packs was, new backups inherited the loss.
 

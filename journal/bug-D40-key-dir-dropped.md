@@ -2,6 +2,8 @@
 
 Fixed. Such a node refuses to start, and says where its shards are.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `key_dir` was set by hand, as the manual advises, and `node config` later wrote a config without it. The node started with no keys. Its old shards stayed where no erasure reaches them.
 
 **Cause.** Only the config said where the keys were.

@@ -2,6 +2,8 @@
 
 Fixed. A twin holds back a removal whose number it has already seen end otherwise, and `reinstate` gives the backup back.
 
+**Who found it.** A developer who tested upgrades.
+
 **How it showed.** [D1](bug-D1-decision-by-number.md)'s cancelled erasure was brought about under 0.4.0. East had the tombstone, and west still restored the backup. After the upgrade neither did.
 Any restart of west would have done that, but the upgrade forces one.
 

@@ -2,6 +2,8 @@
 
 Fixed. Maps and cases whose histories have parted are merged wherever they meet, and a running cell 0 takes up its twin's cases.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** As in [D30](bug-D30-twin-ahead-of-running-cell.md), both sites went back to images of whole machines and served, and then one got its own disks again.
 
 - A hold on a source was acknowledged meanwhile. West returned with a map of the same version, which had changed a quota. Neither site then listed the hold, and `erase` succeeded.

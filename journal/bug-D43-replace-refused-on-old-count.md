@@ -2,6 +2,8 @@
 
 Fixed. The check asks again for ten seconds before it refuses.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `TestR8_ALostSiteIsReplacedAndShutOut` failed once, on busy cores. Every node of the surviving site was up, and `site replace` said that it could read too few shards. That would tempt an operator to give `--accept-loss`.
 
 **Cause.** The check of [D8](bug-D8-replace-drops-last-copy.md) took the leader's first count of missing shards for final. That count comes from work in the background, and can be from before the nodes came back.

@@ -2,6 +2,8 @@
 
 Fixed. A cell that must serve alone also hears each node of its twin that counts more than those it has heard.
 
+**Who found it.** A tester of the core, by reading; a developer then showed it.
+
 Suspected by a tester of the core, from the code.
 
 **How it showed.** West had been rebuilt, and a backup erased since. East started on images of whole machines from before the erasure. Two of west's nodes ran, one of them on its disk from before the rebuild, and the client reached neither.

@@ -2,6 +2,8 @@
 
 Fixed. A node marks its answers as given alone if either of its clocks says that the twin's last answer is old.
 
+**Who found it.** A tester of the core, by reading; a developer then showed it.
+
 Suspected by a tester of the core, from the code. It was not seen on real nodes.
 
 **How it could show.** A site's machines are suspended, the site is replaced, and a backup is erased. For up to 4 seconds after they wake, their answers carry no mark, so a client with the old map does not [check them](bug-D10-replaced-site-restores-erased.md).

@@ -2,6 +2,8 @@
 
 Fixed. A key shard is destroyed only on proof of its end, never because the log does not know it.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** East kept its keys in a `key_dir`, and west was gone. East started once on last week's snapshots, and then on its current disks.
 Every backup since the snapshot was listed, and none opened.
 

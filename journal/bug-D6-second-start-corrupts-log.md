@@ -2,6 +2,8 @@
 
 Fixed. A node locks its data, key and state folders before it writes anything.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `lockvault node` was run for nodes that were running. Each exited with an error, and all looked well. After the next restart, 7,766 of
 11,857 backups were gone at both sites.
 

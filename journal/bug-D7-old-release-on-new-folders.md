@@ -2,6 +2,8 @@
 
 Fixed. 0.3.0 and 0.4.0 refuse a data folder of this release before they write to it, and a command of a newer format stops the node.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Ten seconds of 0.3.0 on an upgraded cluster destroyed the keys of every backup made since the upgrade.
 
 **Cause.** The catalog's commands had a new version, but nothing that the old release checks at its start had. It answered each new command with an error, went on with

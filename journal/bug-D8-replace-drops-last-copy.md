@@ -2,6 +2,8 @@
 
 Fixed. `site replace` and `cell replace` are refused unless the surviving twin can read everything, or the operator gives `--accept-loss`.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** West was whole and switched off, and east had lost three disks. `site replace west` exited 0, and locked backups were lost. It also did when east, on old disks, had only heard of a backup from west's nodes.
 
 **Cause.** The guard asked only whether the survivor had a backfill under way. Hearing from a twin without a leader noted none.

@@ -2,6 +2,8 @@
 
 Fixed. Two cells that have both just started must reach the marks of both.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** East had old data and current marks. West was installed anew, copied east and opened. East then found a sound twin, opened, and lowered its marks. Both restored an erased backup.
 
 **Cause.** A cell looked only at its own marks, and only if its twin called itself old.

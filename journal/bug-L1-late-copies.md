@@ -2,6 +2,8 @@
 
 Fixed. Every change carries a ticket that perishes, and only the log that judges it can settle a try that got no answer.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A client's first try was held up in the network, and its second was answered. The first arrived afterwards.

@@ -2,6 +2,8 @@
 
 Fixed. A period's own backup is always locked, at the first look after it is confirmed.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A trial backup with `--keep` took the month's lock, and the month's own backup was erased. A day's first backup, confirmed after its second, had no lock ten minutes later.
 
 **Cause.** Locks and slots were chosen from different sets of backups. The leader remembered a plan for an hour unless the source's newest backup was unconfirmed, and overlooked the others.

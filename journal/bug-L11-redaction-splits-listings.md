@@ -2,6 +2,8 @@
 
 Partly fixed. A copy is `committed` only once both sites list it. An `unconfirmed` one goes only if the twin that listed it loses its disks and the home restarts too, which has no fix.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The link failed after the twin had accepted a redaction. It listed the copy as committed, which the home did not list at all, for as long as the cut lasted.
 If the twin then lost its disks, the copy vanished, and the original was back after an exit 4.
 

@@ -2,6 +2,8 @@
 
 Partly fixed. Only the site that logs a commit second lists it in doubt; but a home that restarts without its twin must list its own, and can then lose that with its disks.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The link failed after the home had logged a commit. The home listed the backup and restored it as `latest`, then lost its disks, and the backup had never been.
 
 **Cause.** The home listed its own undecided commit, so that the twin would never list as committed what the home lacked.

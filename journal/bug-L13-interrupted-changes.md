@@ -2,6 +2,8 @@
 
 Fixed. The first site records a change in the entry that makes it, and the second has both in escrow before that.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 The link failed between the two sites' logging of a change. A hold on a source was released at both sites, and the trail never had an entry for it. A case stayed at the first site for good.

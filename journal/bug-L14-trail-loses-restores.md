@@ -2,6 +2,8 @@
 
 Fixed. The twin keeps the entry of an expiry with its decision, and a restore waits for its entry to be copied.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 East served a restore, or let a backup expire, and was destroyed at once. The link was whole, and the trail had no entry.

@@ -2,6 +2,8 @@
 
 Fixed. After a try that got no answer, only the judging log's word makes an error final, and otherwise the exit is 6.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 The first try erased the backup, and its answer was lost. The credential was revoked. The second try was denied, and the client said "no backup was changed".

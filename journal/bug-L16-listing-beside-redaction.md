@@ -2,6 +2,8 @@
 
 Fixed. A page of a listing ends between orders, and `find` follows a redacted backup to its copy.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A listing of 2,010 backups had 2,011 rows. A `find` exited 0 with 1,445 of 5,999 files.
 
 **Cause.** A copy takes its original's order and has a later ID, so it sorted just after a page that had ended at the original. `find` took a redacted backup for one that had gone.

@@ -2,6 +2,8 @@
 
 Fixed. `find` knows a lone file's true top, and lists a backup's top as `.` when the pattern names it or a folder above it.
 
+**Who found it.** The review of 0.4.0.
+
 A backup of `/letters/4471.pdf` was placed as if that file were its top, so its absolute path matched nothing. No pattern matched a top, so `find '*4471*'` missed a backup of the patient's folder. Both exited 0.
 
 `find` now goes by `api.Layout`, as cases and restores do, and `Pattern.MatchesTop` tries the folders that the tree does not list. A pattern of stars alone does not list the top.

@@ -2,6 +2,8 @@
 
 Fixed. A day runs from its first moment to the next day's first.
 
+**Who found it.** The review of 0.4.0.
+
 In Santiago that midnight does not exist, and Go gives 23:00 of the day before for it. So two days ended an hour early, and `--at` chose an older backup. `startOf` moves such a time on to the start of the new zone.
 
 Test: `TestADayIsWholeWhereSummerTimeStartsAtMidnight`. The fix costs nothing.

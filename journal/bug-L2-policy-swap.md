@@ -2,6 +2,8 @@
 
 Fixed. Nothing expires that a waiting change would keep or lock, and the preview has the locks that follow an expiry.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Under a short policy for all sources, a ten-year policy was set and the seven-year one removed, in that order. Four backups expired, and the preview had given 2037.
 
 **Cause.** Changes took effect one at each look, in the order of the list, and each state in between was acted on. The preview showed only the last state.

@@ -2,6 +2,8 @@
 
 Fixed. A lock is refused if it ends sooner by its date and is shorter than what may be left of the countdown.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** On an idle cell, `lock --for 110s` exited 0 just after `lock --for 120s`. The lock was not shortened.
 
 **Cause.** The countdown was taken to have begun at the last tick, up to 30 s before the lock.

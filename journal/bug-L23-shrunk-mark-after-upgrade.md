@@ -2,6 +2,8 @@
 
 Fixed. A source's first backup in a cell is compared with the cells that it would have had before.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After 0.3.0 had added a cell, 4 of 12 backups that fell from 100 KiB to 6 bytes had no mark.
 
 **Cause.** 0.3.0 moved sources to a new cell, and did not record which cells it had added. Other cells were asked only where the map showed one.

@@ -2,6 +2,8 @@
 
 Fixed. The countdown runs on the slower of the monotonic and the raw clock, and a lease is honoured for a quarter longer.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** By reading: a time service speeds `CLOCK_MONOTONIC` up with the wall clock, by up to a tenth, so date and countdown gained together.
 
 **Cause.** Ticks were measured with package time alone, and the leader held a lease only 5% longer than the client.

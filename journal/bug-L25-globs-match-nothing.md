@@ -2,6 +2,8 @@
 
 Fixed. `find --source` takes the globs that `list` does, and a policy or a quota refuses one.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `policy set --sources 'web?'` or `'a,b'` covered no source, and `find --source 'web*'` found nothing. Each exited 0.
 
 **Cause.** `list` takes globs. These took the same text as a name, and a policy may rightly name a source that has no backup yet.

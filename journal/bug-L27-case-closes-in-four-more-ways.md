@@ -2,6 +2,8 @@
 
 Fixed. A case learns where a symlink leads even if that backup lacks the target, and a backup that may be reinstated keeps it open.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** Each of these closed with the chart still there.
 
 - One backup had the link `/srv/records`, and another of the same source had its target `/data/records`.

@@ -2,6 +2,8 @@
 
 Fixed. The shrunk one stays until then too.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** A whole backup was followed by a shrunk one and by another whole one. The preview gave the first 30 days, and it expired in 13. A seeded test that applies a plan day by day found it.
 
 **Cause.** The shrunk backup expired first, and nothing else showed why the first was kept.

@@ -2,6 +2,8 @@
 
 Fixed. A release that finds no hold on the source exits 4, or 5 while a cell is out of reach.
 
+**Who found it.** A developer who ran the simulation and the history check.
+
 **How it showed.** In the [wider simulation](wider-simulation.md) (`short` 188043), `release --source` exited 0 for a hold that had never been placed, and the trail had no entry.
 So a misspelt name could pass for a release, while the real hold stayed.
 

@@ -2,6 +2,8 @@
 
 Fixed. A backup expires only if a later one has no flaw that it lacks, and the 30 days run on the countdown too.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A whole backup expired when a stub arrived, if an incomplete one or one with `--keep` lay between them, or if the clocks were 31 days fast.
 
 **Cause.** A shrunk backup counted as the newest complete one. Only the backup just before it got the 30 days. The mark was judged by dates alone.

@@ -2,6 +2,8 @@
 
 Fixed. The first site's cell 0 serves only once both sites have logged that each change which it had announced, and lacks, is void.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** East logged the release of a hold on a source as the link failed, and the client exited 6. East then ran on empty disks, and both sites listed the hold as standing.
 When east's own disks returned, the hold was lifted at both.
 

@@ -2,6 +2,8 @@
 
 Open. The only fix would drop a lock that may have been acknowledged.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it shows.** The twin logs a lock and goes back to old disks, so the home cancels it, and `list` shows no lock. The twin's own disks return, and both sites take the lock up.
 If the backup was erased meanwhile, the twin [holds it back](bug-D1-last-guard-for-locks.md) and raises the alarm.
 

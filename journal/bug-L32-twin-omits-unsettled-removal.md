@@ -2,6 +2,8 @@
 
 Fixed. The twin lists the backup as `unconfirmed` until the home has settled its erasure or expiry, so one that has left a listing stays gone.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** The link failed after the twin had logged an erasure, which exited 6. The twin no longer listed the backup, and the home listed it as `unconfirmed`.
 The twin then lost its disks. The erasure was cancelled, and both sites listed the backup again and restored it.
 

@@ -2,6 +2,8 @@
 
 Fixed. An opening or a closing is tentative until the first site knows that the second has it, and disks that return take back one that is void.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** It is [L30](bug-L30-lost-map-change-returns.md) for cases. East logged a change as the link failed, and the client exited 6. East ran on empty disks, and later got its own again.
 
 - The lost change was an opening. Meanwhile the reference was opened again with other paths. East then had the lost case and west the acknowledged one, and `case close` succeeded while a backup held the acknowledged paths.

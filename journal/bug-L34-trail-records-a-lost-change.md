@@ -2,6 +2,8 @@
 
 Fixed. Before disks that return with the entry of a void change serve, the trail gains the same entry again, as refused.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** East logged the release of a hold on a source as the link failed, ran on empty disks, and later got its own again. The hold rightly stood at both sites.
 But the trail now ended with its release, which was not marked as refused, and `audit verify` passed.
 

@@ -2,6 +2,8 @@
 
 Fixed. The other site records a restore only if the first could not copy its entry, and a node that has just started tries to.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `TestTheTrailKeepsAChangeWhoseHomeIsDestroyedAtOnce` found 40 entries for 20 restores on a healthy cluster, in 16 of 160 runs. The fix of [X4](bug-X4-trail-of-cut-off-site.md) had caused it.
 
 **Cause.** A node whose first call to its twin came too early was out of touch for a second. It copied no entry meanwhile, and the client took the same mark that asks for a check with the other site as a request to record the restore there.

@@ -2,6 +2,8 @@
 
 Partly fixed. A closing now waits for a slow small backup, unless that cannot open an upload within the closing's 2 seconds.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** In the recorded check (seed 6005), a slow node held a small backup up for 4 s while a case on its source closed. The backup exited 5.
 
 **Cause.** It is the cost of [L6](bug-L6-case-closes-over-small-backup.md)'s fix. The case's paths are gone once it has closed, so a backup that outlasts the closing cannot be searched for them, and gives up.

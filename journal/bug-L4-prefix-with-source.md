@@ -2,6 +2,8 @@
 
 Fixed. A prefix stays taken once its backup has gone, whatever the source, and `erase latest` waits for the source's earlier erasure.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** With `--source`, the prefix of an erased backup erased the next that shared it. With three nodes down an erasure exited 6, and the same
 command then exited 4, which promises that the erasure is complete. `erase latest` exited 4 too, or took the backup before.
 

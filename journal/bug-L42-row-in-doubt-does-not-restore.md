@@ -2,6 +2,8 @@
 
 Open. It is the cost of [L32](bug-L32-twin-omits-unsettled-removal.md)'s fix; the answer is exit 5, and no data is lost.
 
+**Who found it.** A developer, while fixing other bugs.
+
 **How it shows.** The link fails after the twin has logged an erasure or an expiry. The twin lists the backup as `unconfirmed`, and the manual says that such a backup can be restored.
 The home restores it until it has settled the removal. With `--site` for the twin, or with the home out of reach, the restore exits 5, as it did when the twin omitted the row.
 

@@ -2,6 +2,8 @@
 
 Partly fixed. A case follows symlinks and keeps learning its files' other names, and backups record the symlinks that they were named through; one that a client up to 0.4.0 named so can still be missed.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A case closed over a chart in a redacted copy that had lost its origin, in a later backup with another top, behind a symlink, under a hard link made

@@ -2,6 +2,8 @@
 
 Fixed. A backup that a closing has turned away exits 5, and does not read its source again.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A backup of a snapshot was in its small try when the case closed. It was turned away, started again as a large one, and committed the chart under a lock.

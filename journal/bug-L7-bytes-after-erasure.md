@@ -2,6 +2,8 @@
 
 Fixed. No write waits past its check of the lease, and `--overwrite` puts back what it replaced; one call of a frozen process, and a waiting write on Windows, cannot be stopped.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `cat` to a full pipe wrote 32 KiB fifteen seconds after `erase` had exited 0. A restore with `--overwrite` that was frozen at a rename left the erased file in place.
 
 **Cause.** The lease was checked before a write that could wait for ever. A merge destroyed each old file with the rename that replaced it.

@@ -2,6 +2,8 @@
 
 Fixed. The client sends months, and the servers count them from their own date.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `--lock 2mo` and `--keep 2mo` ended three days early when the client's date was in another month.
 
 **Cause.** `human.Span.API` turned months into days by `time.Now()`.

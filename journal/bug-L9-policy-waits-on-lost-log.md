@@ -2,6 +2,8 @@
 
 Fixed. A change whose countdown was in a lost log starts its delay again.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After the first site came back on empty disks, `policy list` showed a date in the past, and a backup that the policy should have locked was erased.
 
 **Cause.** The change counted from a tick of the lost log, and waited until the new log had as many.

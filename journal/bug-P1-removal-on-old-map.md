@@ -2,6 +2,8 @@
 
 Fixed. Every removal first gets the current map from cell 0, and a hold, a revocation or a quota exits 0 only once every cell has it.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** With cell 1 cut from cell 0 at both sites, a removed policy expired backups, a backup was erased under a listed hold, and a revoked credential erased another. A node that was cut off gave clients a map without a new cell, so `cat` exited 4 and `check` exited 0.
 
 **Cause.** Every node worked from the last map that it had heard of. That both sites agreed was no defence, since a cell and its twin were stale together.

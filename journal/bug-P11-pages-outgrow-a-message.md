@@ -2,6 +2,8 @@
 
 Fixed. Searches, the list of open cases and previews of policies end a page at 2 MiB.
 
+**Who found it.** The review of 0.4.0.
+
 Many holds made a page of findings or effects too large to send, so cases and `policy set` failed. All open cases came in one reply, so with many a restore could not check, and `recover` dropped that error.
 
 A search cuts its findings where the order changes. A preview can end within a source: its `next` then holds the position too, and older clients hand it back unread. `recover` says when it could not check.

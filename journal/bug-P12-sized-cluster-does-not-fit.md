@@ -2,6 +2,8 @@
 
 Fixed. A plan takes 8,192 disks a site, and the map may be 6 MiB, which holds all its parts at their limits.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `init` refused 6,000 disks a site. Grown to that size, the map had room for half the revocations that the manual allows. An administrator could also fill it with policies, so that nobody could be revoked (A16).
 
 **Cause.** The plan's bound was 4,096, and the map is logged as one command, of at most 1 MiB.

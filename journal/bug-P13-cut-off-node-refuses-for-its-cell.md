@@ -2,6 +2,8 @@
 
 Fixed. Such a node ends only its own try, and the client goes on to a cellmate.
 
+**Who found it.** It turned up while the first fixes were made; who saw it was not recorded.
+
 **How it showed.** The link between a leader and one follower was cut for 12 s. A redaction that the follower was driving exited 5 with "cell 1 has no leader", although seven nodes had one.
 
 **Cause.** After 4 s of any trouble the driver proposed a final refusal, which was logged when its link mended.

@@ -2,6 +2,8 @@
 
 Fixed. Each says that there is nothing to remove only once every cell knows.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** With a cell cut from cell 0, `release --source` and `quota remove` exited 6. A repeat exited 4 at once, while that cell still refused erasures and backups.
 
 **Cause.** Both looked only at the map.

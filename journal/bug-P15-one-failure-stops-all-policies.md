@@ -2,6 +2,8 @@
 
 Fixed. Each page of sources is tried whatever became of the last, and a zone's name no longer depends on the system's folders.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** A cell that could not reach cell 0, and had a backup to expire among its first 512 sources, locked no backup of the others.
 By reading, a zone such as `posix/Europe/London` stopped all policies, erasures and expiries on a node whose system lacks that folder.
 

@@ -2,6 +2,8 @@
 
 Fixed. A request waits 10 seconds for a twin whose nodes answer, as its client would.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** The [history check](history-check.md) once saw an erasure exit 5 with nothing wrong but a paused leader.
 
 **Cause.** The home logged a final refusal when a probe failed 4 seconds after the request began. An election on busy disks takes longer.

@@ -2,6 +2,8 @@
 
 Fixed. The leader compares its disk with the longest time for which the commit index has lately stood still.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** `TestNoNodeIsDemotedWhenAllAreSlow/slow_disk` failed in 2 of 40 runs. A leader gave up its place, and on disks that take 0.45 s for a sync its cell then had none for several seconds. 0.4.0 has the same code, and failed 1 of 160 runs: the other fixes changed the rhythm of entries and syncs.
 
 **Cause.** The leader watched one entry that its disk lacked, and took the time until that entry's commit for the majority's usual time. A disk that is behind gets to its next entry late. The majority may then be one tick from done, or done, and so seemed to need no time at all.

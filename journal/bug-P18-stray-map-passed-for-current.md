@@ -2,6 +2,8 @@
 
 Fixed. Maps are told apart by their lineage, and a hold is acknowledged only by cells that have that very list.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** East's cell 0 logged a hold that reached only east's other cell, and came back on empty disks while that cell was cut off. The next hold got the same revision.
 Its repeat said that it stood already, and that cell went on with the stray hold alone. A map of the same version was confirmed as current too, so a removal could go by policies that nobody had.
 

@@ -2,6 +2,8 @@
 
 Fixed. No removal outruns a policy's lock, and a leader that cannot reach the twin steps aside.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The leader alone was cut from the other site. 75 s after its commit, a backup under `--lock-daily 7y` had no lock, and `erase` exited 0. With no fault the same gap lasted up to 30 s.
 
 **Cause.** Only the leader set policy locks, and an erasure looked only at the locks that had been set. Leadership followed Raft alone, and `status` tried one node's links for the whole cell.

@@ -2,6 +2,8 @@
 
 Fixed. A node outlives SIGPIPE and SIGHUP, and systemd restarts one that does not.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** The reader of a site's logs ended, and nothing seemed wrong. After the leader's death three more nodes died, each as it logged an election.
 
 **Cause.** Go ends a program that writes to a closed standard error. systemd takes death by SIGPIPE or SIGHUP for a clean stop, and does not restart.

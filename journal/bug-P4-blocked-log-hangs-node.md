@@ -2,6 +2,8 @@
 
 Fixed. A node logs through a bounded queue, which drops lines and never waits.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Two followers' standard error was a full pipe. After an election, up to 8 of 32 `list` commands were still waiting after 100 s.
 
 **Cause.** The logger wrote straight to standard error, in places under the replica's lock.

@@ -2,6 +2,8 @@
 
 Fixed. A node that has no leader or no way to the twin turns changes away at once, and every wait for the log ends.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** With two nodes cut from their cell, or from the twin, 7 to 9 of 32 holds exited 5. With only the link between the leader and one follower cut, `gc --wait` never ended.
 
 **Cause.** Such nodes took other nodes' calls and failed them slowly, and a caller gives up after two failures. A node that could not reach the twin logged a final refusal for the whole cell. `WaitApplied` had no limit.

@@ -2,6 +2,8 @@
 
 Fixed. While a handover is open the leader ticks fast, and asks its heir again at each tick.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Replacing the node that led stalled backups for 16 to 19 s on real nodes. In simulated time, with reads going on, nothing committed for 40 s.
 
 **Cause.** Raft asks the heir once, and the heir ignores that while it has a change of the roster to apply. The leader drops all proposals until the transfer

@@ -2,6 +2,8 @@
 
 Fixed. A report reads at most 65,536 packs, and otherwise uses counts that the background audit leaves.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** With 46 million packs one report took 52 s and 2 GB, so `status` called the leader dead and the data unreadable.
 
 **Cause.** To count the packs of a node that did not answer, the leader scanned the directory inside a call that gets 10 s.

@@ -2,6 +2,8 @@
 
 Fixed. Rewrites keep files short, files of any length are loaded, and a file that was not all read is kept.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 After many erasures with `gc --wait`, nodes had segments of over 150 MiB. A kill and a start lost locked backups at both sites.
 

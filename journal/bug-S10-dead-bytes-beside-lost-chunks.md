@@ -2,6 +2,8 @@
 
 Fixed. Shards of a pack that has had missing slots are judged by their tables, and not by a count.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 Three chunks of a merged pack were lost, and another backup in it was erased. `gc --wait` exited 0, and the erased pieces were still on the disks.
 

@@ -2,6 +2,8 @@
 
 Fixed. `status` names its source, and the cluster ends it after twelve upload timeouts.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 A faulty client renewed an upload and ignored the request for a checkpoint. `gc --wait` never returned, at either site, and nothing said whom to revoke.
 

@@ -2,6 +2,8 @@
 
 Fixed. An erased parent is pinned for a bounded time, and no leftover spares a chunk that an erased backup reached.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 A dump hung without writing a byte, and its source's last backup was erased. Three deadlines later the chunks were on the disks, and `status` was healthy.
 In the same way, what one source's interrupted backup had written stayed for seven days after another source's backup of it was erased.

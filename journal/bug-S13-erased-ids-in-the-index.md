@@ -2,6 +2,8 @@
 
 Fixed. The index holds IDs only enciphered, under a secret that clients lack.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 After an erasure, `gc --wait` and the deadline, the ID that follows from a file's text and a client's config was still in the index's tables and manifest.
 

@@ -2,6 +2,8 @@
 
 Fixed. Nothing is measured while it is under repair, and wrong counts of a pack's bytes are mended.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 With four of east's disks short of shards, a source of 5 MiB was measured as 1 MiB and passed its quota. A cleanup meanwhile left `chunk_bytes` a thousand times too low.
 

@@ -2,6 +2,8 @@
 
 Fixed. A gateway reads such chunks from the other site.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 Cell 0 was down at east, and cell 1 at west. `status` said that every backup could be restored. One with packs in both cells exited 5.
 

@@ -2,6 +2,8 @@
 
 Partly fixed. With up to three nodes of a cell and its twin down, no chunk is stored twice; with two down at each site, a twenty-fifth as many are.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 With one node down at each site, each backup of data that was already stored sent a sixty-fourth of it again. The copies stay while any backup uses them.
 

@@ -2,6 +2,8 @@
 
 Fixed. The table is made again after an I/O error, as after any other damage.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 One block of the table rotted on btrfs, which reports that as EIO. Every start failed, though all shards were sound.
 

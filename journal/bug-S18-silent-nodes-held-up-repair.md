@@ -2,6 +2,8 @@
 
 Fixed. Neither waits for nodes that are dead, unless a backup needs what only they have.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 ## How it showed
 - Three nodes of a merged pack died, and the twin had reclaimed one of its chunks. Repair waited for the chunk to be trimmed, and the trim for the repair, so the site never read the pack again.
 - One dead pack with three dead nodes kept the erased bytes of up to 255 others on the disks.

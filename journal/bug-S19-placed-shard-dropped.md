@@ -2,6 +2,8 @@
 
 Fixed. A shard of another history goes only if it has no place behind the fence, and has not been put since it was listed.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 ## How it showed
 A cell that was made again copied a pack of which a node still had the same shard. Compaction removed it after the pack was registered. `status` was healthy until the next audit, up to ten minutes later.
 

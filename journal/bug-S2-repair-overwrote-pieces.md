@@ -2,6 +2,8 @@
 
 Fixed. Storing a shard only ever adds to the copy that is there.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 A site lost two disks while a third node ran on an empty folder, and its twin was still catching up. When the third disk came back,
 four shards should have been whole. Ten of twenty locked backups were gone.

@@ -2,6 +2,8 @@
 
 Fixed. Each cleanup cycle notices slots that backups reach and the cell does not keep, and each report a file of key shards that is cut short.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 ## How it showed
 - A pack that 0.4.0 had copied in part stayed so until the daily `check`. Meanwhile `status` was healthy, and `site replace` would have dropped the only copy. A cell of packs whose disks go back and then forward can get there too.
 - A truncated file of key shards was missed until the hourly scrub.

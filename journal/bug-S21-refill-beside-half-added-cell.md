@@ -2,6 +2,8 @@
 
 Fixed. A refill asks only the cells that take packs.
 
+**Who found it.** A developer who tested upgrades.
+
 **How it showed.** A cluster of 0.4.0 whose new cell waited for a host was upgraded. Every node said that it was refilling its index, until that cell ran.
 
 **Cause.** The refill asked every cell in the map, and began again whenever one did not answer, so it read all the packs' tables over and over. The upgrade empties every index.

@@ -2,6 +2,8 @@
 
 Fixed. A commit now needs word from every cell that holds its chunks, at each site, that they can be read there.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 One of east's cells was destroyed, or three of its disks emptied. A later backup inherited chunks from its parent, or found them in

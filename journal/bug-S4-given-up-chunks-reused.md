@@ -2,6 +2,8 @@
 
 Fixed. What repair cannot get is logged, slot by slot, and no upload can have it.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 West repaired lost disks without some chunks that east had reclaimed. East went back to disks that still kept them. A new backup found them
 in the index and was saved. `status` was healthy, and west could not restore it.

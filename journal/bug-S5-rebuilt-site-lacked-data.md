@@ -2,6 +2,8 @@
 
 Fixed. A copy keeps the slots that it could not get, as missing, and fetches them when the twin has them again.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 West was rebuilt while three of east's nodes ran on empty folders. They got their disks back. `status` was healthy, and west could not restore the backup.
 

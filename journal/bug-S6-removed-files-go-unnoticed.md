@@ -2,6 +2,8 @@
 
 Fixed. Each sync checks that the file still has its name, and key slots that have lost theirs are put back.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `slots` was removed under running nodes, as by moving a `key_dir`. Backups were confirmed, `status` was healthy and `check` passed. At the next start the keys were gone.
 
 **Cause.** The slots and the log's segment are used through an open descriptor, and nothing compared that with the path.

@@ -2,6 +2,8 @@
 
 Fixed. A lost key is logged, shown and named, and holds up no check, rebuild or search by name.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 With three key folders gone at each site, `status` said that no data was at risk. `check` exited 5 for ever, and a rebuild never ended.
 

@@ -2,6 +2,8 @@
 
 Fixed. Only the lost slots are lost, and wrong marks come off by themselves.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 A chunk rotted at both sites. Other sources' whole backups in the same merged pack could not be redacted, and were then listed as damaged, so they stopped
 expiring. A restart did the same with no loss at all, by pulling dead chunks that the twin had given up.

@@ -2,6 +2,8 @@
 
 Fixed. Every read of a check waits for repair, and the check exits 5 if that takes too long.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 Four of west's disks lost shards during a check, while east was whole. The check exited 1 and marked backups as damaged.
 

@@ -2,6 +2,8 @@
 
 Fixed. The test was at fault, and now finishes a cycle before it erases.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** `TestErasedChunksLeaveLivePacksWithNoOperator` failed in 11 of 73 runs on two busy cores, each time after three minutes.
 
 **Cause.** If the first cycle fell inside the first backup, it condemned chunks of which the second backup rescued a part. The erased half

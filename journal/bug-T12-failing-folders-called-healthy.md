@@ -2,6 +2,8 @@
 
 Fixed. A node that cannot store keys or shards says so, and counts as not working.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** The folders of keys, or of shards, were made to fail on three nodes of a cell. Every backup hung, `status` said healthy, and no metric moved.
 Two rules were wrong too. `CellFull` counted nodes that were catching up as having room. A new cell that waited for its hosts raised four critical alerts, while `status` said that backups worked.
 

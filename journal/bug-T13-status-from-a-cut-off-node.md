@@ -2,6 +2,8 @@
 
 Fixed. It asks the cell's other side too, also with `--site`.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** With one node cut from its cell, some answers said "a cell without a leader" and "7 nodes down". With one cut from the twin, they said that the link between the sites was down. Backups worked throughout.
 
 **Cause.** One node spoke for its cell, whichever was asked.

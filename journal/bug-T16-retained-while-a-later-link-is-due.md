@@ -2,6 +2,8 @@
 
 Fixed. The check of a case's state learns other names, as a review does.
 
+**Who found it.** A developer who attacked fixes that others had written.
+
 **How it showed.** A locked backup showed a new hard link of a retained case's file, and an unlocked one held only that link. For up to a day the report said "retained" of an overdue case.
 
 **Cause.** The check that the fix of T4 added searched new backups by the names that the case knew already.

@@ -2,6 +2,8 @@
 
 Fixed. Three more rules cover too few working nodes, a silent cell, and a silent cluster.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** With a third node of a cell down after repair, with all nodes down, and with one site gone and the other closed, Prometheus raised only warnings.
 
 **Cause.** No rule counted working nodes, and the two that there were needed series which go with the nodes, or with a closed cell.

@@ -2,6 +2,8 @@
 
 Fixed. The report, the dashboard and `case show` ask both sites about a lock, and they and `list` show one that a policy owes.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After a site had been down for longer than a lock, `erase` exited 3, while the dashboard said "Locked backups 0" and `case show` called the backup `due`.
 
 **Cause.** The report looked only at the date. A case's search judged the countdown, but only that of the site which answered.

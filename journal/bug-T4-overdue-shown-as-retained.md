@@ -2,6 +2,8 @@
 
 Fixed. Every list checks the open cases as they are now, and one site's wrong clocks no longer move a deadline or hide a backup.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** After a new backup without a lock, a hold or a longer lock, the report kept a case's old state and date for up to a day.
 With one site's clocks 48 hours slow, an overdue case was "retained", and a source that had just backed up stayed "missed".
 

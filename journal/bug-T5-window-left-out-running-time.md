@@ -2,6 +2,8 @@
 
 Fixed. The window is used from the start of its first backup to the end of its last.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Three backups that started together and ran for 4 minutes took "under a minute", in the report, the dashboard and the metrics.
 
 **Cause.** Only the date of each commit was recorded.

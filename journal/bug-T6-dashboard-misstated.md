@@ -2,6 +2,8 @@
 
 Fixed. A hold shows its scope and date, a failed listing shows no count or state, and "Latest" is the same in every table.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** A hold on a pattern looked like ten single ones. With all nodes paused a source was "ok, 0 backups". Under "Damaged backups", "Latest" was the damaged backup.
 
 **Cause.** The template dropped two fields of a hold, and drew the heading whatever had failed. A finding's row replaced the source's own.

@@ -2,6 +2,8 @@
 
 Fixed. A result is kept only by the site that was read.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** East had failed a rehearsal. One without `--site` read west, passed, and set east's `lockvault_rehearsal_met` to 1.
 
 **Cause.** Without `--site` the result was sent to both sites.

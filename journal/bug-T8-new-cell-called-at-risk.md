@@ -2,6 +2,8 @@
 
 Fixed. A cell that takes no packs yet counts for neither risk nor what works.
 
+**Who found it.** The review of 0.4.0.
+
 **How it showed.** Until the new nodes ran, `status` said "impaired", and that some backups could not be restored. Everything worked.
 
 **Cause.** The verdict counted every cell without a leader as one whose data cannot be read.

@@ -2,6 +2,8 @@
 
 Fixed. A record has the end of its newest certificate, and the listing compares that with the cluster's date.
 
+**Who found it.** The review of 0.4.0.
+
 ## How it showed
 
 A credential that was kept for an outage exited 8 after 540 days, and was listed as `enrolled`.

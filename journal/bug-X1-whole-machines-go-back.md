@@ -2,6 +2,8 @@
 
 Open. No fix is possible for a client that has not itself seen the erasure.
 
+**Who found it.** The review of 0.4.0.
+
 **How it shows.** All of a site's machines return to images from before an erasure, state folders included, while no node of the twin cell is in anybody's reach. The erased backup restores.
 
 **Why there is no fix.** Take two runs that are alike until east's disks are in some state S.

@@ -2,6 +2,8 @@
 
 Open. No fix is possible: a machine can be paused inside the call itself, and an erasure cannot wait for it for ever.
 
+**Who found it.** The review of 0.4.0.
+
 **How it shows.** A restore is frozen between its check of the lease and one call. The erasure is acknowledged, and the call is made when the process runs again.
 
 **Why there is no fix.**

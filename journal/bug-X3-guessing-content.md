@@ -2,6 +2,8 @@
 
 Partly fixed. A machine can no longer test guesses at an open case's paths; guessing content comes with keeping each chunk once, and has no fix.
 
+**Who found it.** The review of 0.4.0.
+
 **How it shows.** With 245 queries, a machine found six unknown digits in another source's short file. The same worked between an erasure and cleanup. There is no limit on the rate, and no entry in the trail.
 
 ## A case's paths

@@ -2,6 +2,8 @@
 
 Partly fixed. A client that reaches both sites now has the other record its restore; with the other site out of everyone's reach, no fix is possible.
 
+**Who found it.** The review of 0.4.0.
+
 **How it shows.** A site restores a backup while the link is cut, and is destroyed before it mends. The other's trail has no entry.
 
 **Fix.** A site says when it could not copy a restore's entry, also in the seconds before it knows that the link is down. The client already checks such an answer with the other site, and now has that record the restore too, "by the client's word".

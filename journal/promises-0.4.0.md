@@ -5,7 +5,7 @@ No limit that the manual admits excuses a `B` promise. Pages are under `docs/`, 
 "Acknowledged" means exit 0, or 7 for a backup.
 
 The verdicts are those of [the recorded check](recorded-check.md), which names the commits. **Held** means that it was tested and no violation was seen; a note says if only a part was.
-**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 113 held, 19 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
+**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 117 held, 15 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
 
 ## The brief
 
@@ -13,7 +13,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | --- | --- | --- | --- | --- | --- |
 | B1 | "A backup is saved only once commit is acknowledged, and commit is acknowledged only after the backup's data is durable at both sites." | Promise 1 | At the acknowledgement, cut the power of (or destroy) either site; the other restores it. No backup exits 0 while a site is down or cut off. | broken | held |
 | B2 | "After that, every byte restores identically from any surviving site until its retention ends or it is erased." | Promise 1 | Restore every acknowledged backup from each site with the other dead, at any time and after any fault that a site survives; compare hashes. | broken | held |
-| B3 | "Crashed or uncommitted backups leave no visible trace." | Promise 1 | Kill clients, dumps and nodes midway. Such a backup is in no `list`, `find`, `latest`, report or restore, in any state. | held | **broken**. Only what is open of L11, which the check did not meet. `list`, `find` and `latest` were judged |
+| B3 | "Crashed or uncommitted backups leave no visible trace." | Promise 1 | Kill clients, dumps and nodes midway. Such a backup is in no `list`, `find`, `latest`, report or restore, in any state. | held | **broken**. Only what is open of L11 and L12, which the check did not meet. `list`, `find` and `latest` were judged |
 | B4 | "No request can delete a locked backup or shorten its lock before the lock expires, even after allowing for the worst-case clock skew between nodes." | Promise 2 | Try erase, redact, case redact, policies, `--keep`, `gc` and shorter locks under every role and with wrong clocks; time the lock on a monotonic clock. | held | held |
 | B5 | "Such requests are refused, never queued." | Promise 2 | They exit 3, and the backup is still there after the lock ends, also if a copy of the request was held up on its way, or a site went back to old disks. | broken | held |
 | B6 | "Once an erasure is acknowledged, no restore ever returns that backup's data." | Promise 3 | No restore, `cat`, `--tar`, `recover` or `ls`, running, paused, resumed or new, at either site, on any disks, delivers a byte after `erase` exits 0. | broken | **broken**. Only X1 and X2, which the check did not meet |
@@ -40,12 +40,12 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 
 | ID | Promise | Where | Check from outside | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- | --- |
-| M1 | Exit 0 means that it is done, at both sites. | promises | Each site's next listing shows the change, and it survives the loss of either site. | broken | **broken**. Only what is open of D2, which the check did not meet |
+| M1 | Exit 0 means that it is done, at both sites. | promises | Each site's next listing shows the change, and it survives the loss of either site. | broken | held |
 | M2 | Exit 1, 2 or 8 means that no backup was made or changed. | promises, cli.md | No later listing shows an effect of such a request. | held | held |
 | M3 | Exit 3 means that a lock or a hold forbids it, and the request will never take effect. | promises, locks | A lock or hold was in force; no effect appears later. | broken | held |
-| M4 | Exit 4 means that the backup, path or hold does not exist; from `erase`, that any earlier erasure of it is complete. | promises, locks | It is never given for a live backup; after it nothing lists or restores that backup. | broken | **broken**. Only what is open of A24, which the check did not meet |
+| M4 | Exit 4 means that the backup, path or hold does not exist; from `erase`, that any earlier erasure of it is complete. | promises, locks | It is never given for a live backup; after it nothing lists or restores that backup. | broken | held |
 | M5 | Exit 5 means that nothing changed, and nothing will. | promises, locks, cli.md | No effect of that backup, lock, hold, release, erasure or redaction ever appears. | held | held |
-| M6 | After exit 6, `list` shows whether it took effect once the sites are in touch again, and the message names the backup. | promises, locks, cli.md | After healing, both sites agree, nothing stays `unconfirmed`, and the outcome no longer changes. | broken | **broken**. Only L30, L31, L32 and L33, which the check did not meet |
+| M6 | After exit 6, `list` shows whether it took effect once the sites are in touch again, and the message names the backup. | promises, locks, cli.md | After healing, both sites agree, nothing stays `unconfirmed`, and the outcome no longer changes. | broken | **broken**. Only L31, which the check did not meet |
 | M7 | Exit 7 means that the backup is saved, but without some files, folders or mounts, which are named. | promises, backup | Make a file unreadable; the backup is listed as incomplete and restores the rest. | not checked | held |
 | M8 | `--json` prints one JSON value on standard output and nothing else there, with the fields that cli.md names. | cli.md | Parse every output. | held | held. For the commands that the check parses |
 | M9 | `--site` talks to that site and reads only from it; without it the client fails over; a change can be asked for at either site. | cli.md | Use each site for each change; kill either site and restore without the flag. | held | held |
@@ -63,16 +63,16 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M16 | What one site lists as `committed`, the other lists too, with no gap but for a redaction under way. | promises 5 | A listing at one site that starts after the other showed the ID has it, unless it may have ended. | broken | held. L32 omits a backup only while its erasure is under way |
 | M17 | No change is accepted while the sites are cut apart. | promises 5, README | No backup, lock, hold, release, erasure or redaction that starts and ends within a cut exits 0. | held | held |
 | M18 | `list` gives backups oldest first, without erased, expired and unfinished ones. | cli.md | Check order and membership of every listing. | held | held. Membership; not the order |
-| M19 | An `unconfirmed` backup can be restored. | promises, locks | Restore it at the site that lists it. | not checked | held |
+| M19 | An `unconfirmed` backup can be restored. | promises, locks | Restore it at the site that lists it. | not checked | **broken**. L42, which is the cost of L32's fix |
 | M20 | A failed dump commits nothing. | promises, backup | A command that exits non-zero or is killed gives exit 1 and no listing. | held | held |
 | M21 | A source that has turned empty is refused, unless `--allow-empty` is given. | promises, backup | Empty a folder or stream, also after `cell add`; exit 1. | held | held |
-| M22 | A missing mount, a torn or unreadable file, and files missed because they or their folder moved, give exit 7 and are named. | promises, backup | Unmount, rewrite and rename during and between backups. | not checked | **broken**. Only C43, which the check did not meet |
+| M22 | A missing mount, a torn or unreadable file, and files missed because they or their folder moved, give exit 7 and are named. | promises, backup | Unmount, rewrite and rename during and between backups. | not checked | held |
 | M23 | A backup never inherits data that is known to be lost. | promises, storage | Destroy a chunk at both sites, `check`, back up again, and restore. | not checked | held |
 | M24 | A backup skips the cluster's own configs, secrets, tokens, key shards and data folders, under any name. | promises, backup | Plant them in a source; `ls` lacks them. | not checked | held |
 | M25 | A file is taken as unchanged only if it is; writes through a memory map are saved. | backup | Change content under the same size and time; restore and compare. | not checked | held |
 | M26 | Each member of a group of small backups has its own key, and one member's trouble never fails another. | architecture | Commit a crowd with over-quota and killed members; the rest exit 0, and erasing one leaves the others. | held | held |
 | M27 | An interrupted backup leaves nothing listed, and run again within 7 days sends only what had not arrived (and at most its last minute's work), unless a `gc`, an erasure or a commit came between. | backup, cleanup | Kill and repeat; compare `new_bytes`, and restore. | held | held. Not the bytes that the repeat sends |
-| M28 | A backup carries on through other nodes when one fails, and does not fail because nodes are slow or still starting while all but two of its cell run at each site. | backup, CHANGELOG | Kill, pause and restart up to two nodes of a cell under backups; none fails. | held | **broken**. A small backup that a slow node holds up for over 2 s exits 5 if a case on its source closes meanwhile, which is the cost of L6's fix; seen |
+| M28 | A backup carries on through other nodes when one fails, and does not fail because nodes are slow or still starting while all but two of its cell run at each site. | backup, CHANGELOG | Kill, pause and restart up to two nodes of a cell under backups; none fails. | held | **broken**. Only what is open of L36, for a client that is frozen or cut off |
 | M29 | A backup whose parent is erased meanwhile goes on, and is saved whole. | locks, CHANGELOG | Erase the last backup and clean up during the next. | held | held |
 | M30 | A backup finishes with its true exit code if its output is closed or its terminal is lost. | backup | Close its outputs. | not checked | held |
 | M31 | Exclusions match as documented, and a mount that is left out is never touched. | backup | Compare `--dry-run` and `ls` with the patterns; hang an excluded mount. | not checked | held |
@@ -87,8 +87,8 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M35 | Nobody can erase a locked backup, let it expire or shorten its lock, and such a request is refused for good. | promises 2, locks | As B4 and B5. | broken | held |
 | M36 | A lock may end late, never early, whatever the clocks say, and its date never goes back. | promises, locks | Time each lock on a monotonic clock; `locked_until` never falls in any listing. | held | held |
 | M37 | A lock normally ends `max-skew` after its date, and a jump of years in the clocks adds none to it. | locks | Erase just after; lock under a ten-year skew and read the date. | held | held |
-| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only D42 and L30, for holds on sources, which the check did not meet |
-| M39 | A hold on a source covers all its backups, future ones included. | promises, locks | Hold, back up with a short `--keep`, erase, redact and clean up; all stay until the release. | broken | **broken**. Only D42 and L30, for holds on sources, which the check did not meet |
+| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only L47, which a tester showed |
+| M39 | A hold on a source covers all its backups, future ones included. | promises, locks | Hold, back up with a short `--keep`, erase, redact and clean up; all stay until the release. | broken | **broken**. Only L47, which a tester showed |
 | M40 | A lock over `max-lock` exits 2, and a `--lock` over `max-source-lock` needs the compliance role. | locks | Ask for each. | held | held |
 | M41 | A backup never expires before its `--keep`, whatever the clocks say, and with no `--keep` and no policy it stays. | promises, retention | Time each backup's life under skew. | held | held |
 | M42 | A backup whose `--keep` has passed expires by itself unless it is locked or held, and `gc --wait` expires what is due. | locks, cleanup | It is gone from both listings afterwards. | held | held |
@@ -107,7 +107,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M50 | A redaction swaps a backup for a copy without some paths, or does nothing; no listing has both, or neither. | promises, erasure-requests | Every listing has exactly one of the family; the copy restores all else. | broken | held |
 | M51 | A redaction erases the original, and locks and holds forbid it as they do any erasure. | promises, erasure-requests | Exit 3 while guarded; the original is unreadable afterwards. | held | held |
 | M52 | A redacted copy has the same source, date, marks, place in listings and retention, lacks the paths' hard links, and does not outlive an erasure of the original. | erasure-requests, CHANGELOG | Compare rows; race `erase` with `redact`. | held | held. Not hard links |
-| M53 | The servers close a case only if no backup holds its paths, including the backups that were running when it was asked. | promises, erasure-requests | Close against slow and paused backups; restore them all afterwards. | held | **broken**. Only L33 and what is open of L5, which the check did not meet |
+| M53 | The servers close a case only if no backup holds its paths, including the backups that were running when it was asked. | promises, erasure-requests | Close against slow and paused backups; restore them all afterwards. | held | **broken**. Only what is open of L5, which the check did not meet |
 | M54 | `case open` refuses a `--sources` or a path that would miss, and `case show` finds every backup that holds the paths. | erasure-requests | Compare with the known contents. | not checked | **broken**. Only what is open of L5, which the check did not meet |
 | M55 | A `restore`, `recover` or `cat` that returns an open case's files names the case. | erasure-requests | Read standard error and `open_cases`. | not checked | held |
 
@@ -172,11 +172,11 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M95 | Each role can do only its own job; anything else exits 8. | promises, credentials | Try each command under each role. | held | held |
 | M96 | A revocation is in force on every running node when the command returns, for open and resumed connections, and for credentials made with `--secrets`. | promises, credentials | Use the credential afterwards, at each site, and after old disks. | broken | held |
 | M97 | A token enrols once, and only within its life. | credentials | Spend it twice. | held | held |
-| M98 | A recovery credential can be had from the surviving site alone; it lists and restores one source and nothing else, for its stated life or until `revoke --recovery`. | credentials | Kill a site, invite, enrol, restore, overreach, revoke. | broken | **broken**. It ends early when its site starts on old disks, which is the cost of A4's fix; seen. What is open of A4 was not met |
+| M98 | A recovery credential can be had from the surviving site alone; it lists and restores one source and nothing else, for its stated life or until `revoke --recovery`. | credentials | Kill a site, invite, enrol, restore, overreach, revoke. | broken | **broken**. Only what is open of A25 and A4 |
 | M99 | Certificates of clients and nodes renew by themselves, and no wrong clock stops a backup or restore. | promises, credentials | Skew by ten years. | held | held. Wrong clocks; not renewal |
 | M100 | Every connection is mutual TLS 1.3 under the cluster's authorities; a session resumes for 7 days at most, at one site. | credentials | Connect without a credential, and with another cluster's. | not checked | held. Not the life of a session |
-| M101 | Each lock, hold, release, erasure, redaction, expiry and restore, each refusal, and each change of a policy or credential is in a hash-chained trail at both sites, under the credential that asked. | promises, locks | Match `audit list` against the record (a destroyed site may take its last uncopied restores, refusals and expiries). | held | **broken**. Only L34, which the check did not meet. X4 is within the exception |
-| M102 | `audit verify` exits 1 on an edit or a gap, and only then; `--since` finds a rewrite at both sites. | locks | Run it through faults, and after tampering. | held | **broken**. Only what is open of A17, which the check did not try. It saw no false alarm, and `--since` found a trail cut short at both sites |
+| M101 | Each lock, hold, release, erasure, redaction, expiry and restore, each refusal, and each change of a policy or credential is in a hash-chained trail at both sites, under the credential that asked. | promises, locks | Match `audit list` against the record (a destroyed site may take its last uncopied restores, refusals and expiries). | held | held. X4 is within the exception |
+| M102 | `audit verify` exits 1 on an edit or a gap, and only then; `--since` finds a rewrite at both sites. | locks | Run it through faults, and after tampering. | held | held; a forged entry was tried only in the project's own tests |
 | M103 | Logs, metrics, the cache, receipts and case exports hold no keys, plain data or names of files. | monitoring, client, erasure-requests | Search them for planted names. | not checked | held |
 | M104 | The report, dashboard and alerts show missed, incomplete, damaged and shrunk sources and erasure deadlines, and no old figure as good news. | monitoring | Stage each, and stop the cluster. | not checked | held. The report, the dashboard and its metrics; not the alert rules |
 | M105 | The dashboard changes nothing, needs its password, and needs TLS off loopback. | monitoring | Request pages without a login. | not checked | held |

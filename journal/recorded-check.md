@@ -29,9 +29,21 @@ And it expected a fresh choice from a `recover` whose `--restart` had been kille
 | Demands | At the first acknowledgement after a fault, either site must restore that backup alone. When `status` is healthy, a site must restore every backup with the other, and two nodes of each cell, down. No shard of a removed backup's key is left in any file. |
 | Aimed steps | `aimed.py`, for the promises that random faults do not reach. |
 
+## A second author's review
+
+A tester who had written neither the product nor the checker reviewed those changes, and added `strict.py`, storms of restarts and long cuts.
+
+| Finding | What was done |
+| --- | --- |
+| Before both sites went back, the checker made and erased a backup so that the marks would trip. That steered round D44. | Removed. |
+| A read was excused for any backup that could have gone, even under a lock. | `strict.py` flags those. None has occurred. |
+| Holds on sources in listings, their order, `latest` after a skew, needless exits 3 and 4, and refusals in the trail went unjudged. | `strict.py` judges them, and found L40 and L41. |
+| Every clash of two policy changes is excused, though an activation causes some. It could hide a needless exit 1. | They are counted, and still excused. |
+| A `copying` row's failed restore passes, as does one at a site that has lost three disks. | Accepted: both are beyond two lost disks. |
+
 ## Every run
 
-Violations are as first judged, and no seed was repeated. Nodes and clients shared five cores, or four from 6014 on, with the data in memory. Runs 6014 to 6016 lack only the last few small fixes, and 6017 is of the final code.
+Violations are as first judged, and no seed was repeated. Nodes and clients shared five cores, four from 6014 on, and six or more from 7000 on, with the data in memory.
 
 | Seed | Commit | Options | Faults | Requests | Violations | They were |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -55,7 +67,19 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 6017 | 9e8b1f4 | `--nodes 16 --seconds 150 --overlap 1 --network` | 8 | 4,454 | 0 |  |
 | 6018 | 0a4b679 | `--nodes 16 --seconds 150 --overlap 1 --network --key-dir` | 11 | 6,215 | 0 |  |
 | 6019 | 0a4b679 | `--nodes 32 --catalog-cells 2 --seconds 150 --only empty,roll_back,rebuild,replace --prove 1` | 12 | 6,251 | 2 | duplicates 2 (S16) |
-| All | | | 342 | 159,817 | 79 | |
+| 7000 | e88158f | `--nodes 16 --seconds 240 --overlap 2 --network --wan-rtt 60ms --officers 8` | 16 | 7,719 | 0 |  |
+| 7001 | e88158f | `--nodes 32 --catalog-cells 2 --seconds 300 --only disks --overlap 1 --officers 6` | 16 | 8,110 | 3 | duplicates 2 (S16); **the checker's:** a `case redact` after a `case close` that had exited 6 |
+| 7002 | e88158f | `--nodes 64 --catalog-cells 3 --seconds 260 --overlap 1 --network --pace 3` | 20 | 6,056 | 2 | duplicates 2 (S16) |
+| 7003 | e88158f | `--nodes 16 --seconds 300 --only storms --wan-rtt 100ms --officers 14 --key-dir` | 13 | 8,160 | 0 |  |
+| 7004 | e88158f | `--nodes 32 --catalog-cells 2 --seconds 240 --only mild --network --pace 1.5` | 11 | 6,645 | 2 | L36 and L41 |
+| 7005 | e88158f | `--nodes 32 --catalog-cells 2 --seconds 300 --only empty,roll_back,rebuild,replace,add_cell --prove 1 --overlap 1 --routine-cleanup --cleanup-interval 15s` | 14 | 7,872 | 4 | duplicates 2 (S16); A25; **the checker's:** a lawful expiry before the trail was read |
+| 7006 | e88158f | `--nodes 28 --seconds 280 --only roll_back,empty,storm,net_split --network --overlap 1 --officers 6 --pace 1.5` | 14 | 8,600 | 4 | duplicates 2 (S16); L40, by its signs, 2 |
+| 7007 | e88158f | `--nodes 64 --catalog-cells 3 --seconds 270 --only storm,roll_back_to,add_cell,replace,net_cell,skew --network --pace 3 --wan-rtt 40ms` | 11 | 5,472 | 1 | L41 |
+| 7008 | e88158f | `--nodes 16 --seconds 250 --only long --overlap 1 --wan-rtt 150ms --officers 14` | 4 | 8,162 | 0 |  |
+| 7010 | 201cbe8 | `--nodes 16 --seconds 240 --overlap 1 --network --key-dir` | 9 | 3,822 | 2 | duplicates 2 (S16) |
+| 7011 | 158f889 | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks,add_cell --overlap 1` | 25 | 5,564 | 3 | duplicates 2 (S16); keys-left-on-disk 1 (see below) |
+| 7012 | db94f1f | `--nodes 64 --catalog-cells 3 --seconds 200 --network --pace 3` | 8 | 3,217 | 2 | duplicates 2 (S16) |
+| All | | | 503 | 239,216 | 102 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
@@ -69,7 +93,7 @@ No run lost a backup, broke a lock or hold, served erased or wrong bytes, hung, 
 | `duplicates` | S16, which is open. Faults left 12 to 282 chunks twice at each site. The aimed step shows it with two nodes down at each site, and that later backups give the copies up. |
 | `recovery-credential-ended-early` | The cost of A4's fix, and a breach of M98 as 0.4.0 worded it. |
 | A backup failed by a closing case | The cost of L6's fix, and a breach of M28: one stuttering node held a small backup up for 4 s. |
-| `keys-left-on-disk` | Seen once, and not traced: that run did not record whose the two shards were. Later runs name every spare shard, and found none. |
+| `keys-left-on-disk` | In 7011 a live backup had one of its six shards on two nodes. Most likely a store whose answer was lost had been repeated on a spare. An erasure wipes every node of the cell, so only a slot is lost. 6005 did not record whose its two were. |
 | `listed-before-copied` | Three or four disks of one cell went back while its log stayed whole, and the other site was killed before repair had ended. Older backups were listed as `committed`, and exited 5 until that site returned. `status` was not healthy, and every backup made after the fault restored. A site stands alone with two disks lost, so no verdict counts this, but `copying` does not cover it. |
 
 The same happens by design in the fault that loses three disks, so there only the backups made afterwards are demanded. A lone site is not asked to restore while it is itself cut in two.
@@ -81,4 +105,6 @@ Run together on 6afd885, they met 118 expectations, and failed that one of B13.
 
 On a88978d, `demo` passed, and `bench history --seed 6100` had 25 faults, 20,807 requests, no violation and no needless error.
 
-Not reached: power cuts, full disks under load, cells of over eight nodes, and both sites on old disks for good.
+On e88158f the steps met 113 expectations and failed that one, and `demo` passed. `bench history` dealt no faults with seed 7100, and was interrupted with 7101.
+
+Not reached: power cuts, full disks under load, and both sites on old disks for good.

@@ -22,7 +22,7 @@ Each fix was switched off in a build of its own.
 ## Totals
 
 The aim was 10,000 seeds and 1,000 faults on real processes. It was not reached: a seed takes 4 to 6 s of a core, and a fault 15 s of three.
-The code changed between the runs, so only the last row is of all the fixes.
+The code changed between the runs, and no row is of all the fixes.
 
 | At or just before | Seeds | Failed |
 | --- | --- | --- |
@@ -33,7 +33,10 @@ The code changed between the runs, so only the last row is of all the fixes.
 | a88978d | 130 | 2 |
 | b52d7f1 | 192 | 0 |
 | 3101437 | 120 | 0 |
-| All | 2,521 | 17 |
+| 1a3b25b to 4c08985 | 1,800 | 1 |
+| 4924f8b to cabe5f8 | 700 | 0 |
+| db94f1f | 300 | 1 |
+| All | 5,321 | 19 |
 
 ## Seeds that failed
 
@@ -56,6 +59,7 @@ The code changed between the runs, so only the last row is of all the fixes.
 | `alone` 168 | The watcher's mistake. One node kept a shard of an upload that no log has heard of, as R14 now has it do. |
 | `alone` 20104 | A new check was too strict. A restore that is running when the twin removes its backup exits 4, and must, so that it leaves nothing. |
 | `forward` 188050 | The checker's mistake. It let a twin that then lost its log omit a backup whose erasure was done or unknown, but not one that was refused in the end. |
+| `some` 300002, `keys` 306141 | [The watcher's mistake](simulation.md), by the traces. It asked whether the twin had heard of a backup, and not of the group that opened its secret. |
 | `forward` 190099 | The watcher's mistake. Old disks had a chunk as reclaimed, and the site fetched it again 0.6 s later, before it called itself whole. |
 
 `forward` 20 and 182 passed twice more at a64773c.
