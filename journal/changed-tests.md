@@ -77,7 +77,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The history check's model | A removal that is refused in the end may show, as `unconfirmed`, at a twin that then loses its log. | The twin decides first, and no client had been told. It needs a loss during that very request, and no lock or hold. |
 | The simulation's `checkKept` | Old disks may lack a chunk that they had reclaimed, until their site is whole. | Cleanup did not take it after the return, and the site must have it back before it says that it is whole. |
 | The history check's model | A twin that is alone, or has lost its log, may list as `unconfirmed` a backup that it had omitted, until an erasure is acknowledged. | It keeps the row until it hears from the home, and a client that reaches the home may drop it first. The last listings must still agree, with nothing unconfirmed. |
-| The known bug C41 | What is left of it needs FUSE, so its test is skipped without root. | On a local disk a lease shows every writer. |
+| The known bug C41 | Its test needs FUSE, and is skipped without root. A second one, which reopens a held file, runs anywhere. | On a local disk a lease shows every file that is open for writing. |
 
 ## The last changes
 

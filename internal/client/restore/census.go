@@ -3,6 +3,7 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -51,7 +52,7 @@ func (s *stager) dropEarlier(folder *node, name string) error {
 // dropUnclaimed removes what an earlier try has left in a folder, and this one has not checked.
 func (s *stager) dropUnclaimed(folder *node) error {
 	for name := range folder.unclaimed {
-		if name == s.prefix || name == s.prefix+noteSuffix { // the links and the note are in use to the end
+		if name == s.prefix || name == s.prefix+noteSuffix || s.isSlip(name) { // the links, the note and the slips are in use to the end
 			continue
 		}
 		if err := s.dropEarlier(folder, name); err != nil {
@@ -90,7 +91,7 @@ func (j *job) countIn(folder handle) (count int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, name := range names {
+	for _, name := range slices.DeleteFunc(names, j.isSlip) {
 		found, err := folder.stat(name)
 		if err != nil {
 			return 0, err

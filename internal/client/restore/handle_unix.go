@@ -39,6 +39,7 @@ type handle struct {
 	isOpen bool
 	pool   *pool   // of the folders that are opened below it
 	pooled *pooled // in place of fd
+	trail  *trail
 }
 
 // kindOf returns 0 for a socket.
@@ -139,16 +140,22 @@ func (h handle) enter(name string, found status) (handle, error) {
 	return h.openFolder(name)
 }
 
+// beforeRelocking is where tests take the image that a kill would leave.
+var beforeRelocking = func() {}
+
 func (h handle) relock(before status) {
 	if before.locked() {
-		_ = h.chmod(before.mode)
+		beforeRelocking()
+		if h.chmod(before.mode) == nil {
+			h.trail.dropSlip()
+		}
 	}
 }
 
 func (h handle) openFolder(name string) (handle, error) {
 	folder, err := h.open(name, folderFlags|unix.O_NOFOLLOW)
 	if err == nil {
-		folder.pooled = h.pool.add(h, name, folder.fd)
+		folder.pooled, folder.trail = h.pool.add(h, name, folder.fd), h.trail.below(name)
 	}
 	return folder, err
 }

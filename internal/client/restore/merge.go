@@ -211,7 +211,7 @@ func (j *job) within(in, m *merged, work func() error) (err error) {
 		}
 		defer func() { _ = m.from.close() }()
 	}
-	if m.to, err = in.to.enter(m.name, m.before); err != nil {
+	if m.to, err = in.to.unlock(m.name, m.before); err != nil {
 		return err
 	}
 	defer func() { _ = m.to.close() }()

@@ -11,7 +11,7 @@ import (
 )
 
 // An earlier try may have placed only some names of an inode. A resume makes the others from one that is in place,
-// if that still holds what the backup does. It never works on such an inode through a staged name.
+// if that still holds what the backup does.
 
 // placedLinks are the inodes in place that have several names in the backup.
 type placedLinks struct {

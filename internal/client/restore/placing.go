@@ -97,11 +97,22 @@ func (d *destination) stagingIn(folder handle) *handle {
 
 // readNote sets earlier, and returns the paths in order.
 func (d *destination) readNote(staging handle) []string {
-	found, err := staging.stat(d.prefix + noteSuffix)
+	raw := readOwn(staging, d.prefix+noteSuffix)
+	size, err := binary.Decode(raw, binary.BigEndian, &d.earlier)
+	if err != nil || d.earlier.Version != noteVersion {
+		return nil
+	}
+	paths := strings.Split(string(raw[size:]), "\x00")
+	return slices.SortedFunc(slices.Values(paths[:len(paths)-1]), tree.Compare)
+}
+
+// readOwn returns the content of one of the restore's own files, or nil.
+func readOwn(staging handle, name string) []byte {
+	found, err := staging.stat(name)
 	if err != nil || found.size > maxNoteBytes {
 		return nil
 	}
-	file, err := staging.openFile(d.prefix + noteSuffix)
+	file, err := staging.openFile(name)
 	if err != nil {
 		return nil
 	}
@@ -110,12 +121,7 @@ func (d *destination) readNote(staging handle) []string {
 	if !file.readAt(raw, 0) {
 		return nil
 	}
-	size, err := binary.Decode(raw, binary.BigEndian, &d.earlier)
-	if err != nil || d.earlier.Version != noteVersion {
-		return nil
-	}
-	paths := strings.Split(string(raw[size:]), "\x00")
-	return slices.SortedFunc(slices.Values(paths[:len(paths)-1]), tree.Compare)
+	return raw
 }
 
 // finder goes through a destination for the paths of a note.

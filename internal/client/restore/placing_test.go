@@ -195,3 +195,33 @@ func TestARestoreKilledDuringItsRenamesIntoNewVolumesIsFinishedByTheSameCall(t *
 		require.EqualValues(t, 0o750, statOf(t, images[i]+"/home/db").Mode&0o777)
 	}
 }
+
+func TestAResumeLeavesAPlacedLinkAloneThatAProgramHasRenamed(t *testing.T) {
+	g := newGateways(t)
+	first := g.file("a", []byte("backup"))
+	first.Linked, first.Inode, first.Mode = true, 1, 0o644
+	second := first
+	second.Path = "b"
+	id := g.save(first, second)
+	for _, content := range []string{"backup", "edited"} {
+		for _, overwrite := range []bool{false, true} {
+			dest, image := t.TempDir(), t.TempDir()
+			after(t, restore.AfterRename, 1, func() {
+				require.NoError(t, exec.CommandContext(t.Context(), "/bin/cp", "-a", dest+"/.", image).Run())
+			})
+			_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+			require.NoError(t, err)
+			placed, _ := filepath.Glob(image + "/[ab]")
+			moved := filepath.Join(t.TempDir(), "moved")
+			require.NoError(t, os.Rename(placed[0], moved))
+			require.NoError(t, os.WriteFile(moved, []byte(content), 0))
+			require.NoError(t, os.Chmod(moved, 0o640))
+			_, err = g.client("").Restore(t.Context(), id, image, client.RestoreOptions{Overwrite: overwrite})
+			require.NoError(t, err)
+			requireHolds(t, moved, content)
+			require.EqualValues(t, 0o640, statOf(t, moved).Mode&0o777)
+			requireHolds(t, image+"/a", "backup")
+			require.Equal(t, statOf(t, image+"/a").Ino, statOf(t, image+"/b").Ino)
+		}
+	}
+}

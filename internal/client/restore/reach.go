@@ -186,7 +186,7 @@ func (j *job) look(in handle, name string, found status) (folder handle, leave f
 		folder, err = in.openFolder(name)
 		return folder, func() { _ = folder.close() }, err
 	}
-	folder, err = in.enter(name, found)
+	folder, err = in.unlock(name, found)
 	return folder, func() { folder.relock(found); _ = folder.close() }, err
 }
 

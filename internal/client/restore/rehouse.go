@@ -19,31 +19,39 @@ const oldFolderSuffix = ".back"
 
 var errBeingFilled = errors.New("a program keeps writing into it")
 
-// rehouse does that to a folder that was taken back, and reports whether it has changed meanwhile.
-func (u *undoing) rehouse(staged handle, step moved) (changed bool, _ error) {
+// rehouse does that to a folder that was taken back, and reports whether it must return: it has changed meanwhile,
+// or it could not be rehoused, so that a program may still write into it.
+func (u *undoing) rehouse(staged handle, step moved) (returns bool, _ error) {
 	found, err := staged.stat(step.name)
-	if err != nil || !found.isDir() {
-		return false, nil //nolint:nilerr // a program had removed it
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !found.isDir() {
+		return false, nil
 	}
 	old := u.prefix + oldFolderSuffix
-	if err := move(staged, step.name, staged, old); err != nil {
-		return false, removeAll(staged, step.name)
+	if err == nil {
+		err = move(staged, step.name, staged, old)
+	}
+	if err != nil {
+		u.unmoved = err
+		return true, nil //nolint:nilerr // undoAfter reports it
 	}
 	u.unlike = nil
-	now, err := u.moveContents(staged, old, staged, step.name)
-	switch {
-	case errors.Is(err, errBeingFilled) || errors.Is(err, fs.ErrExist):
-		return false, err
-	case err != nil: // as on a full disk: a resume fetches it again
-		return false, errors.Join(removeAll(staged, old), removeAll(staged, step.name))
-	case now != step.appearance && u.unlike != nil: // in the destination, no resume would mend it
+	now, failure := u.moveContents(staged, old, staged, step.name)
+	if failure != nil {
+		if err := move(staged, old, staged, step.name); err != nil { // its name is taken if some of it could not go back
+			return false, errors.Join(failure, err)
+		}
+		u.unmoved = failure
+	}
+	returns = failure != nil || now != step.appearance
+	if returns && u.unlike != nil { // in the destination, no resume would mend it
 		return false, fmt.Errorf("keep a folder's metadata: %w", u.unlike)
 	}
-	return now != step.appearance, nil
+	return returns, nil
 }
 
 // moveContents returns the folder's appearance under its new name. It looks at each file once no program can open that.
-func (u *undoing) moveContents(from handle, name string, to handle, as string) (uint64, error) {
+// After a failure it puts back into the old folder all that it can.
+func (u *undoing) moveContents(from handle, name string, to handle, as string) (_ uint64, err error) {
 	found, err := from.stat(name)
 	if err != nil {
 		return 0, err
@@ -52,12 +60,31 @@ func (u *undoing) moveContents(from handle, name string, to handle, as string) (
 	if err != nil {
 		return 0, err
 	}
-	defer func() { _ = old.close() }()
+	defer func() {
+		if err != nil {
+			_ = target{in: from, name: name, self: old}.setModTime(found.modified) // only its owner may
+			old.relock(found)
+		}
+		_ = old.close()
+	}()
+	if err := beforeMakingFolder(); err != nil {
+		return 0, err
+	}
 	fresh, err := createFolder(to, as, false)
 	if err != nil {
 		return 0, err
 	}
-	defer func() { _ = fresh.close() }()
+	defer func() {
+		if err != nil {
+			names, _ := fresh.names()
+			for _, name := range names {
+				_ = move(fresh, name, old, name) // what stays keeps the new folder from being removed
+			}
+		}
+		if _ = fresh.close(); err != nil {
+			_ = to.rmdir(as)
+		}
+	}()
 	var below uint64
 	for range maxRelistings {
 		names, err := old.names()
@@ -71,13 +98,18 @@ func (u *undoing) moveContents(from handle, name string, to handle, as string) (
 		}
 		xattrs, unread := old.xattrs()
 		beforeRemovingFolder()
-		if err := from.rmdir(name); !errors.Is(err, fs.ErrExist) { // which stands for "not empty" too
+		if err := from.rmdir(name); err == nil || errors.Is(err, fs.ErrNotExist) {
 			u.unlike = cmp.Or(u.unlike, unread, target{in: to, name: as, self: fresh}.makeLike(found, xattrs))
-			return hashLook(as, found, below), err
+			return hashLook(as, found, below), nil
+		} else if !errors.Is(err, fs.ErrExist) { // which stands for "not empty" too
+			return 0, err
 		}
 	}
 	return 0, errBeingFilled
 }
+
+// beforeMakingFolder is where tests fill the disk.
+var beforeMakingFolder = func() error { return nil }
 
 // makeLike gives a new folder the metadata of the one that it replaces.
 func (t target) makeLike(old status, xattrs []tree.Xattr) error {

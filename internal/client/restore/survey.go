@@ -60,6 +60,7 @@ func (m *match) has(offset int64) bool {
 // surveyor compares files side by side, and a large one in pieces.
 type surveyor struct {
 	*job
+	names stagedNames
 	tasks errgroup.Group
 	lock  sync.Mutex // guards the matches, and the runs of each comparison
 }
@@ -87,7 +88,10 @@ func (j *job) survey() error {
 	if err := j.findPlacedLinks(); err != nil {
 		return err
 	}
-	s := &surveyor{job: j}
+	s := &surveyor{job: j, names: stagedNames{}}
+	if j.resuming {
+		s.countNames(j.staging)
+	}
 	s.tasks.SetLimit(snapshot.Workers())
 	present, staged := newMirror(j.root, j.before), newMirror(j.staging, j.owner)
 	err := j.walk(present, func(e *tree.Entry, t twin) error {
@@ -124,7 +128,7 @@ func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 func (s *surveyor) findStaged(e *tree.Entry, staged *mirror, present *level) {
 	t, _ := staged.visit(e) // only a left can fail
 	switch {
-	case e.Kind == tree.File && t.err == nil && t.kind == tree.File && (e.Linked || t.links <= 1) && !s.placedLinks.has(t.status):
+	case e.Kind == tree.File && t.err == nil && t.kind == tree.File && (e.Linked || t.links <= 1) && s.names.areAll(t.status):
 		file, err := t.in.folder.openFile(t.name)
 		if err != nil {
 			return
@@ -136,6 +140,9 @@ func (s *surveyor) findStaged(e *tree.Entry, staged *mirror, present *level) {
 		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.staged, staged: true})
 	case e.Kind == tree.Dir && e.Path != "" && s.merging && present.folder != nil && present.found.startsVolume(present.parent.found):
 		staged.at.folder = s.stagingIn(*present.folder) // the other only marks the place
+		if staged.at.folder != nil {
+			s.countNames(*staged.at.folder)
+		}
 	}
 }
 

@@ -93,6 +93,7 @@ type undoing struct {
 	count   int // of those, named or not
 	writers writers
 	unlike  error // why some folder that was last rehoused lacks its metadata
+	unmoved error // why some folder could not be rehoused
 }
 
 // undoAfter undoes a merge, and returns why with what it could not or would not take back.
@@ -103,6 +104,9 @@ func (j *job) undoAfter(why error, top *merged) error {
 		fate, paths := "is kept as", strings.Join(u.changed, ", ")
 		if u.gone {
 			fate = "had to go with the backup:"
+		}
+		if u.unmoved != nil {
+			fate = fmt.Sprintf("(or could be: a folder could not be taken back: %v) %s", u.unmoved, fate)
 		}
 		if more := u.count - len(u.changed); more > 0 {
 			paths += fmt.Sprintf(" and %d more", more)
@@ -159,7 +163,7 @@ func (u *undoing) undoMove(in *merged, step moved) error {
 		changed, err = u.rehouse(in.from, step)
 	}
 	name := step.name
-	if changed { // it was written to after the look
+	if changed { // it was written to after the look, or still can be
 		if step.kept != 0 {
 			name = changedName(name)
 		}

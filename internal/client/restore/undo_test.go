@@ -4,6 +4,7 @@ package restore_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -183,6 +184,7 @@ func TestAWriteIntoAFolderThatWasTakenBackIsKeptOrFails(t *testing.T) {
 		for _, duringUndo := range []bool{false, true} {
 			var held *os.File
 			dest, written := t.TempDir(), false
+			t.Cleanup(func() { _ = os.Chmod(dest+"/d/sub", 0o700) })
 			put := func() { written = unix.Mkdirat(int(held.Fd()), "made", 0o755) == nil }
 			if duringUndo {
 				after(t, restore.BeforeRemovingFolder, 1, put)
@@ -237,6 +239,53 @@ func TestAFolderThatReturnsWithALateWriteKeepsItsMetadata(t *testing.T) {
 	require.NoError(t, err)
 	require.DirExists(t, dest+"/d/made")
 	require.Equal(t, want, look())
+}
+
+func TestAFolderThatCannotBeRehousedReturnsWithItsLateWrites(t *testing.T) {
+	defer func(was func() error) { *restore.BeforeMakingFolder = was }(*restore.BeforeMakingFolder)
+	g := newGateways(t)
+	id := g.save(folder("d", 0o755), folder("d/a", 0o751), g.file("d/a/f", []byte("a")), folder("d/b", 0o750), g.file("d/b/f", []byte("b")), g.file("d/f", []byte("f")))
+	for room := range 3 {
+		var held *os.File
+		dest := t.TempDir()
+		ctx, interrupt := context.WithCancel(t.Context())
+		after(t, restore.AfterRename, 1, func() { held, _ = os.Open(dest + "/d"); interrupt() })
+		*restore.BeforeMakingFolder = func() error {
+			if room--; room >= 0 {
+				return nil
+			}
+			require.NoError(t, unix.Mkdirat(int(held.Fd()), "during", 0o755))
+			return unix.ENOSPC
+		}
+		_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{})
+		require.ErrorIs(t, err, context.Canceled)
+		require.ErrorContains(t, err, `is kept as "d"`)
+		require.NoError(t, unix.Mkdirat(int(held.Fd()), "later", 0o755))
+		require.NoError(t, held.Close())
+		_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"d": "/", "d/a": "/", "d/a/f": "a", "d/b": "/", "d/b/f": "b", "d/f": "f", "d/during": "/", "d/later": "/"}, contents(t, dest))
+		require.Equal(t, []uint32{0o751, 0o750}, []uint32{statOf(t, dest+"/d/a").Mode & 0o777, statOf(t, dest+"/d/b").Mode & 0o777})
+	}
+}
+
+// A file server's client may hold a file by a handle that opens nothing until it writes. So does this descriptor, on any disk.
+func TestKnownBug_C41_AProgramReopensAFileThatWasTakenBack(t *testing.T) {
+	var held *os.File
+	dest := t.TempDir()
+	resume := stopWhileOpen(t, dest, func() (_ *os.File, err error) {
+		held, err = os.OpenFile(dest+"/d/log", unix.O_PATH, 0)
+		return held, err
+	})
+	log, refused := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", held.Fd()), os.O_WRONLY|os.O_APPEND, 0)
+	if refused == nil {
+		_, refused = log.WriteString(", and a line")
+		require.NoError(t, log.Close())
+	}
+	resume()
+	content, err := os.ReadFile(dest + "/d/log")
+	require.NoError(t, err)
+	knowntest.Expect(t, refused != nil || string(content) == "backup, and a line", "a stopped restore loses nothing that a program writes")
 }
 
 // No call shows a writer on another machine. A descriptor that waits in a socket stands for one here.

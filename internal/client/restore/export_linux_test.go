@@ -1,0 +1,3 @@
+package restore
+
+var BeforeRelocking, BeforeMakingFolder = &beforeRelocking, &beforeMakingFolder

@@ -1,0 +1,132 @@
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// An ordinary user must unlock a folder of theirs to move it, change it or look into it, and a kill would leave it so.
+// So a slip in the staging first says where the folder is and what its mode was, and the next try locks it again.
+// A slip holds its version, the mode in octal and one or two paths, each with a zero byte after it.
+
+const (
+	slipVersion = "1"
+	slipMark    = ".unlocked-"
+)
+
+// slips is where a restore keeps them, while it holds its staging.
+type slips struct {
+	staging *handle
+	prefix  string
+}
+
+// trail is the way from the destination to an open folder. One that was opened otherwise has none.
+type trail struct {
+	*slips
+	up   *trail
+	name string
+}
+
+func (t *trail) below(name string) *trail {
+	if t == nil || name == "." {
+		return t
+	}
+	return &trail{slips: t.slips, up: t, name: name}
+}
+
+func (t *trail) path() string {
+	var names []string
+	for ; t.up != nil; t = t.up {
+		names = append(names, t.name)
+	}
+	slices.Reverse(names)
+	return strings.Join(names, "/")
+}
+
+func (t *trail) slipName() string { return fmt.Sprintf("%s%x", t.prefix, keyOf(t.path())) }
+
+// writeSlip does not fail: a full disk must not keep a restore from undoing its work.
+func (t *trail) writeSlip(found status, next *trail) {
+	if t == nil || t.staging == nil || !found.locked() {
+		return
+	}
+	text := fmt.Sprintf("%s\x00%o\x00%s\x00", slipVersion, found.mode, t.path())
+	if next != nil {
+		text += next.path() + "\x00"
+	}
+	t.dropSlip()
+	if file, err := t.staging.createFile(t.slipName(), false); err == nil {
+		_, _ = file.writeAt([]byte(text), 0), file.close()
+	}
+}
+
+func (t *trail) dropSlip() {
+	if t != nil && t.staging != nil {
+		_ = t.staging.unlink(t.slipName())
+	}
+}
+
+// unlock is enter for a folder that is to keep its mode.
+func (h handle) unlock(name string, found status) (handle, error) {
+	h.trail.below(name).writeSlip(found, nil)
+	return h.enter(name, found)
+}
+
+func (d *destination) isSlip(name string) bool { return strings.HasPrefix(name, d.prefix+slipMark) }
+
+// startSlips locks what an earlier try has left unlocked. The destination itself stays unlocked to the end.
+func (d *destination) startSlips() {
+	type unlocked struct {
+		path string
+		mode uint32
+	}
+	var folders []unlocked
+	names, _ := d.staging.names()
+	names = slices.DeleteFunc(names, func(name string) bool { return !d.isSlip(name) })
+	for _, name := range names {
+		fields := strings.Split(string(readOwn(d.staging, name)), "\x00")
+		if len(fields) < 4 || fields[0] != slipVersion {
+			continue // the kill came before the folder was unlocked
+		}
+		if mode, err := strconv.ParseUint(fields[1], 8, 12); err == nil {
+			for _, path := range fields[2 : len(fields)-1] {
+				folders = append(folders, unlocked{path, uint32(mode)})
+			}
+		}
+	}
+	// The deepest come first, while the way to them is open.
+	slices.SortFunc(folders, func(a, b unlocked) int { return cmp.Compare(len(b.path), len(a.path)) })
+	for _, f := range folders {
+		if f.path == "" && d.before.mode == f.mode|ownerAll {
+			d.before.mode = f.mode
+		} else if f.path != "" && tree.ValidPath(f.path) {
+			lockAgain(d.root, f.path, f.mode)
+		}
+	}
+	for _, name := range names {
+		_ = d.staging.unlink(name)
+	}
+	d.root.trail.staging = &d.staging
+	d.root.trail.writeSlip(d.before, nil)
+}
+
+// lockAgain leaves a folder alone that has got yet another mode since.
+func lockAgain(in handle, path string, mode uint32) {
+	name, rest, deeper := strings.Cut(path, "/")
+	folder, err := in.openFolder(name)
+	if err != nil {
+		return
+	}
+	defer func() { _ = folder.close() }()
+	if deeper {
+		lockAgain(folder, rest, mode)
+	} else if found, err := in.stat(name); err == nil && found.mode == mode|ownerAll {
+		found.mode = mode
+		folder.relock(found)
+	}
+}
