@@ -46,6 +46,7 @@ type Input struct {
 	name    string
 	stream  io.Reader
 	command *exec.Cmd
+	check   func() error
 }
 
 // Paths is files and folders on this machine. One folder becomes the backup's
@@ -63,6 +64,12 @@ func Stream(name string, r io.Reader) Input { return Input{name: name, stream: r
 // Command is one file with the given name, which holds a command's standard
 // output. The backup starts the command, and fails unless it exits with status 0.
 func Command(name string, command *exec.Cmd) Input { return Input{name: name, command: command} }
+
+// Checked has a Stream or a Command call check at the end of the data. An error from it fails the backup.
+func (in Input) Checked(check func() error) Input {
+	in.check = check
+	return in
+}
 
 // FromFS is the files of an FS.
 func FromFS(files FS) Input { return Input{files: files} }
@@ -168,6 +175,7 @@ func (o *BackupOptions) check(input Input) error {
 
 // open points the job at the input. Call done afterwards.
 func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Secrets) (done func(), err error) {
+	job.CheckStream = in.check
 	switch {
 	case in.files != nil:
 		job.Tree = source.Virtual(in.files)

@@ -1,15 +1,15 @@
 # C48: A lost terminal committed a cut-off dump
 
-Fixed. A piped backup fails on a hang-up that may have killed its writer, and a command after `--` outlives one under `nohup`. [C67](bug-C67-hang-up-still-cut-a-dump.md) has replaced part of this fix.
+Partly fixed. The cut-off dump is not committed and `nohup` reaches a command after `--`, but without `nohup` a hang-up still fails that command.
 
-**How it showed.** Found by a tester of the clients. In `dump | lockvault backup --stdin-name`, SIGHUP killed the dump, and its first part became `latest` with exit 0. A command after `--` was killed even under `nohup`.
+**How it showed.** Found by a tester of the clients. In `dump | lockvault backup --stdin-name`, SIGHUP killed the dump, and its first part became `latest` with exit 0. A command after `--` was killed, even under `nohup`.
 
 **Cause.** The backup caught SIGHUP and dropped it, whatever its input. A caught signal goes back to its default in a child, even if the parent was started with it ignored.
 
-**Fix.** If standard input is a pipe or a socket, a hang-up before its end fails the backup, unless the rest of the process group was ignoring SIGHUP at the start. The backup's own setting would not do: `dump | nohup lockvault` protects only one side. At the end of the pipe it waits for signals that are on their way. A command after `--` starts with SIGHUP ignored, unless such a pipe feeds it.
+**Fix.** [C70](bug-C70-trapped-hang-up-cuts-dump.md) gives the rule. Under `nohup`, the command inherits the ignored signal.
 
-**Weighed.** A session of its own would shield the command too, but it could then ask for no password.
+**Open.** A hang-up fails a command that runs without `nohup`, as in 0.4.0. It also fails a job under `nohup` in which a program starts or ends at that moment, since that cannot be told from a death. Both exit 1 and commit nothing.
 
-**Test.** `TestR17_AHangUpNeverCutsADumpShort`.
+**Failed attempts.** Having the command always ignore SIGHUP let a shell hide its child's death ([C67](bug-C67-hang-up-still-cut-a-dump.md)). A session of its own kept `timeout` from stopping it ([C71](bug-C71-timeout-misses-a-commands-programs.md)).
 
-**Cost.** A backup from a pipe reads `/proc` once. On macOS, which has none, a hang-up always fails it.
+**Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestAJobUnderNohupOutlivesHangUps` and `TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn`.

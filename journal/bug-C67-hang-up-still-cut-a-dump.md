@@ -1,16 +1,16 @@
 # C67: A lost terminal still committed a cut-off stream
 
-Fixed. A command after `--` is either out of a hang-up's reach or dies whole, and a pipe is watched through its writers.
+Partly fixed. The three cases that were found commit nothing, but a pipe's writer that the backup cannot find can still die unseen.
 
 **How it showed.** Found by a tester who attacked C48's fix. `dump | timeout 1h lockvault backup`, a writer under `nohup` that started late and did not ignore SIGHUP, and `-- sh -c 'node dump.js | cat'` each committed a part. The last was new with that fix.
 
 **Cause.** `timeout` takes the backup out of the group that is hung up. The group was looked at only once. And a command that merely ignores the signal may start a program that does not, whose death the shell then hides.
 
-**Fix.** Under `nohup`, or with no terminal, the command gets a session of its own. Otherwise it is left as it was started, and dies with its shell. For a pipe, the writer's group is what counts, and is looked at five times a second.
-If it is not the backup's own, the loss of the terminal stands for the signal.
+**Fix.** [C70](bug-C70-trapped-hang-up-cuts-dump.md) gives the rule. The writers are found in `/proc`: those whose standard output is the pipe, a parent that feeds it, and so on up the pipeline.
 
-**Tests.** Two more jobs in `TestR17_AHangUpNeverCutsADumpShort`, and `TestR17_ALostTerminalFailsAPipedBackupThatGetsNoSignal`.
+**Failed attempt.** The first fix gave a command a session of its own, and took any loss of the terminal under `timeout` for a hang-up. It caused C70, [C71](bug-C71-timeout-misses-a-commands-programs.md) and [C72](bug-C72-logout-fails-a-whole-dump.md).
 
-**Cost.** Without `nohup`, a lost terminal fails a command's backup, as in 0.4.0. With it, the command cannot ask for a password. A signal to the backup's process group no longer reaches such a command, which the backup stops itself.
+**Open.** A writer is not found if it is on another host or in another container, belongs to another user, or writes through another descriptor, nor on macOS. If its hang-up also misses the backup's process group, the end of the pipe looks like any other.
+On Linux, a backup under `timeout` then goes by the loss of its terminal. A hang-up in the moment before the backup has started to watch is missed too. A pipe carries no word of how its writer ended, so use `--`.
 
-**Not covered.** As the manual says of any pipe, its writer can die unseen: one that started in the last 200 ms, or one that feeds a command after `--` from another group.
+**Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestR17_ALostTerminalFailsAPipedBackupThatGetsNoSignal` and `TestKnownBug_C67AHiddenWriterInAnotherSessionDiesUnseen`.

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"os/signal"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -119,26 +117,17 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 
 // backupInput also prepares the process to outlive its terminal.
 func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
-	// A command keeps the terminal, at which it may ask for a password, unless the user has given that up.
-	stream, shielded := a.stdin, len(args) > 0 && f.stdinName != "" && (signal.Ignored(syscall.SIGHUP) || !hasTerminal())
-	if f.stdinName != "" {
-		if watch := a.watchInput(); watch != nil {
-			stream, shielded = watch, shielded && !watch.fragile.Load() // or else it would outlive what feeds it, and take that for the end
-		}
-	}
 	switch a.outliveOutput(); {
 	case f.stdinName == "":
 		return client.Paths(args...), nil
 	case len(args) > 0:
 		command := exec.Command(args[0], args[1:]...) //nolint:noctx // the backup stops it
-		if command.Stdin, command.Stderr = a.stdin, a.stderr; shielded {
-			shield(command)
-		}
-		return client.Command(f.stdinName, command), nil
+		command.Stdin, command.Stderr = a.stdin, a.stderr
+		return client.Command(f.stdinName, command).Checked(a.watchHangUps(true)), nil
 	case human.IsTerminal(a.stdin):
 		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: pipe the data in, or give a command after --")
 	}
-	return client.Stream(f.stdinName, stream), nil
+	return client.Stream(f.stdinName, a.stdin).Checked(a.watchHangUps(false)), nil
 }
 
 type noteJSON struct {

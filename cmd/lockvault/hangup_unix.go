@@ -3,67 +3,146 @@
 package main
 
 import (
-	"bytes"
+	"errors"
+	"io/fs"
+	"maps"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
-	"strconv"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// Where a process's group and the signals that it ignores are in /proc/PID/stat, counted from after its name.
-const groupField, ignoredField = 2, 30
+var errHungUp = errors.New("a hang-up reached the programs that write the data, and may have cut it short: to outlive the terminal, run the whole job under setsid")
 
-// others yields the folder in /proc and the fields of each other living process. Only Linux has any.
-func others(yield func(string, [][]byte) bool) {
-	folders, _ := filepath.Glob("/proc/[0-9]*") // the pattern is valid
-	for _, folder := range folders {
-		stat, _ := os.ReadFile(folder + "/stat") //nolint:gosec // it may have exited
-		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-		if folder != "/proc/"+strconv.Itoa(os.Getpid()) && len(fields) > ignoredField && string(fields[0]) != "Z" && !yield(folder, fields) {
-			return
+const censusInterval = 200 * time.Millisecond
+
+// hangUpWatch keeps one rule (R17): a stream fails if a hang-up reached its writers' process groups,
+// unless the same processes are in them before and after it, and all ignore it.
+// Exit statuses do not count, since a shell may hide its child's death.
+type hangUpWatch struct {
+	mu        sync.Mutex
+	witnesses map[int]*witness // by process group; nil if it can have none
+	// own gets this process's hang-ups if a witness is missing: sudo, for one, passes on to it alone one that killed the writer.
+	own chan os.Signal
+	// leaders lead the sessions of writers that can have no witness. The loss of their terminal stands for a hang-up.
+	leaders []int
+	unseen  bool   // the pipe's writer is in no census
+	before  census // the last one that is known to be from before a hang-up
+	err     error
+}
+
+// watchHangUps returns the check for the end of the stream, or nil if no program writes it.
+// It leaves SIGHUP as a command should inherit it.
+func (a *app) watchHangUps(command bool) func() error {
+	piped, ownGroup := a.inputIsPiped(), syscall.Getpgrp()
+	if !piped && !command {
+		return nil
+	}
+	w := &hangUpWatch{witnesses: map[int]*witness{ownGroup: startWitness(ownGroup)}}
+	var writers []process
+	if piped {
+		writers = pipeline()
+		if w.unseen = len(writers) == 0 && !writersAreDone(); w.unseen && startedByTimeout() {
+			w.watchTerminal(readProcess(os.Getpid()))
 		}
+	}
+	for _, writer := range writers {
+		group := writer.number(groupField)
+		if w.witnesses[group] == nil {
+			w.witnesses[group] = startWitness(group)
+		}
+		if w.witnesses[group] == nil {
+			w.watchTerminal(writer)
+		}
+	}
+	if w.unseen || slices.Contains(slices.Collect(maps.Values(w.witnesses)), nil) {
+		w.own = make(chan os.Signal, 1)
+		signal.Notify(w.own, syscall.SIGHUP)
+	}
+	w.passOnNohup()
+	go func() {
+		// Nothing excuses a hang-up once a program has been seen to heed one. The first look may come before nohup has done its work.
+		for first := true; ; first = false {
+			if before, err := w.look(); err != nil || !before.immune && !first {
+				return
+			}
+			time.Sleep(censusInterval)
+		}
+	}()
+	return func() error { _, err := w.look(); return err }
+}
+
+func (w *hangUpWatch) watchTerminal(of process) {
+	if leader := of.number(sessionField); !lacksTerminal(leader) {
+		w.leaders = append(w.leaders, leader)
 	}
 }
 
-// feedingJob goes by this process's own group unless a writer is seen in another, or the parent has taken it into a new one.
-func feedingJob() job {
-	input, err := os.Readlink("/proc/self/fd/0")
-	if err != nil {
-		return job{}
+var startedUnderNohup = signal.Ignored(syscall.SIGHUP)
+
+func (w *hangUpWatch) passOnNohup() {
+	if startedUnderNohup && w.own == nil {
+		signal.Ignore(syscall.SIGHUP)
 	}
-	own := strconv.Itoa(syscall.Getpgrp())
-	for folder, fields := range others {
-		if output, _ := os.Readlink(folder + "/fd/1"); output == input {
-			return job{string(fields[groupField]), string(fields[groupField]) != own}
-		}
-	}
-	parent, _ := os.ReadFile("/proc/" + strconv.Itoa(os.Getppid()) + "/comm")
-	return job{own, string(parent) == "timeout\n"} // the writer may be another user's
 }
 
-// outlivesHangUp reports whether the job's processes, but for this one, all ignore a hang-up. If there are none, it returns ifNone.
-func (j job) outlivesHangUp(ifNone bool) bool {
-	outlives := ifNone && j.group != ""
-	for _, fields := range others {
-		if string(fields[groupField]) != j.group {
-			continue
-		}
-		ignored, _ := strconv.ParseUint(string(fields[ignoredField]), 10, 64) // 0 ignores nothing
-		if outlives = ignored&(1<<(syscall.SIGHUP-1)) != 0; !outlives {
-			break
-		}
+// look applies the rule to the time since the last look.
+func (w *hangUpWatch) look() (census, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.census()
+	switch {
+	case w.err != nil:
+	case !w.struck():
+		w.before = now
+	case !w.before.immune || w.census() != w.before:
+		w.err = errHungUp
 	}
-	return outlives
+	return w.before, w.err
 }
 
-// shield puts a command where no hang-up reaches it. To ignore the signal is not enough: a
-// program may undo that and die, while the shell that started it goes on and exits with 0.
-func shield(command *exec.Cmd) {
-	signal.Ignore(syscall.SIGHUP) // the command inherits this, as from nohup
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+// struck reports whether a hang-up has come since the last call, and makes ready for the next.
+func (w *hangUpWatch) struck() (struck bool) {
+	for group, old := range w.witnesses {
+		if old != nil && !old.alive() {
+			outliveReaders() // or else the new one may inherit nohup
+			struck, w.witnesses[group] = true, startWitness(group)
+			if w.passOnNohup(); w.witnesses[group] == nil {
+				w.before.immune = false // the next one would go unseen
+			}
+		}
+	}
+	if w.own != nil {
+		awaitSignals()
+	}
+	leaders := len(w.leaders)
+	w.leaders = slices.DeleteFunc(w.leaders, lacksTerminal)
+	select {
+	case <-w.own:
+		return true
+	default:
+		return struck || len(w.leaders) < leaders
+	}
+}
+
+func (a *app) inputIsPiped() bool {
+	file, ok := a.stdin.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0
+}
+
+// writersAreDone reports whether all of standard input is in its pipe already.
+func writersAreDone() bool {
+	input := []unix.PollFd{{Fd: 0, Events: unix.POLLIN}}
+	_, err := unix.Poll(input, 0)
+	return err == nil && input[0].Revents&unix.POLLHUP != 0
 }
 
 // awaitSignals returns once the signals that have been sent to this process have reached their channels.

@@ -1,10 +1,4 @@
 package main
 
-import "os/exec"
-
 // Windows has no hang-up.
-
-func feedingJob() job                { return job{} }
-func (job) outlivesHangUp(bool) bool { return true }
-func shield(*exec.Cmd)               {}
-func awaitSignals()                  {}
+func (a *app) watchHangUps(bool) func() error { return nil }

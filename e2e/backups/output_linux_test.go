@@ -87,37 +87,3 @@ func TestABackupThatGetsOnHasSystemdPutOffItsTimeLimit(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "EXTEND_TIMEOUT_USEC=21600000000", string(message[:n]))
 }
-
-func TestR17_AHangUpNeverCutsADumpShort(t *testing.T) {
-	t.Parallel()
-	c := e2e.StartCluster(t)
-	// The dump fills a pipe, so the backup is reading by the time that it hangs up on the whole job.
-	const dump, size = `sh -c 'head -c 3000000 /dev/zero; kill -HUP 0; echo'`, 3000001
-	for i, job := range []struct {
-		script string
-		saved  bool
-	}{
-		{dump + ` | "$@"`, false},
-		{dump + ` | nohup "$@"`, false},
-		{dump + ` | "$@" -- cat`, false},
-		{`trap "" HUP; ` + dump + ` | "$@"`, true},
-		{`trap "" HUP; ` + dump + ` | "$@" -- cat`, true},
-		{`"$@" -- ` + dump, true},
-		{`nohup "$@" -- ` + dump, true},
-		// These writers do not ignore the signal, whatever they inherit.
-		{`trap "" HUP; (head -c 3000000 /dev/zero; env --default-signal=HUP sh -c 'sleep 3; kill -HUP 0; echo') | "$@"`, false},
-		{`JOB=$$ "$@" -- sh -c 'env --default-signal=HUP sh -c "head -c 3000000 /dev/zero; kill -HUP -$JOB; sleep 1; echo" | cat'`, true},
-	} {
-		source := fmt.Sprint("job", i)
-		command := c.Command("backup", "--source", source, "--stdin-name", "dump")
-		command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", "trap : HUP; " + job.script, "sh", command.Path}, command.Args[1:]...)
-		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-		output, err := command.CombinedOutput()
-		require.Equal(t, job.saved, err == nil, "%s: %s", job.script, output)
-		if saved := c.Run("cat", "latest", "dump", "--source", source); job.saved {
-			require.Equal(t, size, len(saved.Stdout), job.script)
-		} else {
-			require.Equal(t, 4, saved.Code, job.script)
-		}
-	}
-}

@@ -45,6 +45,8 @@ type Job struct {
 	Tree       source.Tree
 	Stream     func() (io.Reader, error)
 	StreamName string
+	// CheckStream, if set, is called at the end of the stream, and can still fail it.
+	CheckStream func() error
 
 	Source     string
 	Keep, Lock *api.Span

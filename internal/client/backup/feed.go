@@ -117,6 +117,11 @@ func (p *pipeline) stream() error {
 		if err != nil && !last {
 			return err
 		}
+		if last && p.CheckStream != nil {
+			if err := p.CheckStream(); err != nil {
+				return vault.Errorf(vault.Failed, "no backup was made: %v", err)
+			}
+		}
 		if last && offset == 0 && length == 0 && old != nil && old.Size > 0 && !p.AllowEmpty {
 			return turnedEmpty(n.Path, "did its producer fail?")
 		}
