@@ -106,3 +106,32 @@ func TestKnownBug_L47_OldImagesHideASourcesHoldFromAFewNodesOfTheTwin(t *testing
 		knowntest.Expect(t, err != nil || len(holds) == 1, "no answer hides a hold that nodes within the client's reach have")
 	})
 }
+
+func TestKnownBug_L48_ImagesOfAPartedHistoryHideALock(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, east, id := t.Context(), s.Site(0), s.Save("east", "records")
+		before := s.CopyDisks(s.Machines)
+		for range 4 {
+			abandoned := s.Save("east", "records")
+			for at, name := range nodetest.SiteNames {
+				_, err := s.Client(name).Lock(ctx, abandoned, client.Span{Years: uint32(1 + at)})
+				require.NoError(t, err)
+			}
+		}
+		parted := s.CopyDisks(east)
+		s.PutBack(s.Machines, before)
+		s.Boot(s.Machines)
+		s.Healthy()
+		require.NoError(t, protections["lock"](s, id))
+		s.Save("east", "records")
+		time.Sleep(nodetest.SettleTime)
+
+		s.PutBack(east, parted)
+		s.Prepare(east)
+		nodetest.Split(east, s.Site(1))
+		s.Run(east)
+		time.Sleep(nodetest.SettleTime)
+		listing, err := s.Client("east").Describe(ctx, id)
+		knowntest.Expect(t, err != nil || !listing.LockedUntil.IsZero(), "no answer hides a lock that a site within the client's reach has")
+	})
+}

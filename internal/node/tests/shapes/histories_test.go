@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -70,13 +71,21 @@ func (c *packCell) rebuild() []*disktest.Disk {
 
 // requireNoLastCopy gives it other data folders while west is down, and demands that west cannot be replaced.
 func (c *packCell) requireNoLastCopy(data []*disktest.Disk) {
+	c.standAloneOn(data)
+	require.ErrorContains(c.T, c.replaceWest(), "could drop the last copies")
+}
+
+func (c *packCell) standAloneOn(data []*disktest.Disk) {
 	c.Halt(c.Site(1))
 	c.Halt(c.machines)
 	swapData(c.Steered, c.machines, data)
 	c.BootAndSettle(c.machines)
+}
+
+func (c *packCell) replaceWest() error {
 	change := withNodes(c.Steered, &client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes)
 	_, err := c.Client("east").Reshape(c.T.Context(), withNodes(c.Steered, change, 1, 1, config.MinCellNodes))
-	require.ErrorContains(c.T, err, "could drop the last copies")
+	return err
 }
 
 func TestR16_DisksFromBeforeACellWasRebuiltDoNotPassForTheLastCopy(t *testing.T) {
@@ -201,4 +210,26 @@ func TestR16_AHistoryThatWasGivenUpAndAnOldCopyOfTheNextDoNotAddUp(t *testing.T)
 			})
 		})
 	}
+}
+
+// outcounted rebuilds the cell on emptied machines, and returns its earlier disks, which count more packs than the new marks.
+func (c *packCell) outcounted() []*disktest.Disk {
+	c.Halt(c.machines)
+	c.LoseStateFolders(c.machines)
+	unmounted := swapData(c.Steered, c.machines, nil)
+	c.Boot(c.machines)
+	c.Healthy()
+	c.addPacks(1)
+	return unmounted
+}
+
+func TestKnownBug_D59_DisksFromBeforeARebuildOnEmptiedMachinesPassForWhole(t *testing.T) {
+	withPackCell(t, func(c *packCell) {
+		c.standAloneOn(c.outcounted())
+		err := c.replaceWest()
+		if err != nil {
+			require.ErrorContains(c.T, err, "could drop the last copies")
+		}
+		knowntest.Expect(c.T, err != nil, "no replacement drops the last copy of a pack without --accept-loss")
+	})
 }
