@@ -22,6 +22,8 @@ const (
 	// A node adds a source up at least once in trustedBackups, and for each part in trustedPart of its quota.
 	trustedBackups = 16
 	trustedPart    = 64
+	// largeTreeNode is twice the weight at which a tree's node is cut, whatever the size of chunks.
+	largeTreeNode = 256 << 10
 )
 
 // Backup is what a charge is worked out from.
@@ -160,7 +162,7 @@ func (s *Service) bound(ctx context.Context, refs refset.Set) (uint64, error) {
 // A chunk elsewhere counts as the largest that a client cuts.
 func (s *Service) boundHere(_ context.Context, refs refset.Set) (uint64, error) {
 	size, unlisted := s.listedPacks(refs)
-	largest := uint64(s.config.Peers.Map().Settings.ChunkSize)*(chunk.MaxSize/chunk.MaxAverage) + chunk.Overhead
+	largest := max(uint64(s.config.Peers.Map().Settings.ChunkSize)*(chunk.MaxSize/chunk.MaxAverage), largeTreeNode) + chunk.Overhead
 	return size + uint64(unlisted.Len())*largest, nil
 }
 

@@ -155,6 +155,15 @@ func TestOldBackupsInACellThatIsDownHoldUpNoSourceFarUnderItsQuota(t *testing.T)
 	require.NoError(t, err)
 }
 
+func TestTheBoundOnChunksElsewhereCoversATreesNodes(t *testing.T) {
+	l, refs := newLaptop(t, perBackup), refset.Set{}
+	l.config.Peers.Map().Settings.ChunkSize = 1 << 10
+	refs.Add(vault.Ref{Pack: vault.NewPackID(1, 1, 1)})
+	bound, err := l.boundHere(t.Context(), refs)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, bound, uint64(128<<10))
+}
+
 // Of each round's backups only the last is in the sum that the next round sees.
 func TestBackupsSideBySideCannotHideFromTheSumForLong(t *testing.T) {
 	const fit, round = 1000, 200
