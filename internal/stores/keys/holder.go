@@ -73,6 +73,12 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *Bl
 	if err != nil {
 		return nil, err
 	}
+	// A replica that lags would drop the shards of a backup that has been reinstated.
+	if s.slots.barred.anyRemoved(slots) {
+		if err := s.Log.Barrier(ctx); err != nil {
+			return nil, err
+		}
+	}
 	_, err = s.diskWrites.Do(ctx, slots, len(slots))
 	return &Blob{}, err
 }
