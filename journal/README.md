@@ -169,6 +169,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D56 | [A passing error at a start let repair destroy a node's pieces of a missing chunk](bug-D56-repair-beside-an-unread-file.md) | Fixed |
 | D57 | [Packs that a cell had copied raised no mark, so a replacement dropped their last copies](bug-D57-copied-packs-raised-no-mark.md) | Fixed |
 | D58 | [A restarted node that had missed a lock's marking let a rival life pass for current](bug-D58-unmarked-node-trusted-a-rival.md) | Fixed |
+| D59 | [After a rebuild on emptied machines, a cell's older disks pass for whole](bug-D59-older-disks-outcount-new-marks.md) | Open |
 
 ### Two whole copies, and space
 
@@ -209,6 +210,8 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S33 | [With three pieces and a silent node at each site, the sites never pooled them](bug-S33-sites-waited-for-their-fourth-piece.md) | Fixed |
 | S34 | [After a passing error at a start, sound shards stayed unreadable for ten minutes](bug-S34-start-outlasted-its-error.md) | Fixed |
 | S35 | [A source far under its quota could not back up while a cell of packs was down](bug-S35-quota-needed-every-cell.md) | Fixed |
+| S36 | [With very small chunks, a source could pass its quota](bug-S36-bound-missed-tree-nodes.md) | Fixed |
+| S37 | [`reinstate` could exit 0 while one site lacked the backup's key](bug-S37-reinstated-key-dropped.md) | Fixed |
 
 ### Locks, refusals, erasure, retention and listings
 
@@ -261,6 +264,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L45 | [A repeated hold that exited 5 undid a later release](bug-L45-repeated-hold-undid-a-release.md) | Fixed |
 | L46 | [A case that two histories had closed could never be exported](bug-L46-case-closed-twice-had-no-export.md) | Fixed |
 | L47 | [A site on old images hides a hold on a source from a client that reaches a few nodes of the twin](bug-L47-old-images-hide-a-sources-hold.md) | Open |
+| L48 | [Images of a parted history hide a lock that the client can see at the twin](bug-L48-parted-history-hides-a-lock.md) | Open |
 
 ### The user's files
 
@@ -313,7 +317,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C45 | [A subvolume or a folder of hard links that was renamed during a backup was left out](bug-C45-moved-subvolume-missed.md) | Fixed |
 | C46 | [A resume after a kill in the final renames placed unchecked files](bug-C46-resume-placed-unchecked-files.md) | Fixed |
 | C47 | [A rollback reset the metadata of a folder that the backup had not read](bug-C47-rollback-strips-unread-folder.md) | Fixed |
-| C48 | [A lost terminal committed a cut-off dump](bug-C48-hang-up-cuts-dump.md) | Fixed |
+| C48 | [A lost terminal committed a cut-off dump](bug-C48-hang-up-cuts-dump.md) | Partly fixed |
 | C49 | [A restored stream went to whichever account had its old number](bug-C49-stream-owner-by-number.md) | Fixed |
 | C50 | [An archive of some paths lacked the folders that lead to them](bug-C50-tar-path-omits-folders.md) | Fixed |
 | C51 | [An incremental backup parted two hard links](bug-C51-older-link-comes-later.md) | Fixed |
@@ -332,9 +336,15 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C64 | [A file on tmpfs that was written through a memory map while it was read was not marked as torn](bug-C64-mapped-write-in-memory-not-torn.md) | Fixed |
 | C65 | [A resume after a kill in the final renames parted hard links](bug-C65-resume-parted-hard-links.md) | Fixed |
 | C66 | [A cut-off `restore --tar > FILE` passed for whole](bug-C66-cut-tar-file-reads-as-whole.md) | Fixed |
-| C67 | [A lost terminal still committed a cut-off stream](bug-C67-hang-up-still-cut-a-dump.md) | Fixed |
+| C67 | [A lost terminal still committed a cut-off stream](bug-C67-hang-up-still-cut-a-dump.md) | Partly fixed |
 | C68 | [A read-only overlay over a twin volume was saved with the other's bytes](bug-C68-read-only-overlay-over-a-twin.md) | Fixed |
 | C69 | [A folder that returned after a stop had lost its metadata](bug-C69-rehoused-folders-lost-metadata.md) | Fixed |
+| C70 | [A lost terminal committed a cut-off stream from a command after `--`](bug-C70-trapped-hang-up-cuts-dump.md) | Fixed |
+| C71 | [`timeout` did not stop a command's programs](bug-C71-timeout-misses-a-commands-programs.md) | Fixed |
+| C72 | [A plain logout failed a whole dump](bug-C72-logout-fails-a-whole-dump.md) | Fixed |
+| C73 | [A resume left a read-only folder writable](bug-C73-resume-left-folder-unlocked.md) | Fixed |
+| C74 | [A resume changed the mode of a placed hard link that had been renamed](bug-C74-resume-changed-renamed-link.md) | Fixed |
+| C75 | [A stopped restore dropped a folder that it could not rehouse](bug-C75-failed-rehousing-dropped-folder.md) | Fixed |
 
 ### Access, and requests from a faulty client
 

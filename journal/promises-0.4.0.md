@@ -5,14 +5,14 @@ No limit that the manual admits excuses a `B` promise. Pages are under `docs/`, 
 "Acknowledged" means exit 0, or 7 for a backup.
 
 The verdicts are those of [the recorded check](recorded-check.md), which names the commits. **Held** means that it was tested and no violation was seen; a note says if only a part was.
-**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 117 held, 15 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
+**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 114 held, 18 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
 
 ## The brief
 
 | ID | Promise | Where | Check from outside | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- | --- |
 | B1 | "A backup is saved only once commit is acknowledged, and commit is acknowledged only after the backup's data is durable at both sites." | Promise 1 | At the acknowledgement, cut the power of (or destroy) either site; the other restores it. No backup exits 0 while a site is down or cut off. | broken | held |
-| B2 | "After that, every byte restores identically from any surviving site until its retention ends or it is erased." | Promise 1 | Restore every acknowledged backup from each site with the other dead, at any time and after any fault that a site survives; compare hashes. | broken | held |
+| B2 | "After that, every byte restores identically from any surviving site until its retention ends or it is erased." | Promise 1 | Restore every acknowledged backup from each site with the other dead, at any time and after any fault that a site survives; compare hashes. | broken | **broken**. Only D59, which a tester showed |
 | B3 | "Crashed or uncommitted backups leave no visible trace." | Promise 1 | Kill clients, dumps and nodes midway. Such a backup is in no `list`, `find`, `latest`, report or restore, in any state. | held | **broken**. Only what is open of L11 and L12, which the check did not meet. `list`, `find` and `latest` were judged |
 | B4 | "No request can delete a locked backup or shorten its lock before the lock expires, even after allowing for the worst-case clock skew between nodes." | Promise 2 | Try erase, redact, case redact, policies, `--keep`, `gc` and shorter locks under every role and with wrong clocks; time the lock on a monotonic clock. | held | held |
 | B5 | "Such requests are refused, never queued." | Promise 2 | They exit 3, and the backup is still there after the lock ends, also if a copy of the request was held up on its way, or a site went back to old disks. | broken | held |
@@ -64,7 +64,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M17 | No change is accepted while the sites are cut apart. | promises 5, README | No backup, lock, hold, release, erasure or redaction that starts and ends within a cut exits 0. | held | held |
 | M18 | `list` gives backups oldest first, without erased, expired and unfinished ones. | cli.md | Check order and membership of every listing. | held | held. Membership; not the order |
 | M19 | An `unconfirmed` backup can be restored. | promises, locks | Restore it at the site that lists it. | not checked | **broken**. L42, which is the cost of L32's fix |
-| M20 | A failed dump commits nothing. | promises, backup | A command that exits non-zero or is killed gives exit 1 and no listing. | held | held |
+| M20 | A failed dump commits nothing. | promises, backup | A command that exits non-zero or is killed gives exit 1 and no listing. | held | **broken**. Only what is open of C67 |
 | M21 | A source that has turned empty is refused, unless `--allow-empty` is given. | promises, backup | Empty a folder or stream, also after `cell add`; exit 1. | held | held |
 | M22 | A missing mount, a torn or unreadable file, and files missed because they or their folder moved, give exit 7 and are named. | promises, backup | Unmount, rewrite and rename during and between backups. | not checked | held |
 | M23 | A backup never inherits data that is known to be lost. | promises, storage | Destroy a chunk at both sites, `check`, back up again, and restore. | not checked | held |
@@ -87,7 +87,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M35 | Nobody can erase a locked backup, let it expire or shorten its lock, and such a request is refused for good. | promises 2, locks | As B4 and B5. | broken | held |
 | M36 | A lock may end late, never early, whatever the clocks say, and its date never goes back. | promises, locks | Time each lock on a monotonic clock; `locked_until` never falls in any listing. | held | held |
 | M37 | A lock normally ends `max-skew` after its date, and a jump of years in the clocks adds none to it. | locks | Erase just after; lock under a ten-year skew and read the date. | held | held |
-| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only L47, which a tester showed |
+| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only L47 and L48, which testers showed |
 | M39 | A hold on a source covers all its backups, future ones included. | promises, locks | Hold, back up with a short `--keep`, erase, redact and clean up; all stay until the release. | broken | **broken**. Only L47, which a tester showed |
 | M40 | A lock over `max-lock` exits 2, and a `--lock` over `max-source-lock` needs the compliance role. | locks | Ask for each. | held | held |
 | M41 | A backup never expires before its `--keep`, whatever the clocks say, and with no `--keep` and no policy it stays. | promises, retention | Time each backup's life under skew. | held | held |
@@ -156,7 +156,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M84 | A node, cell or site on old or empty disks catches up by itself, even from a twin that was replaced since. | promises, runbook | Roll back or empty it; afterwards it alone restores everything, with every lock and hold. | broken | held |
 | M85 | A cell that has forgotten an erasure serves nothing until it has caught up, or `site accept-old` is run, as long as its high-water marks stand. | promises, runbook | Erase, roll back, keep the twin away; nothing is listed or restored. | held | held |
 | M86 | A cell that is alone on old disks exits 5, not 4, for an ID that it has no record of. | runbook | Ask it for a newer backup. | held | held |
-| M87 | A node, cell or site can be replaced, and nodes and cells added or removed, under load with no loss; replacing one that works, or whose twin is an unfinished copy, is refused. | runbook | Do each under load. | held | held |
+| M87 | A node, cell or site can be replaced, and nodes and cells added or removed, under load with no loss; replacing one that works, or whose twin is an unfinished copy, is refused. | runbook | Do each under load. | held | **broken**. Only D59, which a tester showed |
 | M88 | A replaced or removed node or site is refused from then on. | runbook, credentials | Start the old one. | not checked | held |
 | M89 | `secrets.json`, the plan and one site's disks are enough to list and restore. | install | Rebuild the configs and restore. | not checked | held |
 | M90 | `status` says `healthy` only if every node is up and caught up, each cell reaches its twin, none is full and all data is at full redundancy; it answers while a site is down. | status, cli.md | Right after `--wait-healthy`, kill the other site and two nodes a cell, and restore everything. | broken | held |

@@ -79,7 +79,8 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 7010 | 201cbe8 | `--nodes 16 --seconds 240 --overlap 1 --network --key-dir` | 9 | 3,822 | 2 | duplicates 2 (S16) |
 | 7011 | 158f889 | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks,add_cell --overlap 1` | 25 | 5,564 | 3 | duplicates 2 (S16); keys-left-on-disk 1 (see below) |
 | 7012 | db94f1f | `--nodes 64 --catalog-cells 3 --seconds 200 --network --pace 3` | 8 | 3,217 | 2 | duplicates 2 (S16) |
-| All | | | 503 | 239,216 | 102 | |
+| 7013 | f68b009 | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks --overlap 1 --key-dir` | 18 | 7,602 | 7 | listed-before-copied 6 (see below; which disks had gone back was not traced); a `case redact` of a closed case that exited 1, as in 7001 |
+| All | | | 521 | 246,818 | 109 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
