@@ -212,6 +212,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S35 | [A source far under its quota could not back up while a cell of packs was down](bug-S35-quota-needed-every-cell.md) | Fixed |
 | S36 | [With very small chunks, a source could pass its quota](bug-S36-bound-missed-tree-nodes.md) | Fixed |
 | S37 | [`reinstate` could exit 0 while one site lacked the backup's key](bug-S37-reinstated-key-dropped.md) | Fixed |
+| S38 | [With small chunks, a source far under its quota still needs a cell that is down](bug-S38-loose-bound-needs-the-cell.md) | Open |
 
 ### Locks, refusals, erasure, retention and listings
 

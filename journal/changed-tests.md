@@ -86,5 +86,8 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The `TestR19_` tests that look for a pack's holders | They wait a simulated second before they read a follower's state. | As strict. It comes before any fault. |
 | `TestEveryPromiseHoldsInAShortHistoryOfFaults` | See [its limit](wider-simulation.md#the-short-historys-limit). | The first replacement was less strict. CI now keeps the old limit, with the test run by itself. |
 | `withForged` and `strayMap` | They take parameters. | As strict. |
+| The simulation's `untidy` | A shard may also stay if only a lost log opened its secret's group. | Accepted, by reading. It has no test of its own, and also counts an opening that the old disk kept. |
+| The history check's rule for a row that returns | It was made stricter after L32's fix. | **Not strict enough yet.** It passes a row that returns after a wipe which ended before the row was dropped, an expired backup that the twin lists for ever, and any returning row that is marked as given alone. |
+| `TestR17_AHangUpNeverCutsADumpShort` | It has more rows that must commit nothing. Those that had to be saved moved to a test of `nohup`, or to C48's known bug. | Less is demanded of availability, which is what is open of C48. |
 
-Nobody else has yet read the [changes to the recorded check](recorded-check.md#what-was-adapted).
+The changes to the recorded check have [a review of their own](recorded-check.md#a-second-authors-review).

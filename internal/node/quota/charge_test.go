@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 const (
@@ -136,11 +137,13 @@ func TestBackupsWithNoChargeCountMoreThanTheirFiles(t *testing.T) {
 	require.ErrorIs(t, err, vault.Full)
 }
 
-func TestOldBackupsInACellThatIsDownHoldUpNoSourceFarUnderItsQuota(t *testing.T) {
-	l := newLaptop(t, 1000*perBackup)
+// chargeBesideOldChunks charges an empty backup of a source whose earlier one has so many chunks in a cell that is down.
+func chargeBesideOldChunks(l *laptop, chunks int) error {
 	id, away := vault.NewBackupID(0, 0, 1, 1<<40), vault.NewPackID(1, 1, 1)
 	refs := refset.Set{}
-	refs.Add(vault.Ref{Pack: away})
+	for slot := range chunks {
+		refs.Add(vault.Ref{Pack: away, Slot: uint16(slot)})
+	}
 	_, parts := catalog.Staged(id, 0, [][]byte{refs.Encode()})
 	l.log(&catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: &catalog.Upload{Id: id[:], Source: "laptop"}}}})
 	l.log(&catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: &catalog.Commit{Backup: &catalog.Backup{Files: 1, Wraps: []*catalog.Wrap{{}, {}}}, Refs: parts}}})
@@ -151,8 +154,19 @@ func TestOldBackupsInACellThatIsDownHoldUpNoSourceFarUnderItsQuota(t *testing.T)
 		return uint64(refs.Len()) * chunkBytes, nil
 	}
 	next := vault.NewBackupID(0, 0, 1, 1<<41)
-	_, err := l.Charge(t.Context(), Backup{Upload: &catalog.Upload{Id: next[:], Source: "laptop"}, Refs: refset.Set{}})
-	require.NoError(t, err)
+	_, err := l.Charge(l.t.Context(), Backup{Upload: &catalog.Upload{Id: next[:], Source: "laptop"}, Refs: refset.Set{}})
+	return err
+}
+
+func TestOldBackupsInACellThatIsDownHoldUpNoSourceFarUnderItsQuota(t *testing.T) {
+	require.NoError(t, chargeBesideOldChunks(newLaptop(t, 1000*perBackup), 1))
+}
+
+func TestKnownBug_S38_SmallChunksInACellThatIsDownHoldUpASourceFarUnderItsQuota(t *testing.T) {
+	const chunks, size = 500, 4 << 10
+	l := newLaptop(t, 20*chunks*size)
+	l.config.Peers.Map().Settings.ChunkSize = size
+	knowntest.Expect(t, chargeBesideOldChunks(l, chunks) == nil, "a quota holds up only a backup that could pass it")
 }
 
 func TestTheBoundOnChunksElsewhereCoversATreesNodes(t *testing.T) {
