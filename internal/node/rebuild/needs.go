@@ -118,9 +118,11 @@ func (s *Service) unkept(ctx context.Context) (refset.Set, error) {
 // needsNothing reports whether no backup lacks a key or a chunk that this cell has yet to copy. Such a cell is
 // no unfinished copy, though it cannot finish comparing packs with a twin that is gone.
 func (s *Service) needsNothing(ctx context.Context) bool {
-	if s.Stage() == Stage_CLOSED || !view(s, established) || len(s.keyless()) > 0 {
-		return false
-	}
+	return s.Stage() != Stage_CLOSED && view(s, established) && len(s.keyless()) == 0 && s.keepsAllReached(ctx)
+}
+
+// keepsAllReached is false too if some catalog does not answer.
+func (s *Service) keepsAllReached(ctx context.Context) bool {
 	refs, err := s.unkept(ctx)
 	return err == nil && len(refs) == 0
 }

@@ -122,7 +122,9 @@ type StandingRequest struct {
 	// If set, the answer is held back a while if the stage is still this one.
 	Unless *Stage `protobuf:"varint,1,opt,name=unless,proto3,enum=lockvault.rebuild.Stage,oneof" json:"unless,omitempty"`
 	// Answer only with the cell's quorum.
-	Quorum        bool `protobuf:"varint,2,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	Quorum bool `protobuf:"varint,2,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	// With quorum: the cell is complete only if it keeps every slot that the catalogs reach, whatever its log says.
+	LastCopy      bool `protobuf:"varint,3,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,13 @@ func (x *StandingRequest) GetUnless() Stage {
 func (x *StandingRequest) GetQuorum() bool {
 	if x != nil {
 		return x.Quorum
+	}
+	return false
+}
+
+func (x *StandingRequest) GetLastCopy() bool {
+	if x != nil {
+		return x.LastCopy
 	}
 	return false
 }
@@ -884,10 +893,11 @@ var File_internal_node_rebuild_rebuild_proto protoreflect.FileDescriptor
 const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\"internal/formats/audit/event.proto\x1a#internal/log/catalog/commands.proto\x1a\"internal/log/catalog/records.proto\x1a#internal/stores/escrow/escrow.proto\"\t\n" +
-	"\aNothing\"k\n" +
+	"\aNothing\"\x88\x01\n" +
 	"\x0fStandingRequest\x125\n" +
 	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
-	"\x06quorum\x18\x02 \x01(\bR\x06quorumB\t\n" +
+	"\x06quorum\x18\x02 \x01(\bR\x06quorum\x12\x1b\n" +
+	"\tlast_copy\x18\x03 \x01(\bR\blastCopyB\t\n" +
 	"\a_unless\"\xc9\x01\n" +
 	"\bStanding\x12.\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageR\x05stage\x12\x12\n" +

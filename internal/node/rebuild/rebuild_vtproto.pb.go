@@ -44,6 +44,7 @@ func (m *StandingRequest) CloneVT() *StandingRequest {
 	}
 	r := new(StandingRequest)
 	r.Quorum = m.Quorum
+	r.LastCopy = m.LastCopy
 	if rhs := m.Unless; rhs != nil {
 		tmpVal := *rhs
 		r.Unless = &tmpVal
@@ -425,6 +426,16 @@ func (m *StandingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastCopy {
+		i--
+		if m.LastCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Quorum {
 		i--
@@ -1185,6 +1196,9 @@ func (m *StandingRequest) SizeVT() (n int) {
 	if m.Quorum {
 		n += 2
 	}
+	if m.LastCopy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1581,6 +1595,26 @@ func (m *StandingRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quorum = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3298,6 +3332,26 @@ func (m *StandingRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Quorum = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,11 +16,22 @@ func (s *Service) TwinComplete(ctx context.Context) error {
 
 // Complete returns nil if a cell serves, and is no unfinished copy.
 func (s *Service) Complete(ctx context.Context, at vault.Site, cell vault.CellID) error {
+	return s.completeBy(ctx, at, cell, &StandingRequest{Quorum: true})
+}
+
+// MayBeLastCopy is Complete for a cell of this site whose twin is to be given up. It must also keep all that backups reach.
+func (s *Service) MayBeLastCopy(ctx context.Context, cell vault.CellID) error {
+	return s.completeBy(ctx, s.Peers.Self().SiteID(), cell, &StandingRequest{Quorum: true, LastCopy: true})
+}
+
+func (s *Service) completeBy(ctx context.Context, at vault.Site, cell vault.CellID, request *StandingRequest) error {
 	name := s.Peers.Map().Sites[at].Name
-	standing, err := call(ctx, standingCall, s.Peers.Cell(at, cell), &StandingRequest{Quorum: true})
+	standing, err := call(ctx, standingCall, s.Peers.Cell(at, cell), request)
 	switch {
 	case err != nil:
 		return vault.Errorf(vault.Unavailable, "cell %d at %s does not answer: %v", cell, name, err.Error())
+	case request.LastCopy && standing.Stage != Stage_CLOSED && !standing.Complete:
+		return vault.Errorf(vault.Unavailable, "cell %d at %s has not finished copying from its twin, or cannot show that it has all that backups need", cell, name)
 	case standing.Stage == Stage_CLOSED || !standing.Complete:
 		return vault.Errorf(vault.Unavailable, "cell %d at %s has not finished copying from its twin", cell, name)
 	}

@@ -60,7 +60,7 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 // lackOf says why a cell of this site may not be a whole copy, or is empty.
 func (s *Service) lackOf(ctx context.Context, cell vault.CellID) string {
 	here := s.Peers.Self().SiteID()
-	if err := s.Rebuild.Complete(ctx, here, cell); err != nil {
+	if err := s.Rebuild.MayBeLastCopy(ctx, cell); err != nil {
 		return err.Error()
 	}
 	err := pace.Retry(ctx, surveyPatience, func() error {

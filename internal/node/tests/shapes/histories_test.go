@@ -4,6 +4,7 @@ package shapes_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -223,13 +224,15 @@ func (c *packCell) outcounted() []*disktest.Disk {
 	return unmounted
 }
 
-func TestKnownBug_D59_DisksFromBeforeARebuildOnEmptiedMachinesPassForWhole(t *testing.T) {
+func TestR16_DisksThatOutcountNewMarksDoNotPassForTheLastCopy(t *testing.T) {
+	withPackCell(t, func(c *packCell) { c.requireNoLastCopy(c.outcounted()) })
+}
+
+func TestKnownBug_D59_StatusTakesDisksThatOutcountNewMarksForWhole(t *testing.T) {
 	withPackCell(t, func(c *packCell) {
 		c.standAloneOn(c.outcounted())
-		err := c.replaceWest()
-		if err != nil {
-			require.ErrorContains(c.T, err, "could drop the last copies")
-		}
-		knowntest.Expect(c.T, err != nil, "no replacement drops the last copy of a pack without --accept-loss")
+		status, err := c.Client("east").Status(c.T.Context())
+		require.NoError(c.T, err)
+		knowntest.Expect(c.T, !strings.Contains(status.Advice.Works, "Every backup can be restored"), "status calls no backup restorable that is not")
 	})
 }
