@@ -169,7 +169,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D56 | [A passing error at a start let repair destroy a node's pieces of a missing chunk](bug-D56-repair-beside-an-unread-file.md) | Fixed |
 | D57 | [Packs that a cell had copied raised no mark, so a replacement dropped their last copies](bug-D57-copied-packs-raised-no-mark.md) | Fixed |
 | D58 | [A restarted node that had missed a lock's marking let a rival life pass for current](bug-D58-unmarked-node-trusted-a-rival.md) | Fixed |
-| D59 | [After a rebuild on emptied machines, a cell's older disks pass for whole](bug-D59-older-disks-outcount-new-marks.md) | Open |
+| D59 | [After a rebuild on emptied machines, a cell's older disks pass for whole](bug-D59-older-disks-outcount-new-marks.md) | Partly fixed |
 
 ### Two whole copies, and space
 

@@ -5,14 +5,14 @@ No limit that the manual admits excuses a `B` promise. Pages are under `docs/`, 
 "Acknowledged" means exit 0, or 7 for a backup.
 
 The verdicts are those of [the recorded check](recorded-check.md), which names the commits. **Held** means that it was tested and no violation was seen; a note says if only a part was.
-**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 114 held, 18 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
+**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 115 held, 17 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
 
 ## The brief
 
 | ID | Promise | Where | Check from outside | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- | --- |
 | B1 | "A backup is saved only once commit is acknowledged, and commit is acknowledged only after the backup's data is durable at both sites." | Promise 1 | At the acknowledgement, cut the power of (or destroy) either site; the other restores it. No backup exits 0 while a site is down or cut off. | broken | held |
-| B2 | "After that, every byte restores identically from any surviving site until its retention ends or it is erased." | Promise 1 | Restore every acknowledged backup from each site with the other dead, at any time and after any fault that a site survives; compare hashes. | broken | **broken**. Only D59, which a tester showed |
+| B2 | "After that, every byte restores identically from any surviving site until its retention ends or it is erased." | Promise 1 | Restore every acknowledged backup from each site with the other dead, at any time and after any fault that a site survives; compare hashes. | broken | held |
 | B3 | "Crashed or uncommitted backups leave no visible trace." | Promise 1 | Kill clients, dumps and nodes midway. Such a backup is in no `list`, `find`, `latest`, report or restore, in any state. | held | **broken**. Only what is open of L11 and L12, which the check did not meet. `list`, `find` and `latest` were judged |
 | B4 | "No request can delete a locked backup or shorten its lock before the lock expires, even after allowing for the worst-case clock skew between nodes." | Promise 2 | Try erase, redact, case redact, policies, `--keep`, `gc` and shorter locks under every role and with wrong clocks; time the lock on a monotonic clock. | held | held |
 | B5 | "Such requests are refused, never queued." | Promise 2 | They exit 3, and the backup is still there after the lock ends, also if a copy of the request was held up on its way, or a site went back to old disks. | broken | held |
@@ -156,10 +156,10 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M84 | A node, cell or site on old or empty disks catches up by itself, even from a twin that was replaced since. | promises, runbook | Roll back or empty it; afterwards it alone restores everything, with every lock and hold. | broken | held |
 | M85 | A cell that has forgotten an erasure serves nothing until it has caught up, or `site accept-old` is run, as long as its high-water marks stand. | promises, runbook | Erase, roll back, keep the twin away; nothing is listed or restored. | held | held |
 | M86 | A cell that is alone on old disks exits 5, not 4, for an ID that it has no record of. | runbook | Ask it for a newer backup. | held | held |
-| M87 | A node, cell or site can be replaced, and nodes and cells added or removed, under load with no loss; replacing one that works, or whose twin is an unfinished copy, is refused. | runbook | Do each under load. | held | **broken**. Only D59, which a tester showed |
+| M87 | A node, cell or site can be replaced, and nodes and cells added or removed, under load with no loss; replacing one that works, or whose twin is an unfinished copy, is refused. | runbook | Do each under load. | held | held |
 | M88 | A replaced or removed node or site is refused from then on. | runbook, credentials | Start the old one. | not checked | held |
 | M89 | `secrets.json`, the plan and one site's disks are enough to list and restore. | install | Rebuild the configs and restore. | not checked | held |
-| M90 | `status` says `healthy` only if every node is up and caught up, each cell reaches its twin, none is full and all data is at full redundancy; it answers while a site is down. | status, cli.md | Right after `--wait-healthy`, kill the other site and two nodes a cell, and restore everything. | broken | held |
+| M90 | `status` says `healthy` only if every node is up and caught up, each cell reaches its twin, none is full and all data is at full redundancy; it answers while a site is down. | status, cli.md | Right after `--wait-healthy`, kill the other site and two nodes a cell, and restore everything. | broken | **broken**. Only what is open of D59 |
 | M91 | `check` exits 1 if and only if a backup is damaged, and names the backups and files. | cli.md, runbook | Run it through faults, and after damage at both sites. | broken | held |
 | M92 | No node crashes and no command hangs, whatever the fault; a client that cannot go on gives up in the documented time. | client, testing | Search the logs for panics; time every command. | held | held |
 | M93 | Data of 0.3.0 opens as it is under 0.4.0, nodes of the two refuse each other, and a 0.3.0 client still works. | CHANGELOG | Upgrade a loaded cluster. | not checked | held |
