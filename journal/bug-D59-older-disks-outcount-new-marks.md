@@ -17,3 +17,5 @@ If a catalog answers at neither site, or the walk takes over a minute, the repla
 **Still open.** While the twin is down, `status` takes such a cell for whole. No fix has been tried. A cell that starts without its twin could make the same check, and log that it lacks packs.
 
 **Tests.** `TestR16_DisksThatOutcountNewMarksDoNotPassForTheLastCopy` fails without the fix. `TestKnownBug_D59_StatusTakesDisksThatOutcountNewMarksForWhole` shows the rest.
+
+**Attacked.** It held in 19 runs. With a catalog cell down at both sites a whole survivor is refused, and the message does not name that cell.

@@ -14,3 +14,5 @@ That this is what the failed run met is by reading: the run left no log.
 **Test.** `TestR14_ANodeThatLagsKeepsTheShardOfAReinstatedBackup`, which fails without the fix.
 
 **Cost.** One more lookup for each shard that is stored.
+
+**Not covered.** By reading, a replica that has applied neither the removal nor the reinstatement, and has been told of the erasure, still drops the shard.

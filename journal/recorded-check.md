@@ -81,7 +81,8 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 7012 | db94f1f | `--nodes 64 --catalog-cells 3 --seconds 200 --network --pace 3` | 8 | 3,217 | 2 | duplicates 2 (S16) |
 | 7013 | f68b009 | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks --overlap 1 --key-dir` | 18 | 7,602 | 7 | listed-before-copied 6 (see below; which disks had gone back was not traced); a `case redact` of a closed case that exited 1, as in 7001 |
 | 7014 | 8e997b3 | `--nodes 16 --seconds 200 --overlap 2 --network --officers 8` | 19 | 7,975 | 2 | duplicates 2 (S16) |
-| All | | | 540 | 254,793 | 111 | |
+| 7015 | 86470e9 | `--nodes 32 --catalog-cells 2 --seconds 220 --only replace,rebuild,empty --overlap 1 --network` | 12 | 5,348 | 0 |  |
+| All | | | 552 | 260,141 | 111 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
