@@ -76,14 +76,15 @@ func (c *Cluster) destroy() {
 	if err != nil {
 		return
 	}
-	nodes, _ := handle.Nodes(dev.All)
-	for _, n := range nodes {
-		log, _ := os.ReadFile(n.Log)
+	logs, _ := filepath.Glob(filepath.Join(handle.NodeDir("*"), "log")) // of retired nodes too
+	for _, path := range logs {
+		name := filepath.Base(filepath.Dir(path))
+		log, _ := os.ReadFile(path)
 		if at := crashReport.FindIndex(log); at != nil {
-			c.T.Errorf("%s crashed:\n%s", n.Name, log[at[0]:min(at[0]+shownCrashBytes, len(log))])
-		} else if c.T.Failed() && len(nodes) == dev.DefaultNodes {
+			c.T.Errorf("%s crashed:\n%s", name, log[at[0]:min(at[0]+shownCrashBytes, len(log))])
+		} else if c.T.Failed() && len(logs) == dev.DefaultNodes {
 			lines := slices.Collect(strings.Lines(string(log)))
-			c.T.Logf("the end of %s's log:\n%s", n.Name, strings.Join(lines[max(len(lines)-shownLines, 0):], ""))
+			c.T.Logf("the end of %s's log:\n%s", name, strings.Join(lines[max(len(lines)-shownLines, 0):], ""))
 		}
 	}
 	require.NoError(c.T, handle.Destroy(context.Background()))

@@ -142,6 +142,7 @@ func (n *node) openSettings() (err error) {
 	})
 	if err == nil {
 		n.start(n.settings.Run)
+		n.closers = append(n.closers, n.settings.Close)
 	}
 	return err
 }

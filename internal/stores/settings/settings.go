@@ -86,6 +86,13 @@ func New(config Config) (*Service, error) {
 // Map returns the newest map that this node knows.
 func (s *Service) Map() *site.Map { return s.current.Load() }
 
+// Close waits until a map that is being taken is on disk. A node that stops because of that map must find it at its next start.
+func (s *Service) Close() error {
+	s.taking.Lock()
+	defer s.taking.Unlock()
+	return nil
+}
+
 // take merges m, which may be nil, into this node's map. A full disk does not keep it from being used.
 func (s *Service) take(m *site.Map) error {
 	s.taking.Lock()

@@ -28,6 +28,8 @@ type node struct {
 	seen atomic.Uint64 // the version last given to OnChange
 	// behind is set while its cell has yet to catch up with its twin.
 	behind atomic.Bool
+	// told, if set, runs in OnChange.
+	told atomic.Pointer[func()]
 }
 
 // simulate gives a test three cells of two nodes at each site. Nodes 0 and 1 are
@@ -42,7 +44,12 @@ func simulate(t *testing.T, test func(t *testing.T, net *testnet.Net, nodes []*n
 			n.Service, err = settings.New(settings.Config{
 				Peers: member, Server: member, Log: member.Log, FS: n.disk, Dir: "settings", Logger: slog.New(slog.DiscardHandler),
 				Open:     func() bool { return !n.behind.Load() },
-				OnChange: func(m *site.Map) { assert.Less(t, n.seen.Swap(m.Version), m.Version) },
+				OnChange: func(m *site.Map) {
+					assert.Less(t, n.seen.Swap(m.Version), m.Version)
+					if told := n.told.Load(); told != nil {
+						(*told)()
+					}
+				},
 			})
 			require.NoError(t, err)
 			go n.Run(t.Context())
@@ -77,6 +84,27 @@ func TestRivalUpdatesEachApplyOnceAndReachEveryDiskAtOnce(t *testing.T) {
 		synctest.Wait()
 		requireEverywhere(t, net, nodes, 13)
 		require.Equal(t, net.Map.Settings.UploadTimeout+12, nodes[11].Map().Settings.UploadTimeout)
+	})
+}
+
+func TestR8_ANodeThatAMapStopsFindsThatMapAtItsNextStart(t *testing.T) {
+	simulate(t, func(t *testing.T, net *testnet.Net, nodes []*node) {
+		stopping, stop := nodes[len(nodes)-1], make(chan struct{})
+		slowly := func() {
+			close(stop)
+			time.Sleep(time.Second)
+		}
+		stopping.told.Store(&slowly)
+		var updating sync.WaitGroup
+		defer updating.Wait()
+		updating.Go(func() {
+			_, err := nodes[0].Update(t.Context(), nil, lengthen)
+			assert.NoError(t, err)
+		})
+		<-stop
+		require.NoError(t, stopping.Close())
+		requireEverywhere(t, net, []*node{stopping}, 2)
+		time.Sleep(time.Minute)
 	})
 }
 
