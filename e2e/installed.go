@@ -19,18 +19,30 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
-// FreePorts returns the first of a run of free ports, below those of development clusters.
-func FreePorts(count int) int {
-	for {
-		first, free := 10000+rand.N(1900), true
-		for port := first; port < first+count && free; port++ {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+// FreePorts returns the first of a run of free ports, below those of development clusters. No other test gets them until
+// this one ends, even while nothing listens on them: it holds the port before the run.
+func FreePorts(t testing.TB, count int) int {
+	const firstPort, blockPorts, blocks = 10000, 40, 50
+	require.Less(t, count, blockPorts)
+	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
+	for _, block := range rand.Perm(blocks) {
+		guard := firstPort + block*blockPorts
+		held, err := listen(guard)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { _ = held.Close() })
+		free := true
+		for port := guard + 1; port <= guard+count && free; port++ {
+			listener, err := listen(port)
 			free = err == nil && listener.Close() == nil
 		}
 		if free {
-			return first
+			return guard + 1
 		}
 	}
+	t.Fatalf("there is no run of %d free ports", count)
+	return 0
 }
 
 // RunNodes runs a site's nodes as a service manager would, until kill is called or the tests end.

@@ -67,7 +67,7 @@ func TestRootMayNotRunANodeInAnotherUsersFolder(t *testing.T) {
 		t.Skip("only root can")
 	}
 	work, u := t.TempDir(), e2e.NewUser(t, "")
-	e2e.WriteFile(t, work+"/plan.yaml", []byte(e2e.LoopbackPlan(e2e.FreePorts(16), work)))
+	e2e.WriteFile(t, work+"/plan.yaml", []byte(e2e.LoopbackPlan(e2e.FreePorts(t, 16), work)))
 	var nodes []install.Node
 	u.JSON(&nodes, "init", work+"/plan.yaml", "--out", work+"/vault")
 	require.NoError(t, os.MkdirAll(nodes[0].DataDir, 0o700))

@@ -27,7 +27,7 @@ func TestInstallToDisaster(t *testing.T) {
 	t.Parallel()
 	e2e.TakeSeat(t)
 	safe, disks, work := t.TempDir(), t.TempDir(), t.TempDir()
-	plan := e2e.LoopbackPlan(e2e.FreePorts(16), disks)
+	plan := e2e.LoopbackPlan(e2e.FreePorts(t, 16), disks)
 	planPath, secretsPath, made := filepath.Join(safe, "cluster.yaml"), filepath.Join(safe, "secrets.json"), filepath.Join(work, "made")
 	e2e.WriteFile(t, planPath, []byte(plan))
 	var nodes []install.Node

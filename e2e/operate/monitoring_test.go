@@ -70,7 +70,7 @@ func TestMonitoring(t *testing.T) {
 	t.Parallel()
 	e2e.TakeSeat(t)
 	const nodeCount, sources = 16, 12
-	work, port := t.TempDir(), e2e.FreePorts(2*nodeCount+2)
+	work, port := t.TempDir(), e2e.FreePorts(t, 2*nodeCount+2)
 	e2e.WriteFile(t, work+"/plan.yaml", fmt.Appendf(nil, "metrics-port: %d\n%s", port+nodeCount, e2e.LoopbackPlan(port, work)))
 	var nodes []install.Node
 	admin := e2e.NewUser(t, work+"/made/admin.json")

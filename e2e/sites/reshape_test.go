@@ -177,7 +177,7 @@ func TestR8_ALostSiteIsReplacedAndShutOut(t *testing.T) {
 func TestAnInstalledClusterReplacesASiteAndGrows(t *testing.T) {
 	t.Parallel()
 	e2e.TakeSeat(t)
-	work, port := t.TempDir(), e2e.FreePorts(17)
+	work, port := t.TempDir(), e2e.FreePorts(t, 17)
 	hardware := func(name string, disks int, sites ...string) string {
 		plan := fmt.Sprintf("port: %d\nsites:\n", port)
 		for _, site := range sites {
