@@ -11,7 +11,7 @@ Fixed. A page of a listing ends between orders, and `find` follows a redacted ba
 **Fix.** A page takes in all backups of its last order, and the next starts past that order. A node that is asked to search a redacted backup names the copy,
 and the client searches that from its start, under the copy's ID.
 
-**Tests.** `node/tests/changes/listed_twice_test.go`.
+**Tests.** `node/tests/casework/listed_twice_test.go`.
 
 **Cost.** A `find` may show the first matches of the original, and then all of the copy's. A client of 0.4.0 still passes the copy over.
 

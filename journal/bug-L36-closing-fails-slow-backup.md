@@ -10,7 +10,7 @@ Partly fixed. A closing now waits for a slow small backup, unless that cannot op
 
 **Fix.** A small try that has lasted a second opens a stand-in upload at another node (`backup/standin.go`). The closing waits for it. If the try is turned away and may not start afresh, the backup goes on with that upload, and is searched. Otherwise the upload is ended unused.
 
-**Tests.** `standin_test.go` in `changes`. L6's two tests held a backup up until the closing had ended, which would now wait for ever. They also cut its client off meanwhile, and demand what they did before.
+**Tests.** `standin_test.go` in `casework`. L6's two tests held a backup up until the closing had ended, which would now wait for ever. They also cut its client off meanwhile, and demand what they did before.
 
 **Cost.** One field in `BeginReply`. A slow small backup takes one more connection, and an upload's opening and end. A node's Hello allows that to 30 tries a second, and 100 at once, so a flood does not feed itself: three saturated nights took 9, 21 and 13 s with it and 13, 16 and 19 s without, on a noisy machine.
 A small backup whose source hangs now holds a closing up, as a large one does, and one that is killed does so until its upload times out.

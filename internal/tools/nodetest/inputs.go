@@ -54,6 +54,9 @@ func (w *Ward) Open(path string) (io.ReaderAt, error) {
 	return strings.NewReader("text"), nil
 }
 
+// Rota is a Ward that has no chart, and so never waits.
+func Rota() client.Input { return client.FromFS(&Ward{Files: []string{"notes", "rota"}}) }
+
 // MapCache is a client's cache in memory.
 type MapCache struct{ values sync.Map }
 

@@ -103,10 +103,8 @@ func atEachCrossing(t *testing.T, test func(s *nodetest.Steered, crossing, lost 
 	}
 }
 
-func rota() client.Input { return client.FromFS(&nodetest.Ward{Files: []string{"notes", "rota"}}) }
-
 func TestR6_ABackupThatWasListedSurvivesTheLossOfEitherSite(t *testing.T) {
-	for name, input := range map[string]func() client.Input{"small": rota, "stream": func() client.Input { return nodetest.Noise(1, 9<<10) }} {
+	for name, input := range map[string]func() client.Input{"small": nodetest.Rota, "stream": func() client.Input { return nodetest.Noise(1, 9<<10) }} {
 		t.Run(name, func(t *testing.T) {
 			atEachCrossing(t, func(s *nodetest.Steered, crossing, lost int) {
 				listed := cutAt(s, crossing, func(ctx context.Context, c *client.Client) error {
@@ -133,7 +131,7 @@ func TestR6_ABackupThatWasListedSurvivesTheLossOfEitherSite(t *testing.T) {
 
 // redactAcrossACut returns the backup that west listed while the link was cut, and the one that both sites have in the end.
 func redactAcrossACut(s *nodetest.Steered, crossing, lost int, meanwhile func()) (atTwin, kept client.BackupID) {
-	saved, err := s.Client("east").Backup(s.T.Context(), rota(), client.BackupOptions{Source: "ward"})
+	saved, err := s.Client("east").Backup(s.T.Context(), nodetest.Rota(), client.BackupOptions{Source: "ward"})
 	require.NoError(s.T, err)
 	listed := cutAt(s, crossing, func(ctx context.Context, c *client.Client) error {
 		_, _, err := c.Redact(ctx, saved.ID, []string{"notes"})
@@ -168,7 +166,7 @@ func TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt(t *testing.T) {
 func TestR6_ATwinHasAllOfACopyThatIsSentAgainBeforeItDecides(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		east, west := s.Site(0), s.Site(1)
-		saved, err := s.Client("east").Backup(t.Context(), rota(), client.BackupOptions{Source: "ward"})
+		saved, err := s.Client("east").Backup(t.Context(), nodetest.Rota(), client.BackupOptions{Source: "ward"})
 		require.NoError(t, err)
 		copied := cutAt(s, afterTheDecision, func(ctx context.Context, c *client.Client) error {
 			_, _, err := c.Redact(ctx, saved.ID, []string{"notes"})
@@ -338,7 +336,7 @@ func TestKnownBug_L12_AHomeThatListedItsCommitAloneLosesItsDisks(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		east := s.Site(0)
 		cutAt(s, beforeTheDecision, func(ctx context.Context, c *client.Client) error {
-			_, err := c.Backup(ctx, rota(), client.BackupOptions{Source: "ward"})
+			_, err := c.Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
 			return err
 		})
 		s.Halt(s.Machines)
@@ -360,7 +358,7 @@ func TestR6_AHomeThatRestartsAloneWithholdsNoCommit(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		east := s.Site(0)
 		cutAt(s, afterTheDecision, func(ctx context.Context, c *client.Client) error {
-			_, err := c.Backup(ctx, rota(), client.BackupOptions{Source: "ward"})
+			_, err := c.Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
 			return err
 		})
 		s.Halt(s.Machines)

@@ -1,6 +1,6 @@
 //go:build unix
 
-package changes_test
+package casework_test
 
 import (
 	"fmt"
@@ -22,7 +22,7 @@ func TestARedactionBetweenTwoPagesIsListedOnce(t *testing.T) {
 		saving.SetLimit(100)
 		for i := range api.MaxListPage + 1 {
 			saving.Go(func() error {
-				_, err := officer.Backup(ctx, client.FromFS(&nodetest.Ward{Files: []string{"notes", "rota"}}), client.BackupOptions{Source: fmt.Sprint("ward-", i)})
+				_, err := officer.Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: fmt.Sprint("ward-", i)})
 				return err
 			})
 		}
@@ -45,7 +45,7 @@ func TestAFindSearchesTheCopyOfABackupThatIsRedactedMeanwhile(t *testing.T) {
 		ctx, officer := t.Context(), s.Client("")
 		var ids []client.BackupID
 		for _, source := range []string{"first", "second"} {
-			saved, err := officer.Backup(ctx, client.FromFS(&nodetest.Ward{Files: []string{"notes", "rota"}}), client.BackupOptions{Source: source})
+			saved, err := officer.Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: source})
 			require.NoError(t, err)
 			ids = append(ids, saved.ID)
 		}

@@ -1,6 +1,6 @@
 //go:build unix
 
-package changes_test
+package casework_test
 
 import (
 	"slices"
@@ -85,7 +85,7 @@ func TestAClosingWaitsForASmallBackupWhoseNodeIsSlow(t *testing.T) {
 		for entry == nil || entry.Config.Self().Name == status.Sites[0].Leaders[0] {
 			network := &watchedNetwork{Network: &s.Network}
 			own = s.ClientOn("east", network)
-			_, err := own.Backup(o.Ctx, rota(), client.BackupOptions{Source: "other"})
+			_, err := own.Backup(o.Ctx, nodetest.Rota(), client.BackupOptions{Source: "other"})
 			require.NoError(t, err)
 			entry = s.Machines[slices.IndexFunc(s.Machines, func(m *nodetest.Machine) bool { return m.Config.Self().Address == *network.last.Load() })]
 		}
