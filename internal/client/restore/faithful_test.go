@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -49,6 +50,26 @@ func TestAttributesThatNoArchiveCanHoldCostOnlyThemselves(t *testing.T) {
 	headers := headersOf(t, &out)
 	require.Contains(t, headers, "./z")
 	require.Contains(t, headers["./a"].PAXRecords, "SCHILY.xattr.user.k24")
+}
+
+// On XFS, to set one of these replaces the ACL, with the numbers that its accounts had at the backup.
+func TestTheCopiesOfACLsInAnOlderBackupAreNotRestored(t *testing.T) {
+	g := newGateways(t)
+	plain, laden := folder("records", 0o755), folder("records", 0o755)
+	laden.Xattrs = []tree.Xattr{{Name: "trusted.SGI_ACL_DEFAULT", Value: "old"}, {Name: "trusted.SGI_ACL_FILE", Value: "old"}}
+	c, id := g.client(""), g.save(laden)
+
+	dest := t.TempDir() + "/copy"
+	result, err := c.Restore(t.Context(), id, dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.Zero(t, result.Attributes, "anybody but root would be refused")
+	_, err = unix.Getxattr(dest+"/records", laden.Xattrs[0].Name, nil)
+	require.Error(t, err)
+
+	var out bytes.Buffer
+	require.NoError(t, c.WriteTar(t.Context(), &out, id, client.ReadOptions{}, nil))
+	require.NotContains(t, out.String(), "SGI_ACL")
+	require.NoError(t, c.Diff(t.Context(), id, g.save(plain), func(change client.Change) error { return fmt.Errorf("%q differs", change.Old.Path) }))
 }
 
 func TestDiffTakesAHoleForZeros(t *testing.T) {

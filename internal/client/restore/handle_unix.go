@@ -339,7 +339,7 @@ func (h handle) disinherit() error {
 
 func (h handle) xattrNames() ([]string, error) { return target{self: h}.xattrNames() }
 
-// xattrNames leaves out the labels that the system itself puts on everything.
+// xattrNames leaves out the labels that the system itself puts on everything, and its copies of ACLs.
 func (t target) xattrNames() (names []string, err error) {
 	read := func(list []byte) (size int, err error) {
 		if t.self.isOpen {
@@ -357,7 +357,7 @@ func (t target) xattrNames() (names []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(strings.Split(string(list[:size]), "\x00"), func(name string) bool { return name == "" || name == labelXattr }), nil
+	return slices.DeleteFunc(strings.Split(string(list[:size]), "\x00"), func(name string) bool { return name == "" || name == labelXattr || tree.Xattr{Name: name}.IsACLCopy() }), nil
 }
 
 // xattrs reads all that the handle has, with its label.

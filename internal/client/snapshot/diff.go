@@ -71,6 +71,7 @@ func (c *cursor) fill() (err error) {
 		if c.at, err = c.reader.Next(); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
+		c.at = withoutACLCopies(c.at)
 	}
 	return c.snapshot.EnsureLease()
 }

@@ -57,7 +57,20 @@ func (s *Snapshot) Select(paths ...string) (Selection, error) {
 }
 
 // Lookup returns the entry at a path of the tree.
-func (s *Snapshot) Lookup(name string) (*tree.Entry, error) { return s.reader().Lookup(name) }
+func (s *Snapshot) Lookup(name string) (*tree.Entry, error) {
+	e, err := s.reader().Lookup(name)
+	return withoutACLCopies(e), err
+}
+
+// withoutACLCopies drops those that releases up to 0.4.0 saved. e may be nil.
+func withoutACLCopies(e *tree.Entry) *tree.Entry {
+	if e == nil || !slices.ContainsFunc(e.Xattrs, tree.Xattr.IsACLCopy) {
+		return e
+	}
+	without := *e
+	without.Xattrs = slices.DeleteFunc(slices.Clone(e.Xattrs), tree.Xattr.IsACLCopy)
+	return &without
+}
 
 // Contains reports whether a path is selected.
 func (s Selection) Contains(name string) bool {
@@ -84,7 +97,7 @@ func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
 	e, err := reader.Lookup(top)
 	for err == nil && tree.Within(e.Path, top) {
 		if err = s.EnsureLease(); err == nil {
-			err = visit(e)
+			err = visit(withoutACLCopies(e))
 		}
 		if errors.Is(err, fs.SkipDir) {
 			if err = nil; e.Path == top {
@@ -157,7 +170,7 @@ func (s *Snapshot) scan(reader *tree.Reader, top string, deep bool, yield func(*
 			yield(nil, err)
 			return false
 		}
-		if !yield(e, nil) {
+		if !yield(withoutACLCopies(e), nil) {
 			return false
 		}
 		if last, salvaged = e, false; e.Path == top && (!deep || e.Kind != tree.Dir) {

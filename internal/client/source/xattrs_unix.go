@@ -27,6 +27,7 @@ func readXattrs(list func(into []byte) (int, error), get func(name string, into 
 	if err != nil {
 		names, missing = slices.Clone(accessXattrs), fmt.Errorf("list them: %w", err)
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return tree.Xattr{Name: name}.IsACLCopy() })
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(slices.Index(accessXattrs, b)-slices.Index(accessXattrs, a), strings.Compare(a, b))
 	})

@@ -49,6 +49,10 @@ func TestTroubleWithSomeAttributesCostsOnlyThose(t *testing.T) {
 	require.ErrorContains(t, missing, "user.a")
 	require.Equal(t, []tree.Xattr{acl, {Name: "user.b", Value: "2"}}, xattrs)
 
+	xattrs, missing = read(nil, map[string]string{"trusted.SGI_ACL_FILE": "copy", "trusted.SGI_ACL_DEFAULT": "copy"})
+	require.NoError(t, missing)
+	require.Equal(t, []tree.Xattr{acl}, xattrs)
+
 	for count, size := range map[int]int{tree.MaxXattrs + 1: 1, 20: 60 << 10} {
 		values := map[string]string{}
 		for i := range count {

@@ -15,6 +15,12 @@ const (
 // IsACL reports whether an attribute holds one.
 func (x Xattr) IsACL() bool { return x.Name == AccessACL || x.Name == DefaultACL }
 
+// IsACLCopy reports whether an attribute is one under which XFS shows root an ACL a second time.
+// To set it would replace the ACL, so it is never saved or restored.
+func (x Xattr) IsACLCopy() bool {
+	return x.Name == "trusted.SGI_ACL_FILE" || x.Name == "trusted.SGI_ACL_DEFAULT"
+}
+
 // Linux's form of an ACL is a version, then for each entry a tag (2 bytes), permissions (2) and an ID (4).
 const (
 	aclVersion    = "\x02\x00\x00\x00"
