@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -95,6 +98,56 @@ func TestR17_ATwinThatTakesAFilesPathIsRead(t *testing.T) {
 			}
 			backUp("two")
 			require.False(t, backUp("two"), how)
+		}
+	}
+}
+
+// A crash can keep a write and lose the times that it set. The kernel's part is played by files that are mounted over its own.
+func TestR17_AWriteWhoseTimesACrashHasLostIsSaved(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir, kernel := newGateway(t, 1024), t.TempDir(), t.TempDir()
+	var st unix.Stat_t
+	require.NoError(t, unix.Stat(dir, &st))
+	writeFiles(t, kernel, map[string]string{"boot_id": "first", "sys/fs/xfs/sda1/log": "", "sys/dev/block/0:0": ""})
+	require.NoError(t, os.Symlink("../../devices/sda1", fmt.Sprintf("%s/sys/dev/block/%d:%d", kernel, unix.Major(st.Dev), unix.Minor(st.Dev))))
+	require.NoError(t, unix.Mount(kernel+"/boot_id", "/proc/sys/kernel/random/boot_id", "", unix.MS_BIND, ""))
+	mount(t, kernel+"/sys", "/sys", "", unix.MS_BIND, "")
+	saves := func(content string) {
+		writeFiles(t, dir, map[string]string{"db": content})
+		for _, reads := range []bool{true, false} {
+			m := new(meddler)
+			require.Empty(t, g.paths(source.Filter{}, func(job *Job, disk *source.Disk) { m.Tree, job.Tree = twins{disk}, m }, dir))
+			require.Equal(t, content, g.files()["db"])
+			require.Equal(t, reads, m.bytesRead.Load() > 0, content)
+		}
+	}
+	saves("earliest")
+	writeFiles(t, kernel, map[string]string{"boot_id": "second"})
+	saves("rebooted")
+	require.NoError(t, os.Rename(kernel+"/sys/fs/xfs/sda1", kernel+"/unloaded"))
+	require.NoError(t, os.Mkdir(kernel+"/sys/fs/xfs/sda1", 0o755))
+	saves("reloaded")
+}
+
+// Only a process with CAP_SYS_ADMIN is shown trusted.* attributes, and an unchanged file has the last backup's.
+func TestR17_FilesAreReadAgainByAProcessThatIsShownMoreAttributes(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	runtime.LockOSThread() // capabilities are a thread's; this one ends with the test
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	require.NoError(t, unix.Capget(&header, &sets[0]))
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"f": "1"})
+	for _, effective := range []uint32{sets[0].Permitted &^ (1 << unix.CAP_SYS_ADMIN), sets[0].Permitted} {
+		sets[0].Effective = effective
+		require.NoError(t, unix.Capset(&header, &sets[0]))
+		for _, reads := range []bool{true, false} {
+			m := new(meddler)
+			require.Empty(t, g.paths(source.Filter{}, func(job *Job, disk *source.Disk) { m.Tree, job.Tree = twins{disk}, m }, dir))
+			require.Equal(t, reads, m.bytesRead.Load() > 0, "with capabilities %x", effective)
 		}
 	}
 }

@@ -78,6 +78,7 @@ type Disk struct {
 	expected     []*api.Mount    // kept for a further attempt, which may have no parent
 	further      *api.Coverage   // likewise
 	volumes      sync.Map        // by device
+	boot, sight  string          // see groundOf
 }
 
 type place struct {
@@ -91,7 +92,7 @@ type place struct {
 
 // OpenDisk checks that all the paths exist. Close the result.
 func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
-	d := &Disk{filter: filter, places: map[string]*place{}}
+	d := &Disk{filter: filter, places: map[string]*place{}, boot: thisBoot(), sight: thisSight()}
 	if d.patterns, err = ParsePatterns(filter.Exclude); err != nil {
 		return nil, err
 	}

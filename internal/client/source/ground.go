@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"strings"
 	"time"
@@ -15,6 +16,9 @@ import (
 // A file's stamps tell it only from the others on its volume, and stay as they are when a rename, a symlink or a mount
 // above it puts a twin at its path. So they count only on the ground on which the last backup found them: on the same
 // volume and, where inode numbers prove nothing, under folders that cannot have been exchanged since.
+//
+// A crash can keep a write and lose the times that it set, so a volume is a new ground each time it is loaded.
+// So it is to a process that is shown other attributes.
 
 // maxGrounds bounds api.Coverage.Grounds. Files on further ones are read each time.
 const maxGrounds = 2048
@@ -126,7 +130,7 @@ func (g *grounds) mayHaveMoved(d *Disk, path string) bool {
 	}
 }
 
-// groundOf tells the volume that holds a node from others, across restarts: device numbers do not last.
+// groundOf tells the volume that holds a node from others. Only a share is known again after a restart, and not by its device number.
 func (d *Disk) groundOf(n *Node) (v volume, identity uint32) {
 	h, err := d.open(n, false)
 	if err != nil {
@@ -148,6 +152,9 @@ func (d *Disk) groundOf(n *Node) (v volume, identity uint32) {
 	}
 	if text = binary.BigEndian.AppendUint32(text, mount); !v.local { // a share may have several volumes behind it
 		text = append(text, strings.TrimSuffix(realPath, "/"+n.Path)...)
+	}
+	if text = append(text, d.sight...); !v.isShare() {
+		text = fmt.Append(text, d.boot, h.loading(n.Device))
 	}
 	sum := sha256.Sum256(text)
 	return v, max(binary.BigEndian.Uint32(sum[:]), 1)

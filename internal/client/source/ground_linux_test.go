@@ -46,8 +46,10 @@ func TestR17_FilesOnAShareAreDoubtedUnderFoldersThatMayHaveBeenExchanged(t *test
 	require.Empty(t, displaced(share, true, nil))
 	require.Empty(t, displaced(share, true, map[string]bool{"a": true, "a/b/c": true}))
 	require.Equal(t, all[:1], displaced(share, true, renamed))
-	require.Equal(t, all[:1], displaced(volume{}, false, renamed))
 	require.Empty(t, displaced(share, false, renamed), "its inode numbers tell")
+	require.Equal(t, all, displaced(volume{}, false, nil), "it is another volume")
+	require.Equal(t, all[:1], displaced(volume{}, false, renamed))
+	require.Equal(t, all, displaced(share, false, nil), "it is the first again")
 	since = time.Now()
 	require.Equal(t, all, displaced(share, true, nil), "the named folder may have been exchanged")
 }

@@ -17,6 +17,9 @@ type volume struct {
 	mapping    mapping
 }
 
+// isShare reports whether it is known to be kept by other machines.
+func (v volume) isShare() bool { return v.changeTime == kept && !v.local }
+
 type keeping int
 
 const (

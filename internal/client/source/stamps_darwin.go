@@ -28,3 +28,10 @@ func (h handle) volumeName() []byte {
 
 func (handle) cleanPages(volume) bool { return true }
 func (handle) mayHaveWriter() bool    { return true }
+func (handle) loading(uint64) uint64  { return 0 }
+func thisSight() string               { return "" }
+
+func thisBoot() string {
+	id, _ := unix.Sysctl("kern.bootsessionuuid") // every release that Go runs on has it
+	return id
+}
