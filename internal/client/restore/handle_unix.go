@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -335,6 +336,12 @@ func (h handle) lock() error {
 // disinherit keeps a folder from passing its ACL on to new entries.
 func (h handle) disinherit() error {
 	return h.removeXattrs(func(name string) bool { return name == tree.DefaultACL || name == tree.AccessACL })
+}
+
+// lacksKey reports whether some of a folder's names are scrambled.
+func (h handle) lacksKey(names []string) (lacks bool) {
+	_ = h.at(func(fd int) error { lacks = source.LacksKey(fd, names); return nil }) // nothing can be deleted from one that is lost
+	return lacks
 }
 
 func (h handle) xattrNames() ([]string, error) { return target{self: h}.xattrNames() }

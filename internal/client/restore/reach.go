@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/client/snapshot"
@@ -28,13 +29,20 @@ type reach struct {
 	// hidesLinks marks a record that is silent on a link which was saved as a folder, and doubted holds those that may be such.
 	hidesLinks bool
 	doubted    map[string]bool
+	// keyless holds the folders that such a backup may have listed without their keys. Those are doubted too.
+	keyless map[string]bool
 }
 
 func newReach(manifest *api.Manifest) *reach {
 	r := &reach{
 		origin: manifest.Origin(), recorded: source.ScopeOf(manifest) != nil,
 		scope: source.KnownScope(manifest, nil), folded: source.KnownScope(manifest, Fold),
-		hidesLinks: manifest.GetCoverage().GetRules() == 0, doubted: map[string]bool{},
+		hidesLinks: manifest.GetCoverage().GetRules() == 0, doubted: map[string]bool{}, keyless: map[string]bool{},
+	}
+	for _, path := range manifest.GetCoverage().GetLeftOut() {
+		for above, name := tree.Split(string(path)); r.hidesLinks && source.MayBeScrambled(name); above, name = tree.Split(above) {
+			r.keyless[above] = true
+		}
 	}
 	r.setTop(impliedFolder(""))
 	return r
@@ -104,6 +112,9 @@ func (r *reach) followedLinkAt(path string) bool {
 // noteSaved takes the names that the backup has in a folder, before doubts is asked about others.
 // One that holds only the way to named paths may have been a link, behind which there was more.
 func (r *reach) noteSaved(folder string, names map[string]bool) {
+	if r.keyless[folder] && (len(names) == 0 || source.MayBeScrambled(slices.Collect(maps.Keys(names))...)) {
+		r.doubted[folder] = true
+	}
 	if _, named := slices.BinarySearchFunc(r.named, folder, tree.Compare); !r.hidesLinks || named || !r.followedLinkAt(folder) {
 		return
 	}

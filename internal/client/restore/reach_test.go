@@ -60,6 +60,19 @@ func TestDeleteSparesWhatAFolderAboveANamedPathStandsFor(t *testing.T) {
 	require.FileExists(t, dest+"/disk/app/credential")
 }
 
+// A client of 0.4.0 listed an encrypted folder without its key, and recorded what it could not read under scrambled names.
+func TestDeleteSparesAFolderThatAnOlderBackupListedWithoutItsKey(t *testing.T) {
+	const docs, file = "KO5v-udgAOdrRrVvbTCWzvDjOGz8y7Ow", "-MYRRX4vcqYUqiDnMkPgCtHwWEVHN7Ie"
+	g, dest := newGateways(t), t.TempDir()
+	coverage := g.madeOf("/home", "")
+	coverage.Rules, coverage.LeftOut = 0, raw("ana/"+docs+"/"+file, "bob/"+file, "eve/"+file)
+	id := g.save(folder("ana", 0o755), folder("ana/"+docs, 0o755), folder("bob", 0o755), g.file("bob/notes", nil), folder("eve", 0o755))
+	write(t, dest, map[string]string{"ana/docs/thesis": "", "ana/" + docs + "/" + file: "", "bob/new": "", "eve/todo": ""})
+	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
+	require.ErrorContains(t, err, "too short to tell")
+	require.Equal(t, []string{"delete bob/new", "miss ana/docs", "miss eve/todo", "spare ana/" + docs + "/" + file, "spare ana/docs", "spare eve/todo"}, told)
+}
+
 func TestDeleteGoesByWhatARedactedCopyStillRecords(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
 	// The top is among the paths only to say where it is: the root's entry is implied.

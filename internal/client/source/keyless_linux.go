@@ -1,0 +1,86 @@
+package source
+
+import (
+	"errors"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// LacksKey reports whether some names that an open folder has listed are scrambled.
+func LacksKey(folder int, names []string) bool {
+	if !MayBeScrambled(names...) {
+		return false
+	}
+	encrypted, loaded := handle(folder).key()
+	return encrypted && !loaded && !handle(folder).opensAFile(names)
+}
+
+// plainNames is names, or ErrNoKey.
+func (h handle) plainNames() ([]string, error) {
+	names, err := h.names()
+	if err != nil || !MayBeScrambled(names...) {
+		return names, err
+	}
+	switch encrypted, loaded := h.key(); {
+	case loaded: // perhaps only since the listing
+		again, err := h.openat(".", unix.O_DIRECTORY)
+		if err != nil {
+			return nil, err
+		}
+		defer again.Close()
+		return again.names()
+	case encrypted && !h.opensAFile(names):
+		return nil, ErrNoKey
+	}
+	return names, nil
+}
+
+// key asks a folder's volume, which does not know of the keys that older programs keep in a session's keyring.
+func (h handle) key() (encrypted, loaded bool) {
+	var st unix.Statx_t
+	if unix.Statx(int(h), "", unix.AT_EMPTY_PATH, 0, &st) != nil || st.Attributes&unix.STATX_ATTR_ENCRYPTED == 0 {
+		return false, false
+	}
+	policy, status := unix.FscryptGetPolicyExArg{}, unix.FscryptGetKeyStatusArg{}
+	policy.Size = uint64(len(policy.Policy))
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(h), unix.FS_IOC_GET_ENCRYPTION_POLICY_EX, uintptr(unsafe.Pointer(&policy))); errno != 0 {
+		return true, false
+	}
+	status.Key_spec.Type = unix.FSCRYPT_KEY_SPEC_TYPE_IDENTIFIER
+	name := policy.Policy[unsafe.Offsetof(unix.FscryptPolicyV2{}.Master_key_identifier):]
+	if policy.Policy[0] == unix.FSCRYPT_POLICY_V1 {
+		status.Key_spec.Type = unix.FSCRYPT_KEY_SPEC_TYPE_DESCRIPTOR
+		name = policy.Policy[unsafe.Offsetof(unix.FscryptPolicyV1{}.Master_key_descriptor):]
+	}
+	copy(status.Key_spec.U[:], name)
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(h), unix.FS_IOC_GET_ENCRYPTION_KEY_STATUS, uintptr(unsafe.Pointer(&status)))
+	return true, errno == 0 && status.Status == unix.FSCRYPT_KEY_STATUS_PRESENT
+}
+
+// opensAFile looks among some of a folder's names, and under them, for proof that this process has the key.
+func (h handle) opensAFile(names []string) bool {
+	for _, name := range names {
+		var n Node
+		if h.lstat(name, &n) != nil || n.Kind != tree.File && n.Kind != tree.Dir {
+			continue
+		}
+		child, err := h.open(name, &n, false)
+		if errors.Is(err, unix.ENOKEY) {
+			return false
+		} else if err != nil {
+			continue
+		}
+		proved := n.Kind == tree.File
+		if !proved {
+			below, _ := child.names() // those that it lacks prove nothing
+			proved = child.opensAFile(below)
+		}
+		if child.Close(); proved {
+			return true
+		}
+	}
+	return false
+}
