@@ -12,7 +12,7 @@ A twin that caught up during a commit listed that as committed too, although it 
 **Fix.** A copied record is `copying` while it has no key here, or while the site lacks packs. One that was copied from an undecided commit is `unconfirmed` until the home
 has settled it (see L12). `latest` chooses such a backup all the same, and a command that then fails as unavailable names the newest that the site has whole.
 
-**Tests.** `node/tests/olddisks/early_listing_test.go`.
+**Tests.** `node/tests/oldcells/early_listing_test.go`.
 
 **Cost.** A copied backup stays `copying` until the whole backfill has ended, since telling sooner would read its refset for each listing. A client of 0.4.0 shows it as committed.
 

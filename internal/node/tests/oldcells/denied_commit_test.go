@@ -1,6 +1,6 @@
 //go:build unix
 
-package olddisks_test
+package oldcells_test
 
 import (
 	"testing"
