@@ -10,7 +10,7 @@ Fixed. A node does not end while it is storing a map.
 
 **Fix.** `settings.Service.Close` waits for the map that is being taken, and every life of a node ends with it. The tests on real processes now also look for crashes in the logs of retired nodes.
 
-**Test.** `TestR8_ANodeThatAMapStopsFindsThatMapAtItsNextStart`. On real processes under load, with each sync of the map's file delayed by 1.5 s, 2 of 60 removed nodes started again without the fix, and none of 60 with it. That alone is weak evidence. CI kept no log of the node, so that its failure had this cause is inferred.
+**Test.** `TestR8_ANodeThatAMapStopsFindsThatMapAtItsNextStart`. On real processes under load, with each sync of the map's file delayed by 1.5 s, 2 of 60 removed nodes started again without the fix, and none of 60 with it. One of the two had left the new map half written beside the old. CI kept no log of the node, so that its failure had this cause is inferred.
 
 **Cost.** A stop can wait for two syncs.
 
