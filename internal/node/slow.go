@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,9 +18,16 @@ func (n *node) slowness() *peers.Slowness {
 	return &peers.Slowness{TryDisk: n.tryDisk, OnSlow: n.noteSlow}
 }
 
-// tryDisk grows a file and syncs it, as the log and the shards do. A disk that fails is not a slow one.
+// tryDisk tries the disks that backups wait for.
 func (n *node) tryDisk() {
-	file, err := n.host.FS.Create(n.dir(probeFile), vfs.WriteCategoryUnspecified)
+	if n.tryFolder(n.config.DataDir); n.config.KeyDir != "" {
+		n.tryFolder(n.keyDir())
+	}
+}
+
+// tryFolder grows a file and syncs it, as the log and the shards do. A disk that fails is not a slow one.
+func (n *node) tryFolder(dir string) {
+	file, err := n.host.FS.Create(filepath.Join(dir, probeFile), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = file.Write([]byte{0})
 		err = errors.Join(err, file.SyncData(), file.Close())

@@ -26,6 +26,8 @@ type Ailment struct {
 	Loss  float64       // the share of what it sends that is lost
 	// Broken, if set, is a folder in which all writes fail.
 	Broken string
+	// Hung, if set, is a folder in which all writes wait until the ailment is over.
+	Hung string
 }
 
 // Ail gives every node the ailment.
@@ -42,6 +44,11 @@ func (p *Process) diskDelay() errorfs.Injector {
 	return errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if ailing := p.Ailing.Load(); ailing != nil && ailing.Broken != "" && strings.HasPrefix(op.Path, ailing.Broken+"/") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return errorfs.ErrInjected
+		}
+		if ailing := p.Ailing.Load(); ailing != nil && ailing.Hung != "" && strings.HasPrefix(op.Path, ailing.Hung+"/") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			for p.Ailing.Load() == ailing {
+				time.Sleep(SlowSync)
+			}
 		}
 		// No backup waits for the databases' syncs. They are made under locks, which would stop simulated time.
 		database := strings.HasPrefix(op.Path, "/data/index") || strings.HasPrefix(op.Path, "/data/cell/state")
