@@ -208,11 +208,16 @@ func (c *Client) OpenCaseAllowing(ctx context.Context, absent Absent, reference 
 	if !received.IsZero() {
 		request.Received = received.UnixMilli()
 	}
-	if _, err := judged(ctx, c.anywhere(0), casesJudge, api.OpenCase, request, &request.Ticket); err != nil {
+	opened, err := judged(ctx, c.anywhere(0), casesJudge, api.OpenCase, request, &request.Ticket)
+	if err != nil {
 		return nil, err
 	}
 	_ = c.ReviewCase(ctx, reference) // the case is open all the same, and shows as due
-	return c.Case(ctx, reference)
+	if reviewed, err := c.Case(ctx, reference); err == nil {
+		return reviewed, nil
+	}
+	opened.Paths, opened.Links, opened.Unchecked = request.Paths, links, true
+	return caseOf(opened, time.Now().UnixMilli())
 }
 
 // Case returns one case.

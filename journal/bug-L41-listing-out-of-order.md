@@ -10,7 +10,7 @@ Fixed. The client merges the cells' listings by date.
 
 **Fix.** It compares the dates of the cells' next backups. A listing of one source, and so `latest`, still goes by position, which no wrong date reorders.
 
-**Not covered.** A cell's own backups stay in the order of their commits. One that is still dated ahead is listed, with those after it, where its date belongs.
+**Not covered.** A cell's own backups stay in the order of their commits. One that is still dated ahead is listed, with those after it, where its date belongs: see [L54](bug-L54-row-dated-ahead.md).
 
 **Test.** `TestAListingIsOldestFirstAfterOneCellsClocksHaveBeenFast`, which fails without the fix.
 

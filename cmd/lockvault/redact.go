@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -97,8 +96,8 @@ func (a *app) caseRedactCommand() *cobra.Command {
 		}
 		run := &caseRedaction{Client: c, of: of, out: a.rows(), refused: map[client.BackupID]bool{}}
 		left, failure := run.all(ctx, found)
-		if err := run.out.end(nil); err != nil || failure != nil {
-			return cmp.Or(failure, err)
+		if a.shown(run.out.end(nil)); failure != nil {
+			return run.after(failure)
 		}
 		if _, err := reviewed(ctx, c, of, left); err != nil {
 			a.note("the case's state was not brought up to date: %v", err)
@@ -106,7 +105,9 @@ func (a *app) caseRedactCommand() *cobra.Command {
 		if len(left) > 0 {
 			kind := vault.Locked
 			if len(left) > len(redactable(left)) {
-				kind = vault.Failed
+				if kind = vault.Failed; run.done > 0 {
+					kind = vault.Incomplete
+				}
 			}
 			return vault.Errorf(kind, `redacted %s, and left %d locked, held or unreadable: see "case show"`, human.Count(run.done, "backup"), len(left))
 		}
@@ -130,8 +131,17 @@ type caseRedaction struct {
 	mu      sync.Mutex // guards the rest
 	out     *rows
 	done    int
+	tries   vault.Tries
 	refused map[client.BackupID]bool
 	missed  bool // a backup had gone since the search, perhaps for another case's copy
+}
+
+// after gives a failure the kind that fits the whole run. Every other kind would say that no backup has changed.
+func (r *caseRedaction) after(failure error) error {
+	if r.done == 0 && !r.tries.Unknown() {
+		return failure
+	}
+	return vault.Errorf(vault.Unknown, "redacted %s, and perhaps more: run it again to finish: %v", human.Count(r.done, "backup"), failure.Error())
 }
 
 // all returns the backups that it had to leave. A round goes on after a failure, and the first is returned.
@@ -170,10 +180,10 @@ func (r *caseRedaction) one(ctx context.Context, id client.BackupID) error {
 	replacement, receipt, err := r.RedactCase(ctx, id, r.of)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch client.KindOf(err) {
+	switch r.tries.Note(err); client.KindOf(err) {
 	case 0:
 		r.done++
-		return r.out.add(redactionJSON{listingAsJSON(replacement), receipt})
+		_ = r.out.add(redactionJSON{listingAsJSON(replacement), receipt}) // end repeats a failure
 	case client.Locked:
 		r.refused[id] = true
 	case client.NotFound:

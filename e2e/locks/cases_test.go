@@ -64,8 +64,24 @@ func TestErasureRequests(t *testing.T) {
 	t.Run("a case from request to export", func(t *testing.T) { answerACase(c.In(t), folder) })
 	t.Run("an absolute path is found under any top", func(t *testing.T) { findUnderAnyTop(c.In(t)) })
 	t.Run("a later symlink is followed before no backup is said to hold the paths", func(t *testing.T) { showThroughALaterLink(c.In(t)) })
+	t.Run("a redaction that cannot be printed is done all the same", func(t *testing.T) { redactWithoutOutput(c.In(t)) })
 	t.Run("cases that share a backup are all done", func(t *testing.T) { redactForManyCases(c.In(t)) })
 	t.Run("a redaction outlives a leader and a rival", func(t *testing.T) { redactUnderFaults(c.In(t), folder) })
+}
+
+func redactWithoutOutput(c *e2e.Cluster) {
+	disk := c.T.TempDir()
+	e2e.WriteFile(c.T, disk+"/chart", []byte("chart"))
+	e2e.WriteFile(c.T, disk+"/notes", []byte("notes"))
+	c.Backup(disk, "mute")
+	c.OK("case", "open", "MUTE", "--path", "chart", "--sources", "mute")
+	unwritable, err := os.Open(disk + "/notes")
+	require.NoError(c.T, err)
+	defer unwritable.Close()
+	command := c.Command("case", "redact", "MUTE", "--yes")
+	command.Stdout = unwritable
+	require.NoError(c.T, command.Run())
+	c.OK("case", "close", "MUTE")
 }
 
 func showThroughALaterLink(c *e2e.Cluster) {

@@ -3,6 +3,7 @@
 package shapes_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -104,5 +106,26 @@ func TestAListingIsOldestFirstAfterOneCellsClocksHaveBeenFast(t *testing.T) {
 			listed = append(listed, l.ID)
 		}
 		require.Equal(t, saved, listed)
+	})
+}
+
+func TestKnownBug_L54_ABackupThatIsDatedAheadHoldsBackItsCellsRows(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 2, func(m *site.Map) { m.Settings.CatalogCells = 2 }, func(t *testing.T, s *nodetest.Steered) {
+		s.Skew(s.Machines, time.Hour)
+		time.Sleep(5 * time.Second)
+		saved := []client.BackupID{s.Save("", "early")}
+		s.Skew(s.Machines, 0)
+		time.Sleep(5 * time.Second)
+		for _, source := range "abcdefghijkl" {
+			saved = append(saved, s.Save("", string(source)))
+			time.Sleep(time.Second)
+		}
+		var listed []client.BackupID
+		for _, l := range s.ListedAt(0) {
+			listed = append(listed, l.ID)
+		}
+		require.ElementsMatch(t, saved, listed)
+		knowntest.Expect(t, slices.Equal(saved, listed), "the backups of all sources are listed oldest first")
 	})
 }
