@@ -1,6 +1,6 @@
 # S34: After a passing error at a start, sound shards stayed unreadable for ten minutes
 
-Fixed. The start fails with the error again, and the next one has the shards.
+Fixed. A file that does not open stops the start again, and one that fails its reads is soon tried again.
 
 **Who found it.** A tester of the fix of [S28](bug-S28-files-that-fail-to-open.md), which had caused it.
 
@@ -10,8 +10,8 @@ Fixed. The start fails with the error again, and the next one has the shards.
 
 **Fix.** That part of S28's fix is undone. The package's unit starts the node again after two seconds.
 
-**Not covered.** A file that opens at a start, and fails its reads just then, is still tried again only at a compaction, which `gc` brings about.
+A file that opened, and failed its reads just then, also waited for a compaction. It is now tried again after a second, and then after half the time that it has been failing.
 
-**Test.** `TestAStoreDoesNotOpenWithoutAFileWhoseErrorMayPass`, which fails without the fix.
+**Tests.** `TestAStoreDoesNotOpenWithoutAFileWhoseErrorMayPass` and `TestAFileThatFailedAtTheStartIsReadSoonAfterItRecovers`. Each fails without its part of the fix.
 
-**Cost.** That of [D56](bug-D56-repair-beside-an-unread-file.md).
+**Cost.** That of [D56](bug-D56-repair-beside-an-unread-file.md). A file with a bad sector is read about 20 more times in its hour.

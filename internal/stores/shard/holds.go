@@ -164,13 +164,7 @@ func (h holder) held(reader *Reader, sizes map[uint64]int64, key Key, q *Holding
 func inFile(reader *Reader, sizes map[uint64]int64, p place) bool {
 	end := int64(p.offset) + int64(p.length)
 	if sizes[p.segment] < end {
-		file, err := reader.open(p.segment)
-		if err != nil {
-			return false
-		}
-		if info, err := file.Stat(); err == nil {
-			sizes[p.segment] = info.Size()
-		}
+		sizes[p.segment], _ = reader.size(p.segment)
 	}
 	return sizes[p.segment] >= end
 }

@@ -17,13 +17,8 @@ func (s *Store) Inspect() {
 				s.inspected.Store(seg.number)
 				return
 			}
-			left := int64(0)
-			if info, err := s.FS.Stat(s.path(seg.number)); err == nil {
-				left = info.Size()
-			} else if exhausted(err) {
-				continue
-			}
-			if left >= seg.size {
+			left, err := s.fileSize(seg.number)
+			if exhausted(err) || left >= seg.size {
 				continue
 			}
 			for key, p := range t.shardsIn(seg.number, seg.number+1) {
@@ -37,4 +32,14 @@ func (s *Store) Inspect() {
 	for key, p := range hit {
 		s.markDamaged(key, p)
 	}
+}
+
+// fileSize asks twice before it fails, since the error costs a repair of the whole file.
+func (s *Store) fileSize(number uint64) (int64, error) {
+	if info, err := s.FS.Stat(s.path(number)); err == nil {
+		return info.Size(), nil
+	}
+	reader := s.NewReader()
+	defer reader.Close()
+	return reader.size(number)
 }

@@ -9,11 +9,13 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 // A read that fails says nothing of the bytes, since a disk's errors may pass. So the store neither denies nor
 // destroys what it could not read, until its file has gone on failing for failurePatience. Then it is rot.
+// The time starts again once the sector that last failed has been read.
 // A file that fails to open is one that fails every read.
 
 const (
@@ -44,10 +46,19 @@ type salvage struct {
 	file   io.ReaderAt
 	failed error
 	gave   bool // any bytes
+	// bad is where the file last failed, in this read or an earlier one. recovered says that it has been read since.
+	bad       int64
+	recovered bool
+}
+
+// salvageOf begins a read of a segment.
+func (s *Store) salvageOf(number uint64, file io.ReaderAt) *salvage {
+	return &salvage{file: file, bad: s.failureOf(number).bad}
 }
 
 func (f *salvage) ReadAt(into []byte, offset int64) (int, error) {
 	n, err := f.file.ReadAt(into, offset)
+	f.recovered = f.recovered || offset <= f.bad && f.bad < offset+int64(n)
 	if f.gave = f.gave || n > 0; err == nil || errors.Is(err, io.EOF) {
 		return n, err
 	}
@@ -58,7 +69,7 @@ func (f *salvage) ReadAt(into []byte, offset int64) (int, error) {
 			return n + got, err
 		} else if err != nil {
 			clear(sector)
-			f.failed = err
+			f.failed, f.bad, f.recovered = err, at, false
 		} else {
 			f.gave = true
 		}
@@ -74,9 +85,25 @@ type failure struct {
 	unlisted bool
 	// total says that the last one gave no bytes at all, so that none of the file's shards is trusted.
 	total bool
+	// bad is where the last one was, and over says that the run has ended with a good read there.
+	bad  int64
+	over bool
 }
 
-func (f failure) mayPass() bool { return f.last.Sub(f.first) < failurePatience }
+func (f failure) mayPass() bool { return f.over || f.last.Sub(f.first) < failurePatience }
+
+// noteRecovery ends a segment's run of failures, if a read has shown that it is over.
+func (s *Store) noteRecovery(number uint64, read *salvage) {
+	if !read.recovered || read.failed != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f, known := s.failures[number]; known {
+		f.over, f.total = true, false
+		s.failures[number] = f
+	}
+}
 
 // noteFailure reports whether the segment's failures may still pass.
 func (s *Store) noteFailure(number uint64, read *salvage) bool {
@@ -84,10 +111,11 @@ func (s *Store) noteFailure(number uint64, read *salvage) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f, now := s.failures[number], time.Now()
-	if now.Sub(f.last) > failurePatience || !mayRot(read.failed) {
+	if f.over || now.Sub(f.last) > failurePatience || !mayRot(read.failed) {
 		f.first = now
 	}
 	f.last, f.total = now, !read.gave && !exhausted(read.failed)
+	f.bad, f.over = read.bad, false
 	s.failures[number], s.lastFailure = f, now
 	return f.mayPass()
 }
@@ -114,7 +142,7 @@ func (s *Store) readBack(number uint64, from, to int64) error {
 		closeQuietly(file)
 	}
 	if err != nil {
-		s.noteFailure(number, &salvage{failed: err, gave: true})
+		s.noteFailure(number, &salvage{failed: err, gave: true, bad: from})
 	}
 	return err
 }
@@ -144,9 +172,21 @@ func (s *Store) unlisted() []uint64 {
 	})
 }
 
+// retryUnlisted loads those segments soon after their errors have passed, since a restore may be waiting for them.
+func (s *Store) retryUnlisted() {
+	for began := time.Now(); len(s.unlisted()) > 0 && pace.Sleep(s.life, max(time.Since(began)/2, time.Second)); {
+		s.rewriting.Lock()
+		_ = s.loadUnlisted() // a compaction reports an error that lasts
+		s.rewriting.Unlock()
+	}
+}
+
 // loadUnlisted tries those segments again. The caller holds rewriting.
 func (s *Store) loadUnlisted() error {
 	for _, number := range s.unlisted() {
+		if s.life.Err() != nil {
+			return errStopping
+		}
 		if err := s.loadSegment(number); err != nil {
 			return err
 		}

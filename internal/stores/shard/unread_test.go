@@ -81,6 +81,96 @@ func TestALastingDiskErrorIsRot(t *testing.T) {
 	})
 }
 
+func TestErrorsThatPassDoNotAddUpToRot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, failing, raws := failingDisk(t)
+		s := open(t, disk, testDir)
+		dead := s.List()[0]
+		s.Remove([]Held{dead})
+		delete(raws, dead.Key)
+		for range 4 {
+			failing.Store(true)
+			_, _ = s.Compact(t.Context(), nil, Squeeze)
+			failing.Store(false)
+			for key, raw := range raws {
+				require.Equal(t, raw, read(t, s, key, everySlot))
+			}
+			time.Sleep(failurePatience * 2 / 3)
+		}
+	})
+}
+
+// badSector is a disk on which every read fails that touches one byte of the first segment.
+type badSector struct {
+	vfs.FS
+	at int64
+}
+
+type badSectorFile struct {
+	vfs.File
+	at int64
+}
+
+func (d *badSector) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	if err == nil && strings.HasSuffix(name, segmentName(0)) {
+		file = badSectorFile{file, d.at}
+	}
+	return file, err
+}
+
+func (f badSectorFile) ReadAt(into []byte, offset int64) (int, error) {
+	if offset <= f.at && f.at < offset+int64(len(into)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(into, offset)
+}
+
+func TestGoodReadsBesideABadSectorDoNotPutOffItsRot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &badSector{FS: vfs.NewMem(), at: -1}
+		s := open(t, disk, testDir)
+		bad, _ := mustPut(t, s, 0, 5*sectorBytes)
+		good, raw := mustPut(t, s, 1, 1000)
+		disk.at = 2 * sectorBytes
+		for began := time.Now(); ; time.Sleep(failurePatience / 6) {
+			_, err := s.NewReader().Read(bad, everySlot, false)
+			if time.Since(began) >= failurePatience {
+				require.NoError(t, err)
+				return
+			}
+			require.ErrorIs(t, err, errUnread)
+			require.Equal(t, raw, read(t, s, good, everySlot))
+			_, err = s.NewReader().Read(bad, everySlot, true)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestAFileThatFailedAtTheStartIsReadSoonAfterItRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, failing, raws := failingDisk(t)
+		failing.Store(true)
+		s := open(t, disk, testDir)
+		time.Sleep(5 * time.Second)
+		failing.Store(false)
+		time.Sleep(5 * time.Second)
+		for key, raw := range raws {
+			require.Equal(t, raw, read(t, s, key, everySlot))
+			require.True(t, s.Has(key))
+		}
+	})
+}
+
+func TestAFailedStatDamagesNoShardThatCanBeRead(t *testing.T) {
+	disk := withBadFile(syscall.EIO, errorfs.OpStat)
+	s := open(t, disk, testDir)
+	key, _ := mustPut(t, s, 0, 1000)
+	disk.failing.Store(true)
+	s.Inspect()
+	require.True(t, s.Has(key))
+}
+
 func TestAPutTakesNoSlotAway(t *testing.T) {
 	s := open(t, vfs.NewMem(), testDir)
 	key, raw := mustPut(t, s, 0, 100)
