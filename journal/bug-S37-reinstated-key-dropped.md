@@ -9,10 +9,9 @@ Fixed. A node catches up with its log before it drops a shard as a removed backu
 **Cause.** A node leaves out the shards of removed backups, and answers as if it had stored them. One whose replica had yet to apply the reinstatement did so with the new shards.
 That this is what the failed run met is by reading: the run left no log.
 
-**Fix.** A store that names a removed backup passes a barrier first.
+**Fix.** A store passes a barrier first if the node would drop any of its shards.
+At first that covered only a replica with the removal. One that had applied neither it nor the reinstatement, and had only been told of the erasure, still dropped the shard.
 
-**Test.** `TestR14_ANodeThatLagsKeepsTheShardOfAReinstatedBackup`, which fails without the fix.
+**Tests.** `TestR14_ANodeThatLagsKeepsTheShardOfAReinstatedBackup` and `TestR14_ANodeThatWasOnlyToldOfTheErasureKeepsTheShardOfAReinstatedBackup`. Each fails without its part of the fix.
 
 **Cost.** One more lookup for each shard that is stored.
-
-**Not covered.** By reading, a replica that has applied neither the removal nor the reinstatement, and has been told of the erasure, still drops the shard.

@@ -74,7 +74,7 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *Bl
 		return nil, err
 	}
 	// A replica that lags would drop the shards of a backup that has been reinstated.
-	if s.slots.barred.anyRemoved(slots) {
+	if s.slots.barred.barsAny(slots) {
 		if err := s.Log.Barrier(ctx); err != nil {
 			return nil, err
 		}
