@@ -23,5 +23,7 @@ A site that has forgotten only a lock now waits for its twin or for `accept-old`
 **Attacked.** A change was acknowledged though its entry had not been copied: [D54](bug-D54-lock-acknowledged-unmarked.md).
 
 **Limits.** The issue of a credential raises no mark, since a site that is alone must go on honouring its recovery credentials.
+If both logs forget an invitation, its token is refused. If they forgot an enrolment, its token could be spent again: [A34](bug-A34-spent-token-enrolled-again.md).
+The trail's entries for these are lost with both their copies, which no mark could prevent. `audit verify --since` shows that.
 
 **What was rejected.** A count of changes, like that of removals. A site that is rebuilt from its twin cannot work out the same count, so the two could not be compared, and one site's marks would not speak for both.

@@ -15,4 +15,7 @@ Found by a tester of the core.
 
 **Cost.** One new command of the log, and one more round of calls in a cell as it starts.
 
+**Limits.** Until the next pack the older disks pass, and rightly, since they lack none: `TestR16_ASitesOwnDisksAreWholeAfterOneStartWithoutThem`.
+They can still outcount marks that were lost or are old. That is [D59](bug-D59-older-disks-outcount-new-marks.md), which has tests of its own, and since which no replacement rests on this count.
+
 **Attacked.** The packs that a rebuilt cell copied were counted again: [D52](bug-D52-own-disks-called-short.md).

@@ -261,6 +261,7 @@ func (n *node) openEnrolment() error {
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
 		n.start(n.enrol.Run)
+		n.start(n.enrol.KeepSpent)
 	}
 	return err
 }

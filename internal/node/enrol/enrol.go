@@ -4,6 +4,7 @@
 package enrol
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -74,6 +75,7 @@ type Service struct {
 	keptAtStart uint64
 	polled      atomic.Bool // it has asked the voters whether the log has forgotten any
 	restoring   *semaphore.Weighted
+	spent       *spentTokens
 }
 
 // New registers the service's calls and its leader's job.
@@ -84,6 +86,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{config: config, recorded: recorded, toCount: pace.NewBell(), toCopy: pace.NewBell(), toMark: pace.NewBell()}
 	s.leases.held, s.keptAtStart, s.restoring = map[string]*lease{}, s.readKept().Changes, semaphore.NewWeighted(1)
+	s.spent = newSpentTokens(s.readAnnex(spentAnnex))
 	api.RegisterCredential.Handle(config.Server, bounded(s.register))
 	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
 	api.Enrol.Handle(config.Server, bounded(s.enrol))
@@ -94,7 +97,10 @@ func New(config Config) (*Service, error) {
 		logRecords.Handle(config.Server, s.logHere)
 		findRecords.Handle(config.Server, s.findHere)
 		goFirst.Handle(config.Server, s.serveFirst)
-		config.Log.Watch(rsm.Enrol, func([]byte) {
+		config.Log.Watch(rsm.Enrol, func(event []byte) {
+			if event == nil || bytes.Equal(event, spentEvent) {
+				s.spent.grew.Ring()
+			}
 			s.toCount.Ring()
 			s.toCopy.Ring()
 			s.toMark.Ring()
@@ -121,6 +127,9 @@ func bounded[Request, Reply any](serve handler[Request, Reply]) handler[Request,
 }
 
 func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Command) (*Dates, error) {
+	if err := s.spent.check(command); err != nil {
+		return nil, err
+	}
 	result, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Enrol, command.encode)
 	if err != nil {
 		return nil, err

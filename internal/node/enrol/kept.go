@@ -20,17 +20,21 @@ import (
 // pollPatience is how long a node tries to hear from most voters before it ends the credentials instead.
 const pollPatience = 5 * time.Second
 
+const recoveryAnnex = "annex"
+
 var goFirst = wire.NewMethod[Kept, api.Empty]("enrol.first", vault.RoleNode, wire.AnyStage)
 
 // readKept returns this node's copy, which is empty if it has none.
-func (s *Service) readKept() *Kept {
+func (s *Service) readKept() *Kept { return s.readAnnex(recoveryAnnex) }
+
+func (s *Service) readAnnex(name string) *Kept {
 	kept := new(Kept)
-	raw, err := s.config.Mark.Annex()
+	raw, err := s.config.Mark.Annex(name)
 	if raw != nil {
 		err = decode(raw, kept)
 	}
 	if err != nil {
-		s.config.Logger.Warn("the copy of the recovery credentials cannot be read", "error", err)
+		s.config.Logger.Warn("a copy of credentials in the state folder cannot be read", "file", name, "error", err)
 		return new(Kept)
 	}
 	return kept
@@ -120,8 +124,13 @@ func (s *Service) handOver(ctx context.Context) error {
 	if err := s.CatchUp(ctx); err != nil {
 		return err
 	}
+	return s.mergeAhead(ctx, s.readKept().Credentials)
+}
+
+// mergeAhead logs those of some records that are further on than the log's. It changes the slice.
+func (s *Service) mergeAhead(ctx context.Context, records []*api.Credential) error {
 	state, release := s.config.Log.Snapshot()
-	ahead := slices.DeleteFunc(s.readKept().Credentials, func(kept *api.Credential) bool { return !isAhead(state, kept) })
+	ahead := slices.DeleteFunc(records, func(kept *api.Credential) bool { return !isAhead(state, kept) })
 	release()
 	if err := s.mergeKept(ctx, ahead, 0); vault.Transient(err) {
 		return err
@@ -170,9 +179,13 @@ func (s *Service) keep() error {
 	if kept.Changes == 0 {
 		return nil
 	}
+	return errors.Join(s.writeAnnex(recoveryAnnex, kept), s.config.Mark.Raise(highwater.Level{Committed: kept.Changes}))
+}
+
+func (s *Service) writeAnnex(name string, kept *Kept) error {
 	raw, err := encode(kept)
-	if err == nil {
-		err = s.config.Mark.SetAnnex(raw)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, s.config.Mark.Raise(highwater.Level{Committed: kept.Changes}))
+	return s.config.Mark.SetAnnex(name, raw)
 }

@@ -13,15 +13,14 @@ import (
 	"github.com/lockvault/lockvault/internal/base/folder"
 )
 
-// A mark's annex is a file beside it, in which its owner keeps what the mark counts.
-const annexName = "annex"
+// An annex is a file beside a mark, in which its owner keeps what must outlive the data folder.
 
-// SetAnnex replaces the annex, and returns once that is on disk. Calls must not overlap.
-func (m *Mark) SetAnnex(content []byte) error {
+// SetAnnex replaces an annex, and returns once that is on disk. Calls for one name must not overlap.
+func (m *Mark) SetAnnex(name string, content []byte) error {
 	if m == nil {
 		return nil
 	}
-	path := m.fs.PathJoin(m.dir, annexName)
+	path := m.fs.PathJoin(m.dir, name)
 	file, err := m.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -30,11 +29,11 @@ func (m *Mark) SetAnnex(content []byte) error {
 }
 
 // Annex returns what SetAnnex was last given, or nil if there is none.
-func (m *Mark) Annex() ([]byte, error) {
+func (m *Mark) Annex(name string) ([]byte, error) {
 	if m == nil {
 		return nil, nil
 	}
-	path := m.fs.PathJoin(m.dir, annexName)
+	path := m.fs.PathJoin(m.dir, name)
 	file, err := m.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
