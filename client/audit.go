@@ -152,13 +152,20 @@ func (t *trailReader) advance(ctx context.Context) (err error) {
 	return nil
 }
 
-// trails returns a reader for each trail, which prefers the site that wrote it.
-func (c *Client) trails(ctx context.Context) (all []*trailReader, err error) {
+// trails returns a reader for each trail, which prefers the site that wrote it. It leaves out a cell that is
+// still being added and serves nothing, unless an earlier call has seen a trail of it.
+func (c *Client) trails(ctx context.Context, earlier []AuditTrail) (all []*trailReader, err error) {
 	m, err := c.cluster.Current(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for cell := range m.Cells {
+	for cell, state := range m.Cells {
+		if !state.TakesPacks() && !slices.ContainsFunc(earlier, func(k AuditTrail) bool { return k.Cell == cell }) {
+			_, err := api.ReadTrail.Call(ctx, c.anywhere(vault.CellID(cell)).With(remote.BestEffort), new(api.TrailRequest))
+			if vault.Transient(err) && ctx.Err() == nil {
+				continue
+			}
+		}
 		for origin := range vault.Site(vault.Sites) {
 			route := c.anywhere(vault.CellID(cell)).Prefer(origin)
 			all = append(all, &trailReader{route: route, origin: origin, site: m.Sites[origin].Name, cell: cell})
@@ -170,7 +177,7 @@ func (c *Client) trails(ctx context.Context) (all []*trailReader, err error) {
 // Audit yields the events of all trails, merged by date. A broken trail ends it with Damaged.
 func (c *Client) Audit(ctx context.Context) iter.Seq2[*AuditEvent, error] {
 	return func(yield func(*AuditEvent, error) bool) {
-		trails, err := c.trails(ctx)
+		trails, err := c.trails(ctx, nil)
 		for i := 0; err == nil && i < len(trails); i++ {
 			err = trails[i].advance(ctx)
 		}
@@ -210,7 +217,7 @@ func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) ([]Audit
 }
 
 func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail) (ends []AuditTrail, forks error) {
-	trails, err := c.trails(ctx)
+	trails, err := c.trails(ctx, earlier)
 	if err != nil {
 		return nil, err
 	}

@@ -343,10 +343,14 @@ func (c *Client) SearchCase(ctx context.Context, of *Case) iter.Seq2[*Finding, e
 func (c *Client) search(ctx context.Context, request *api.SearchRequest) iter.Seq2[*api.Finding, error] {
 	return func(yield func(*api.Finding, error) bool) {
 		m, err := c.cluster.Current(ctx)
-		for cell := 0; err == nil && cell < len(m.Cells); cell++ {
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for _, cell := range m.OpenCells() {
 			for more := true; more && err == nil; more = len(request.After) > 0 {
 				var reply *api.SearchReply
-				reply, err = api.Search.Call(ctx, c.anywhere(vault.CellID(cell)).With(remote.Query), request)
+				reply, err = api.Search.Call(ctx, c.anywhere(cell).With(remote.Query), request)
 				for _, found := range reply.GetFindings() {
 					if !yield(found, nil) {
 						return

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -71,9 +70,14 @@ func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*
 				return
 			}
 		}
-		for cell := range c.cluster.Map().Cells {
+		m, err := c.cluster.Current(ctx)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for _, cell := range m.OpenCells() {
 			for request := (&api.PreviewRequest{Rules: set.Coming()}); ; {
-				reply, err := api.PreviewPolicy.Call(ctx, c.anywhere(vault.CellID(cell)).With(remote.Query), request)
+				reply, err := api.PreviewPolicy.Call(ctx, c.anywhere(cell).With(remote.Query), request)
 				if err != nil {
 					yield(nil, err)
 					return

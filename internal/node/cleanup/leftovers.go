@@ -48,7 +48,11 @@ func (s *Service) ReleaseLeftovers(ctx context.Context, sources []string) error 
 }
 
 func (s *Service) releaseAt(ctx context.Context, at vault.Site, sources ...string) error {
-	return s.eachCell(ctx, at, len(s.Peers.Map().Cells), func(ctx context.Context, id vault.CellID) error {
+	cells := s.Peers.Map().Cells
+	return s.eachCell(ctx, at, len(cells), func(ctx context.Context, id vault.CellID) error {
+		if !cells[id].TakesPacks() { // it has never had an upload
+			return nil
+		}
 		return patiently(ctx, func() error {
 			_, err := releaseMethod.Call(ctx, s.Peers.Cell(at, id), &ReleaseRequest{Sources: sources})
 			return err

@@ -101,3 +101,38 @@ func TestAConfigLearnsOfNodesThatReplaceItsOwn(t *testing.T) {
 		require.NoError(t, withoutCache().WriteTar(t.Context(), io.Discard, id, client.ReadOptions{}, nil))
 	})
 }
+
+func TestACellThatWaitsForAHostHoldsUpNoAuditCaseOrPreview(t *testing.T) {
+	for name, running := range map[string]func(east, west []*nodetest.Machine) []*nodetest.Machine{
+		"none runs":      func(_, _ []*nodetest.Machine) []*nodetest.Machine { return nil },
+		"one is missing": func(east, west []*nodetest.Machine) []*nodetest.Machine { return slices.Concat(east[1:], west) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				ctx, id := t.Context(), s.Save("east", "records")
+				s.BootAndSettle(running(addCell(s)))
+				admin := s.Client("")
+				opened, err := admin.OpenCase(ctx, "DSR", []string{"data"}, []string{"*"}, time.Time{})
+				require.NoError(t, err)
+				found := nodetest.Collect(t, admin.SearchCase(ctx, opened))
+				require.Len(t, found, 1)
+				require.Equal(t, id, found[0].Backup.ID)
+				events := nodetest.Collect(t, admin.Audit(ctx))
+				require.True(t, slices.ContainsFunc(events, func(e *client.AuditEvent) bool { return e.Action == "case open" }))
+				ends, err := admin.VerifyAudit(ctx, nil)
+				require.NoError(t, err)
+				require.Len(t, ends, vault.Sites)
+				set, err := admin.Policies(ctx)
+				require.NoError(t, err)
+				nodetest.Collect(t, admin.PreviewPolicies(ctx, set))
+				_, err = admin.Erase(ctx, id)
+				require.NoError(t, err)
+				require.NoError(t, admin.CloseCase(ctx, opened))
+
+				_, err = admin.VerifyAudit(ctx, []client.AuditTrail{{Site: "west", Cell: 1, Entries: 1}})
+				require.ErrorIs(t, err, client.Unavailable, "a trail that was seen before is not passed over")
+			})
+		})
+	}
+}
