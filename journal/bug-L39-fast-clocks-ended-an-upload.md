@@ -1,6 +1,6 @@
 # L39: Fast clocks ended a running backup whose parent was erased
 
-Fixed. The leader times such a backup by its own run time.
+Fixed. The cell times such a backup by its logged run time.
 
 **Who found it.** A tester of the core. It came with the fix of [S12](bug-S12-uploads-kept-erased-data.md).
 
@@ -8,10 +8,11 @@ Fixed. The leader times such a backup by its own run time.
 
 **Cause.** The leader compared its own wall clock with the erasure's date, which is the steadied one of both sites.
 
-**Fix.** It notes when it first sees the parent erased, on its monotonic clock. For an erasure from before its term it starts from the date that both sites agree on, so that elections do not put off the deadline.
+**Fix.** The leader logs in the upload that its parent is erased, and the cell's logged run time counts from there. No date is used.
 
-**Not covered.** A new leader, while both sites' clocks have jumped ahead by between 42 hours and a year since the erasure, still ends the backup early. Counting afresh at each election would break the deadline for erased bytes.
+**What would not do.** The first fix timed it on the leader's monotonic clock, and a new leader started from the erasure's date. An election under clocks that had jumped by between 42 hours and a year still ended the backup.
+Counting afresh at each election would break the deadline for erased bytes.
 
-**Test.** `TestFastClocksEndNoUploadWhoseParentIsErased`, which fails without the fix.
+**Tests.** `TestFastClocksEndNoUploadWhoseParentIsErased` fails without either fix, and `TestANewLeaderTimesAnErasedParentByRunTimeAlone` with the first.
 
-**Cost.** None.
+**Cost.** A field in the catalog's touch, and one in the upload. The backup may be ended up to two minutes later than before, and time in which its cell is down does not count.

@@ -181,7 +181,7 @@ func (m *machine) runAtHome(id vault.BackupID, c *Command) ([]byte, error) {
 	case *Command_Begin:
 		return m.begin(id, op.Begin)
 	case *Command_Touch:
-		return nil, m.touch(id)
+		return nil, m.touch(id, op.Touch)
 	case *Command_Abort:
 		return nil, m.abort(id, op.Abort.GetSilence())
 	case *Command_Commit:

@@ -809,7 +809,9 @@ func (x *Begin) GetNoParent() bool {
 }
 
 type Touch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In place of word from the client: the leader has seen that the upload's parent is erased.
+	ParentErased  bool `protobuf:"varint,200,opt,name=parent_erased,json=parentErased,proto3" json:"parent_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +844,13 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
 	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Touch) GetParentErased() bool {
+	if x != nil {
+		return x.ParentErased
+	}
+	return false
 }
 
 // Abort ends an upload. With silence set, only if it has not been heard from for that long.
@@ -2014,7 +2023,9 @@ type Tick struct {
 	// The voters' median clock, or 0 if unknown.
 	Date int64 `protobuf:"varint,4,opt,name=date,proto3" json:"date,omitempty"`
 	// If set, the calendar to go by in place of the cell's own.
-	Calendar      int64 `protobuf:"varint,5,opt,name=calendar,proto3" json:"calendar,omitempty"`
+	Calendar int64 `protobuf:"varint,5,opt,name=calendar,proto3" json:"calendar,omitempty"`
+	// In place of a tick: the twin's calendar, for a cell that has none.
+	Inherited     int64 `protobuf:"varint,200,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2091,13 @@ func (x *Tick) GetDate() int64 {
 func (x *Tick) GetCalendar() int64 {
 	if x != nil {
 		return x.Calendar
+	}
+	return 0
+}
+
+func (x *Tick) GetInherited() int64 {
+	if x != nil {
+		return x.Inherited
 	}
 	return 0
 }
@@ -2659,8 +2677,9 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"W\n" +
 	"\x05Begin\x121\n" +
 	"\x06upload\x18\x01 \x01(\v2\x19.lockvault.catalog.UploadR\x06upload\x12\x1b\n" +
-	"\tno_parent\x18\x02 \x01(\bR\bnoParent\"\a\n" +
-	"\x05Touch\"!\n" +
+	"\tno_parent\x18\x02 \x01(\bR\bnoParent\"-\n" +
+	"\x05Touch\x12$\n" +
+	"\rparent_erased\x18\xc8\x01 \x01(\bR\fparentErased\"!\n" +
 	"\x05Abort\x12\x18\n" +
 	"\asilence\x18\x01 \x01(\x03R\asilence\"_\n" +
 	"\x05Parts\x12\x14\n" +
@@ -2738,13 +2757,14 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"openSecret\x12>\n" +
 	"\rswitch_secret\x18\x04 \x01(\v2\x17.lockvault.catalog.WrapH\x00R\fswitchSecret\x12\x1c\n" +
 	"\bkey_lost\x18\x8c\x01 \x01(\bH\x00R\akeyLostB\b\n" +
-	"\x06change\"z\n" +
+	"\x06change\"\x99\x01\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\x12\x12\n" +
 	"\x04date\x18\x04 \x01(\x03R\x04date\x12\x1a\n" +
-	"\bcalendar\x18\x05 \x01(\x03R\bcalendar\"\x97\x01\n" +
+	"\bcalendar\x18\x05 \x01(\x03R\bcalendar\x12\x1d\n" +
+	"\tinherited\x18\xc8\x01 \x01(\x03R\tinherited\"\x97\x01\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\x12\x17\n" +

@@ -429,6 +429,7 @@ func (m *Touch) CloneVT() *Touch {
 		return (*Touch)(nil)
 	}
 	r := new(Touch)
+	r.ParentErased = m.ParentErased
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -897,6 +898,7 @@ func (m *Tick) CloneVT() *Tick {
 	r.Elapsed = m.Elapsed
 	r.Date = m.Date
 	r.Calendar = m.Calendar
+	r.Inherited = m.Inherited
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2148,6 +2150,18 @@ func (m *Touch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ParentErased {
+		i--
+		if m.ParentErased {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3306,6 +3320,13 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inherited != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inherited))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Calendar != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Calendar))
 		i--
@@ -4414,6 +4435,9 @@ func (m *Touch) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.ParentErased {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4860,6 +4884,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.Calendar != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Calendar))
+	}
+	if m.Inherited != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Inherited))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6845,6 +6872,26 @@ func (m *Touch) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Touch: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentErased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ParentErased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9430,6 +9477,25 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Calendar |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			m.Inherited = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inherited |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12426,6 +12492,26 @@ func (m *Touch) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: Touch: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentErased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ParentErased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14993,6 +15079,25 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Calendar |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			m.Inherited = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inherited |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

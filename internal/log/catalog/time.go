@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -37,7 +38,16 @@ func Now(r rsm.Reader) *Moment {
 
 func tickKey(n uint64) key { return tickTable.key().u32(uint32(n % keptTicks)) }
 
+// ToInherit returns the command that gives a cell its twin's calendar, unless it has one.
+func ToInherit(calendar int64) *Command {
+	return &Command{Op: &Command_Tick{Tick: &Tick{Inherited: calendar}}}
+}
+
 func (m *machine) tick(t *Tick) error {
+	if t.GetInherited() > 0 {
+		m.meta.date = cmp.Or(m.meta.date, uint64(t.Inherited))
+		return nil
+	}
 	if t.GetTerm() != m.at.Term || t.GetAfter() != m.meta.ticks {
 		return vault.Errorf(vault.Busy, "the tick is out of date")
 	}

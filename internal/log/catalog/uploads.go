@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -128,12 +129,16 @@ func FateOf(r rsm.Reader, id vault.BackupID) Fate {
 	return NeverCommitted
 }
 
-func (m *machine) touch(id vault.BackupID) error {
+func (m *machine) touch(id vault.BackupID, c *Touch) error {
 	u := GetUpload(m, id)
 	if u == nil {
 		return NoSuchUpload(id)
 	}
-	u.Heard = m.meta.now()
+	if c.GetParentErased() {
+		u.ParentErased = cmp.Or(u.ParentErased, m.meta.now())
+	} else {
+		u.Heard = m.meta.now()
+	}
 	m.putUpload(u)
 	return nil
 }

@@ -293,6 +293,7 @@ type Outline struct {
 	Holds     *catalog.SourceHolds `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`
 	// As in highwater.Level.
 	Era           uint64 `protobuf:"varint,190,opt,name=era,proto3" json:"era,omitempty"`
+	Calendar      int64  `protobuf:"varint,200,opt,name=calendar,proto3" json:"calendar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +380,13 @@ func (x *Outline) GetHolds() *catalog.SourceHolds {
 func (x *Outline) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Outline) GetCalendar() int64 {
+	if x != nil {
+		return x.Calendar
 	}
 	return 0
 }
@@ -906,7 +914,7 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05heard\x18\x06 \x01(\x04R\x05heard\x12\x17\n" +
-	"\x06counts\x18\xbe\x01 \x03(\x04R\x06counts\"\xb0\x02\n" +
+	"\x06counts\x18\xbe\x01 \x03(\x04R\x06counts\"\xcd\x02\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +
@@ -916,7 +924,8 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"trail_seal\x18\xaa\x01 \x01(\v2\x15.lockvault.audit.SealR\ttrailSeal\x125\n" +
 	"\x05holds\x18\xb4\x01 \x01(\v2\x1e.lockvault.catalog.SourceHoldsR\x05holds\x12\x11\n" +
-	"\x03era\x18\xbe\x01 \x01(\x04R\x03era\"\x1c\n" +
+	"\x03era\x18\xbe\x01 \x01(\x04R\x03era\x12\x1b\n" +
+	"\bcalendar\x18\xc8\x01 \x01(\x03R\bcalendar\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"3\n" +
 	"\vCopyRequest\x12\x10\n" +

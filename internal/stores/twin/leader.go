@@ -20,12 +20,11 @@ type leader struct {
 	leases leases
 	ticker ticker
 
-	firstSeen map[pending]time.Time        // the intents task's
-	awaited   map[checkpointOf]time.Time   // the overstays task's
-	pinning   map[vault.BackupID]time.Time // likewise
-	orphans   Orphans                      // the groups task's
-	mirrored  *uint64                      // the audit task's: how many entries the twin holds, if known
-	doubted   map[string]bool              // the doubts task's
+	firstSeen map[pending]time.Time      // the intents task's
+	awaited   map[checkpointOf]time.Time // the overstays task's
+	orphans   Orphans                    // the groups task's
+	mirrored  *uint64                    // the audit task's: how many entries the twin holds, if known
+	doubted   map[string]bool            // the doubts task's
 }
 
 func (s *Service) lead(ctx context.Context, term uint64) {

@@ -1,8 +1,8 @@
 package twin
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -59,7 +59,7 @@ func (l *leader) endOverstays(ctx context.Context) (time.Duration, error) {
 				why = "it has given cleanup no checkpoint"
 			}
 		}
-		if since, pins := l.pinning[u.ID()]; pins && time.Since(since) >= l.longestPin() {
+		if u.ParentErased != nil && pinsErased(state, u) && catalog.Since(state, catalog.Now(state), u.ParentErased) >= l.longestPin() {
 			why = "it keeps the chunks of an erased backup"
 		}
 		if why == "" {
@@ -73,28 +73,24 @@ func (l *leader) endOverstays(ctx context.Context) (time.Duration, error) {
 	return 0, nil
 }
 
-// notePins notes since when each upload's parent has been erased. The date counts only for what came before this leader's first look.
+// notePins logs which uploads' parents are erased. So no clock hurries their time, and no election starts it again.
 func (l *leader) notePins(ctx context.Context, state rsm.Reader, uploads []*catalog.Upload) error {
-	pinning := map[vault.BackupID]time.Time{}
+	var notes []*catalog.Command
 	for _, u := range uploads {
-		if len(u.Parent) == 0 {
-			continue
-		}
-		erasure := catalog.GetTombstone(state, vault.BackupID(u.Parent)).GetErasure()
-		if erasure == nil {
-			continue
-		}
-		pinning[u.ID()] = cmp.Or(l.pinning[u.ID()], time.Now())
-		if l.pinning == nil {
-			today, err := l.Today(ctx)
-			if err != nil {
-				return err
-			}
-			pinning[u.ID()] = time.Now().Add(-time.UnixMilli(today).Sub(time.UnixMilli(min(erasure.Date, today))))
+		if u.ParentErased == nil && pinsErased(state, u) {
+			notes = append(notes, &catalog.Command{Id: u.Id, Op: &catalog.Command_Touch{Touch: &catalog.Touch{ParentErased: true}}})
 		}
 	}
-	l.pinning = pinning
+	for some := range slices.Chunk(notes, abortsPerCommand) {
+		if _, err := l.propose(ctx, catalog.BatchOf(some)); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+func pinsErased(state rsm.Reader, u *catalog.Upload) bool {
+	return len(u.Parent) > 0 && catalog.GetTombstone(state, vault.BackupID(u.Parent)).GetErasure() != nil
 }
 
 // longestPin is never less than a silent upload may take to go.

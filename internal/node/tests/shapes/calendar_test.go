@@ -64,6 +64,18 @@ func TestR13_ASiteThatIsRebuiltUnderWrongClocksTakesItsTwinsCalendar(t *testing.
 	})
 }
 
+func TestR13_ASiteThatHasJustBeenRebuiltHandsTheCalendarOn(t *testing.T) {
+	foundedAhead(t, age, func(_ *testing.T, s *nodetest.Steered) {
+		renew(s, s.Site(1), age-decade)
+		renew(s, s.Site(0), age-decade)
+		requireDated(s, "at once", age)
+		time.Sleep(time.Minute)
+		s.Skew(s.Machines, age)
+		time.Sleep(time.Minute)
+		requireDated(s, "afterwards", age)
+	})
+}
+
 func TestR13_ACellThatIsAddedUnderWrongClocksTakesTheClustersCalendar(t *testing.T) {
 	foundedAhead(t, age, func(t *testing.T, s *nodetest.Steered) {
 		added := reshape(s, withNodes(s, withNodes(s, new(client.Reshaping), 0, 1, config.MinCellNodes), 1, 1, config.MinCellNodes))
@@ -84,6 +96,21 @@ func TestR13_AClusterThatIsFoundedUnderWrongClocksBelievesThemOnceTheyAreRight(t
 		s.Skew(s.Machines, 0)
 		time.Sleep(5 * time.Second)
 		requireDated(s, "afterwards", 0)
+	})
+}
+
+func TestR13_WhatANewClusterTakesUnderSlowClocksKeepsItsLockAndItsPlace(t *testing.T) {
+	foundedAhead(t, -decade, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin, early := t.Context(), s.Client(""), s.Save("", "db")
+		_, err := admin.Lock(ctx, early, client.Span{Years: 7})
+		require.NoError(t, err)
+		s.Skew(s.Machines, 0)
+		time.Sleep(time.Minute)
+		late := requireDated(s, "db", 0)
+		_, err = admin.Erase(ctx, early)
+		require.ErrorIs(t, err, client.Locked)
+		listed := s.ListedAt(0)
+		require.Equal(t, []client.BackupID{early, late}, []client.BackupID{listed[0].ID, listed[1].ID})
 	})
 }
 

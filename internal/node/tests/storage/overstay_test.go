@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,7 +20,10 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -76,6 +80,43 @@ func TestAHungBackupDoesNotKeepItsErasedParentPastTheDeadline(t *testing.T) {
 		err = <-ended
 		require.Zero(t, stored)
 		require.Error(t, err)
+	})
+}
+
+func TestANewLeaderTimesAnErasedParentByRunTimeAlone(t *testing.T) {
+	const deadline = 40 * time.Minute
+	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.CompactionDeadline = int64(deadline) }, func(t *testing.T, s *nodetest.Steered) {
+		parent := s.Save("east", "db")
+		dump, input := io.Pipe()
+		var backup sync.WaitGroup
+		defer backup.Wait()
+		defer input.Close()
+		backup.Go(func() {
+			_, _ = s.Client("east").Backup(t.Context(), client.Stream("data", dump), client.BackupOptions{Source: "db"})
+		})
+		isOpen := func() (open bool) {
+			s.View(s.Machines[0], func(r rsm.Reader) {
+				for u := range catalog.Uploads(r) {
+					open = open || bytes.Equal(u.Parent, parent[:])
+				}
+			})
+			return open
+		}
+		s.Await("the backup has begun", isOpen)
+		_, err := s.Client("").Erase(t.Context(), parent)
+		require.NoError(t, err)
+		s.Skew(s.Machines, 30*24*time.Hour)
+		time.Sleep(deadline / 8)
+		rig, _ := s.Rigs.Load(s.Machines[0])
+		leader, _ := (*rig.(*nodetest.SteeringRig).Log.Load()).Leader()
+		old := s.Machines[leader-1 : leader]
+		s.Halt(old)
+		time.Sleep(time.Minute)
+		s.Boot(old)
+		time.Sleep(time.Minute)
+		require.True(t, isOpen(), "the clocks hurry nothing")
+		time.Sleep(deadline/8 + time.Minute)
+		require.False(t, isOpen(), "the election puts nothing off")
 	})
 }
 
