@@ -74,14 +74,14 @@ func pendingKey(path string) (ed25519.PrivateKey, error) {
 
 // RenewIfDue replaces the config at a path, which must be this client's, by one with a
 // new key and certificate once a third of the certificate's life has passed. Until
-// then it makes no call, and only keeps the config's list of nodes usable.
+// then it only asks for the cluster's map, and keeps the config's list of nodes usable.
 // The command line does this after each command that does its work.
 func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed bool, err error) {
 	id, err := c.config.Identity()
 	if err != nil {
 		return false, err
 	}
-	if !pki.RenewalDue(id, c.cluster.Map().GetCredentials().GetDate()) {
+	if c.cluster.CatchUp(ctx); !pki.RenewalDue(id, c.cluster.Map().GetCredentials().GetDate()) {
 		return false, c.keepShape(configPath)
 	}
 	if configPath, err = filepath.EvalSymlinks(configPath); err != nil {

@@ -26,6 +26,7 @@ type Cluster struct {
 
 	unheard atomic.Bool
 	closed  atomic.Bool
+	vouched atomic.Bool // since the last CatchUp, a node has said that the map will do
 	health  site.Health
 	mu      sync.Mutex // guards changes of current
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
@@ -15,6 +16,9 @@ import (
 
 // maxAskedAround bounds the nodes dialled for a newer map when a whole cell is silent.
 const maxAskedAround = 16
+
+// catchUpPatience is the most that CatchUp adds to a command.
+const catchUpPatience = 3 * time.Second
 
 // Refresh asks any node for its map, which may be of any age, and returns the newest known. See also Current.
 func (c *Cluster) Refresh(ctx context.Context) (*site.Map, error) {
@@ -27,6 +31,18 @@ func (c *Cluster) Refresh(ctx context.Context) (*site.Map, error) {
 		err = c.getMap(ctx, c.Anywhere(open[1+c.spread%(len(open)-1)]).With(Brief))
 	}
 	return c.Map(), err
+}
+
+// NoteVersion takes a node's word on the oldest map that a client may go on using.
+func (c *Cluster) NoteVersion(needed uint64) { c.vouched.Store(needed <= c.Map().Version) }
+
+// CatchUp asks for the map, briefly, unless a node has vouched for the known one since the last time. Most replies say nothing of it.
+func (c *Cluster) CatchUp(ctx context.Context) {
+	if !c.vouched.Swap(false) {
+		ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+		defer cancel()
+		_ = c.getMap(ctx, c.Anywhere(0).With(BestEffort)) // the next command asks again
+	}
 }
 
 // RefreshFrom is Refresh through one route.

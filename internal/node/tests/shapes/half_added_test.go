@@ -3,6 +3,7 @@
 package shapes_test
 
 import (
+	"context"
 	"io"
 	"slices"
 	"testing"
@@ -72,6 +73,14 @@ func TestACellThatWaitsForAHostFailsNoCommandAndPutsNoDataAtRisk(t *testing.T) {
 }
 
 func TestAConfigLearnsOfNodesThatReplaceItsOwn(t *testing.T) {
+	configLearnsAfter(t, func(user *client.Client) error { _, err := user.Shape(context.Background()); return err })
+}
+
+func TestAConfigLearnsOfThemThoughNoReplyNamesTheMap(t *testing.T) {
+	configLearnsAfter(t, func(user *client.Client) error { _, err := user.QuickStatus(context.Background()); return err })
+}
+
+func configLearnsAfter(t *testing.T, work func(*client.Client) error) {
 	t.Parallel()
 	path := t.TempDir() + "/client.json"
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
@@ -92,8 +101,7 @@ func TestAConfigLearnsOfNodesThatReplaceItsOwn(t *testing.T) {
 		s.Boot(reshape(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 0, 0, config.MinCellNodes)))
 		s.Healthy()
 		user := withoutCache()
-		_, err = user.Shape(t.Context())
-		require.NoError(t, err)
+		require.NoError(t, work(user))
 		_, err = user.RenewIfDue(t.Context(), path)
 		require.NoError(t, err)
 
