@@ -51,7 +51,7 @@ type AuditTrail struct {
 	Cell    int    `json:"cell"`
 	Entries uint64 `json:"entries"`
 	Hash    string `json:"hash"`
-	// Uncopied counts the last entries, which the other site does not hold yet.
+	// Uncopied counts the last entries, which the other site does not hold yet. If only one site was read, it may hold them unbeknown to this one.
 	Uncopied uint64 `json:"uncopied"`
 }
 
@@ -258,7 +258,7 @@ func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail) (ends []
 			forks = errors.Join(forks, vault.Errorf(Damaged, "cell %d of %s: entry %d records that one site's copy of the audit trail was rewritten, or cannot be vouched for: %s",
 				t.cell, t.site, t.fork.Number, t.fork.Detail))
 		}
-		if copied != nil {
+		if end.Uncopied = t.end.Uncopied; copied != nil {
 			end.Uncopied = end.Entries - copied.Entries
 		}
 		ends = append(ends, *end)

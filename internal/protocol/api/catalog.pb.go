@@ -621,7 +621,9 @@ type TrailReply struct {
 	Length uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
 	Hash   []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The cell has yet to compare itself with its twin, so it may have lost entries, and may yet move some.
-	Uncompared    bool `protobuf:"varint,160,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	Uncompared bool `protobuf:"varint,160,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	// Of this site's own trail: the last entries, which the twin is not known to hold.
+	Uncopied      uint64 `protobuf:"varint,210,opt,name=uncopied,proto3" json:"uncopied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +686,13 @@ func (x *TrailReply) GetUncompared() bool {
 	return false
 }
 
+func (x *TrailReply) GetUncopied() uint64 {
+	if x != nil {
+		return x.Uncopied
+	}
+	return 0
+}
+
 var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
@@ -734,7 +743,7 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\fTrailRequest\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1f\n" +
-	"\vcheck_up_to\x18\x96\x01 \x01(\x04R\tcheckUpTo\"s\n" +
+	"\vcheck_up_to\x18\x96\x01 \x01(\x04R\tcheckUpTo\"\x90\x01\n" +
 	"\n" +
 	"TrailReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x16\n" +
@@ -742,7 +751,8 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1f\n" +
 	"\n" +
 	"uncompared\x18\xa0\x01 \x01(\bR\n" +
-	"uncomparedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"uncompared\x12\x1b\n" +
+	"\buncopied\x18\xd2\x01 \x01(\x04R\buncopiedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_catalog_proto_rawDescOnce sync.Once

@@ -234,6 +234,7 @@ func (m *TrailReply) CloneVT() *TrailReply {
 	r := new(TrailReply)
 	r.Length = m.Length
 	r.Uncompared = m.Uncompared
+	r.Uncopied = m.Uncopied
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -831,6 +832,13 @@ func (m *TrailReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Uncopied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Uncopied))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Uncompared {
 		i--
 		if m.Uncompared {
@@ -1099,6 +1107,9 @@ func (m *TrailReply) SizeVT() (n int) {
 	}
 	if m.Uncompared {
 		n += 3
+	}
+	if m.Uncopied != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Uncopied))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2608,6 +2619,25 @@ func (m *TrailReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Uncompared = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncopied", wireType)
+			}
+			m.Uncopied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Uncopied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4139,6 +4169,25 @@ func (m *TrailReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Uncompared = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncopied", wireType)
+			}
+			m.Uncopied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Uncopied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,7 +18,8 @@ var (
 // Check refuses a ticket that is absent or malformed.
 func (t *Ticket) Check() error {
 	if t == nil {
-		return vault.Errorf(vault.Failed, "this client is too old to make changes safely: upgrade it. Its backups and restores still work")
+		// Such a client takes any other kind to mean that no try has acted. One that a node of its own release left unanswered may have.
+		return vault.Errorf(vault.Unavailable, "this client is too old to make changes safely: upgrade it. Its backups and restores still work")
 	}
 	if len(t.Request) != RequestIDBytes {
 		return vault.Errorf(vault.Invalid, "a request ID has %d bytes, not %d", RequestIDBytes, len(t.Request))

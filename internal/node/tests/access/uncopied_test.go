@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -52,5 +53,31 @@ func TestOnlyARestoreWhoseOwnEntryWasNotCopiedIsToldSo(t *testing.T) {
 		close(keys)
 		require.True(t, <-second)
 		require.False(t, <-first)
+	})
+}
+
+func TestACheckOfOneSiteCountsWhatTheOtherLacks(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.SaveVictim("web").ID
+		uncopied := func(ends []client.AuditTrail, err error) (count uint64) {
+			require.NoError(t, err)
+			for _, end := range ends {
+				count += end.Uncopied
+			}
+			return count
+		}
+		nodetest.Split(s.Site(0), s.Site(1))
+		s.RestoresVictim("west", id)
+		ends, err := s.Client("west").VerifyAudit(t.Context(), nil)
+		require.NotZero(t, uncopied(ends, err))
+		_, err = s.Client("east").VerifyAudit(t.Context(), ends)
+		require.ErrorIs(t, err, client.Unavailable)
+
+		nodetest.Join(s.Site(0), s.Site(1))
+		s.Healthy()
+		time.Sleep(time.Minute)
+		require.Zero(t, uncopied(s.Client("east").VerifyAudit(t.Context(), ends)))
+		require.Zero(t, uncopied(s.Client("west").VerifyAudit(t.Context(), ends)))
 	})
 }

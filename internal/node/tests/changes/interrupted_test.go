@@ -89,6 +89,7 @@ func TestTheTrailHasEachChangeAndNoOtherWhateverItsRequestsID(t *testing.T) {
 			change.Sources, change.Reason = "laptop", "None"
 			_, err = api.HoldSources.Call(ctx, route, change)
 			require.ErrorContains(t, err, "upgrade")
+			require.ErrorIs(t, err, vault.Unavailable, "which settles no earlier try")
 			change.Ticket = ticket
 			_, err = api.HoldSources.Call(ctx, route, change)
 			require.ErrorIs(t, err, vault.Invalid)
