@@ -147,10 +147,18 @@ func (s *Steered) Snapshot(machines []*Machine) (rollBack func()) {
 	}
 }
 
-// View reads a running node's state.
-func (s *Steered) View(m *Machine, read func(rsm.Reader)) {
+func (s *Steered) logOf(m *Machine) node.Cell {
 	rig, _ := s.Rigs.Load(m)
-	(*rig.(*SteeringRig).Log.Load()).View(read)
+	return *rig.(*SteeringRig).Log.Load()
+}
+
+// View reads a running node's state, which may lack what a client has just been told.
+func (s *Steered) View(m *Machine, read func(rsm.Reader)) { s.logOf(m).View(read) }
+
+// ViewCurrent is View once the node has applied all that its cell has logged.
+func (s *Steered) ViewCurrent(m *Machine, read func(rsm.Reader)) {
+	require.NoError(s.T, s.logOf(m).Barrier(s.T.Context()))
+	s.View(m, read)
 }
 
 // Save makes a small backup at one site.

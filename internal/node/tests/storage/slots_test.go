@@ -50,7 +50,7 @@ func withFailingSlots(t *testing.T, test func(s *nodetest.Steered, id client.Bac
 }
 
 func keyHolders(s *nodetest.Steered, id client.BackupID, at int) (holders []*nodetest.Machine) {
-	s.View(s.Site(at)[0], func(r rsm.Reader) {
+	s.ViewCurrent(s.Site(at)[0], func(r rsm.Reader) {
 		for _, node := range catalog.GetBackup(r, id).Wraps[at].Nodes {
 			holders = append(holders, s.Machines[node-1])
 		}
