@@ -84,7 +84,7 @@ groups:
         expr: sum by (site, cell) (lockvault_node_caught_up * (1 - lockvault_node_full)) < 6 and sum by (site, cell) (lockvault_node_full) > 0
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} is full, so backups are refused.'}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} is full, so backups are refused unless another has room.'}
       - alert: LockvaultRehearsalMissed
         expr: max by (site) (lockvault_rehearsal_met) == 0
         for: 5m

@@ -136,7 +136,9 @@ func (j *judge) steps() (steps []string) {
 		step(s.Reachable && len(s.CellsWithoutLeader) > 0 && len(s.Down) > 0, `If most of a cell's hosts at %s are gone for good, follow "A cell is lost" in the runbook.`, s.Name)
 		step(s.Reachable && s.FailuresTolerated == 0, "Stop no other node at %s until repair has finished.", s.Name)
 	}
-	step(j.anySite(func(s Site) bool { return len(s.FullCells) > 0 }), `Erase what is not needed and run "lockvault gc --wait", or add nodes or a cell.`)
+	full := j.anySite(func(s Site) bool { return len(s.FullCells) > 0 })
+	step(full && !j.hasRoom(), `Erase what is not needed and run "lockvault gc --wait", or add nodes or a cell.`)
+	step(full && j.hasRoom(), "A full cell gets room again as its backups go, or if nodes are added to it.")
 	step(j.unwritable, "Mend or replace the disks of the nodes that cannot store shards or keys.")
 	step(len(steps) == 0, `Wait: nodes catch up and repair by themselves. If a problem stays, read the log of the node that it names.`)
 	return steps

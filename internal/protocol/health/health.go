@@ -124,9 +124,11 @@ func Judge(reply *api.StatusReply, now time.Time) *Cluster {
 		Cluster:  Cluster{Writable: true, Problems: []string{}, Warnings: []string{}},
 		readable: map[int]bool{}, trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
 	}
+	j.roomy = map[int]int{}
 	for _, site := range reply.Sites {
 		j.Sites = append(j.Sites, j.site(site))
 	}
+	j.Writable = j.Writable && j.hasRoom()
 	j.Time = time.UnixMilli(j.trueTime).UTC()
 	j.Rehearsal = lastRehearsal(reply)
 	j.explain(now)

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -29,6 +30,7 @@ type judge struct {
 	unwritable   bool // some node's disk fails its writes
 	erasuresWait bool // some cell with backups has too many nodes down to destroy a key
 	nodeProblems []string
+	roomy        map[int]int  // at how many sites each cell has room
 	readable     map[int]bool // the cells whose data some site can read
 }
 
@@ -102,8 +104,10 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		j.cutOff = j.cutOff || !cell.TwinAnswers
-		j.Writable = j.Writable && lead != nil && ready-full >= vault.TotalShards && cell.TwinAnswers
-		if ready >= vault.TotalShards && ready-full < vault.TotalShards {
+		j.Writable = j.Writable && lead != nil && ready >= vault.TotalShards && cell.TwinAnswers
+		if ready-full >= vault.TotalShards {
+			j.roomy[id]++
+		} else if ready >= vault.TotalShards {
 			s.FullCells = append(s.FullCells, id)
 		}
 		if lead == nil {
@@ -124,6 +128,11 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		s.CleanupCycle = slices.Min(cycles)
 	}
 	return s
+}
+
+// hasRoom reports whether some cell can store a pack at every site.
+func (j *judge) hasRoom() bool {
+	return slices.Contains(slices.Collect(maps.Values(j.roomy)), len(j.Sites))
 }
 
 func (j *judge) node(s *Site, node *api.NodeStatus) {
@@ -224,7 +233,11 @@ func (j *judge) explainSite(s *Site) {
 		j.problem("%s has %s without a leader: %s", s.Name, human.Count(len(s.CellsWithoutLeader), "cell"), list(s.CellsWithoutLeader))
 	}
 	if len(s.FullCells) > 0 {
-		j.problem("%s has %s, where backups are refused: %s", s.Name, human.Count(len(s.FullCells), "full cell"), list(s.FullCells))
+		effect := "where backups are refused"
+		if j.hasRoom() {
+			effect = "whose share of new data goes to other cells"
+		}
+		j.problem("%s has %s, %s: %s", s.Name, human.Count(len(s.FullCells), "full cell"), effect, list(s.FullCells))
 	}
 	if len(s.NodesDown) > 0 {
 		j.problem("%s has %s down: %s", s.Name, human.Count(len(s.NodesDown), "node"), list(s.NodesDown))

@@ -18,11 +18,13 @@ const (
 	Stuck
 	// Failed is work that had to be taken elsewhere. Whoever has a choice makes another.
 	Failed
+	// Full is a cell that had no room for a pack. It gets no other while some cell may have room.
+	Full
 	troubles
 )
 
 // remembered is how long each trouble counts.
-var remembered = [troubles]time.Duration{Lagging: 2 * time.Second, Stuck: 10 * time.Second, Failed: 30 * time.Second}
+var remembered = [troubles]time.Duration{Lagging: 2 * time.Second, Stuck: 10 * time.Second, Failed: 30 * time.Second, Full: 30 * time.Second}
 
 // Health is what a node's services, or a client's calls, have learnt of the others, so that each need not find
 // it out again. It only steers calls: no answer depends on it. Its subjects are vault.NodeID, vault.CellID and vault.Site.
