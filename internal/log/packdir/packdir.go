@@ -104,6 +104,9 @@ func (d *directory) run(c *Command) error {
 		return d.relocate(c.Relocate)
 	case c.Trim != nil:
 		return d.trim(c.Trim)
+	case len(c.EndWaits) > 0:
+		d.endWaits(c.EndWaits)
+		return nil
 	case c.MarkLost != nil:
 		d.markLost(c.MarkLost)
 		return nil

@@ -562,7 +562,9 @@ type Command struct {
 	Resume      *Resume                `protobuf:"bytes,21,opt,name=resume,proto3" json:"resume,omitempty"`
 	MarkMissing *MarkMissing           `protobuf:"bytes,140,opt,name=mark_missing,json=markMissing,proto3" json:"mark_missing,omitempty"`
 	// Corrects a pack's bytes, unless its trimmed slots are others by now.
-	Recount       *Trimmed `protobuf:"bytes,141,opt,name=recount,proto3" json:"recount,omitempty"`
+	Recount *Trimmed `protobuf:"bytes,141,opt,name=recount,proto3" json:"recount,omitempty"`
+	// The IDs of packs whose dead slots may wait no longer.
+	EndWaits      [][]byte `protobuf:"bytes,200,rep,name=end_waits,json=endWaits,proto3" json:"end_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *Command) GetMarkMissing() *MarkMissing {
 func (x *Command) GetRecount() *Trimmed {
 	if x != nil {
 		return x.Recount
+	}
+	return nil
+}
+
+func (x *Command) GetEndWaits() [][]byte {
+	if x != nil {
+		return x.EndWaits
 	}
 	return nil
 }
@@ -1812,7 +1821,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\x12\"\n" +
 	"\fcopied_packs\x18\xbe\x01 \x01(\x04R\vcopiedPacks\x12$\n" +
 	"\rmissing_packs\x18\x8c\x01 \x01(\x04R\fmissingPacks\x12&\n" +
-	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\"\xf6\x05\n" +
+	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\"\x94\x06\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1829,7 +1838,8 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x04lack\x18\x14 \x01(\v2\x17.lockvault.packdir.LackR\x04lack\x121\n" +
 	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\x12B\n" +
 	"\fmark_missing\x18\x8c\x01 \x01(\v2\x1e.lockvault.packdir.MarkMissingR\vmarkMissing\x125\n" +
-	"\arecount\x18\x8d\x01 \x01(\v2\x1a.lockvault.packdir.TrimmedR\arecount\"6\n" +
+	"\arecount\x18\x8d\x01 \x01(\v2\x1a.lockvault.packdir.TrimmedR\arecount\x12\x1c\n" +
+	"\tend_waits\x18\xc8\x01 \x03(\fR\bendWaits\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\fR\x06missed\"}\n" +

@@ -150,6 +150,15 @@ func (d *directory) trim(c *Trim) (err error) {
 	return nil
 }
 
+func (d *directory) endWaits(ids [][]byte) {
+	for _, id := range ids {
+		if p := get(d.store, id); p != nil {
+			d.update(p, func() { p.Waiting = 0 })
+		}
+	}
+	d.at.Emit([]byte{SlotsTrimmed})
+}
+
 func (p *Pack) countWaiting(trimmed int, mayWait bool) {
 	if p.Waiting += uint32(trimmed); !mayWait {
 		p.Waiting = 0

@@ -149,6 +149,16 @@ func keep(store rsm.Writer, merged, sent *api.Case) ([]byte, error) {
 // isFinal reports whether a case is closed, by a change that cannot be taken back.
 func isFinal(c *api.Case) bool { return c.Closed != 0 && c.Tentative == 0 }
 
+// Closings returns a number that changes whenever a case closes, or 0 if none has.
+func Closings(r rsm.Reader) (sum uint64) {
+	for _, raw := range rsm.ScanPrefix(r, caseKey("")) {
+		if c, err := decode(raw); err == nil && c.Closed != 0 {
+			sum += escrowKey(c)
+		}
+	}
+	return sum
+}
+
 // escrowKey names a case's closing or else its opening, whose sealed paths are like no other's.
 func escrowKey(c *api.Case) uint64 {
 	if c.Closed != 0 {

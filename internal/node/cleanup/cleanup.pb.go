@@ -32,7 +32,9 @@ type Record struct {
 	// By a clock that may be wrong. It is only shown to operators.
 	BegunUnixMilli int64 `protobuf:"varint,4,opt,name=begun_unix_milli,json=begunUnixMilli,proto3" json:"begun_unix_milli,omitempty"`
 	// Other cells have seen this cycle begin, and cell 0 has forgotten it (R16).
-	Recovered     bool `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered bool `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// In place of a cycle: the site has wiped all that was dead when its closed cases were these. See Config.Closings.
+	WipedFor      uint64 `protobuf:"fixed64,200,opt,name=wiped_for,json=wipedFor,proto3" json:"wiped_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *Record) GetRecovered() bool {
 		return x.Recovered
 	}
 	return false
+}
+
+func (x *Record) GetWipedFor() uint64 {
+	if x != nil {
+		return x.WipedFor
+	}
+	return 0
 }
 
 // RunRequest asks a site for whole cycles that begin after the request.
@@ -582,13 +591,14 @@ var File_internal_node_cleanup_cleanup_proto protoreflect.FileDescriptor
 
 const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/cleanup/cleanup.proto\x12\x11lockvault.cleanup\"\x98\x01\n" +
+	"#internal/node/cleanup/cleanup.proto\x12\x11lockvault.cleanup\"\xb6\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\x12\x1a\n" +
 	"\bfinished\x18\x03 \x01(\bR\bfinished\x12(\n" +
 	"\x10begun_unix_milli\x18\x04 \x01(\x03R\x0ebegunUnixMilli\x12\x1c\n" +
-	"\trecovered\x18\x05 \x01(\bR\trecovered\":\n" +
+	"\trecovered\x18\x05 \x01(\bR\trecovered\x12\x1c\n" +
+	"\twiped_for\x18\xc8\x01 \x01(\x06R\bwipedFor\":\n" +
 	"\n" +
 	"RunRequest\x12\x16\n" +
 	"\x06cycles\x18\x01 \x01(\rR\x06cycles\x12\x14\n" +

@@ -5,6 +5,7 @@
 package cleanup
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -30,6 +31,7 @@ func (m *Record) CloneVT() *Record {
 	r.Finished = m.Finished
 	r.BegunUnixMilli = m.BegunUnixMilli
 	r.Recovered = m.Recovered
+	r.WipedFor = m.WipedFor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -256,6 +258,14 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WipedFor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WipedFor))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Recovered {
 		i--
@@ -738,6 +748,9 @@ func (m *Record) SizeVT() (n int) {
 	if m.Recovered {
 		n += 2
 	}
+	if m.WipedFor != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1037,6 +1050,16 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recovered = bool(v != 0)
+		case 200:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WipedFor", wireType)
+			}
+			m.WipedFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WipedFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2192,6 +2215,16 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Recovered = bool(v != 0)
+		case 200:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WipedFor", wireType)
+			}
+			m.WipedFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WipedFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

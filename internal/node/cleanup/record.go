@@ -2,6 +2,7 @@ package cleanup
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -11,7 +12,10 @@ import (
 // formatVersion is the first byte of a command and of the stored record.
 const formatVersion = 1
 
-var recordKey = []byte{byte(rsm.Cleanup), 'r'}
+var (
+	recordKey = []byte{byte(rsm.Cleanup), 'r'}
+	wipedKey  = []byte{byte(rsm.Cleanup), 'w'}
+)
 
 // Apply is the rsm.Apply of the cycle's record. A cycle begins only when the one
 // before it has finished; any other command is late or repeated, and changes nothing.
@@ -19,6 +23,10 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 	next, err := decodeRecord(command)
 	if err != nil {
 		return nil, err
+	}
+	if next.WipedFor != 0 {
+		store.Set(wipedKey, binary.BigEndian.AppendUint64(nil, next.WipedFor))
+		return nil, nil
 	}
 	now := Newest(store)
 	begins := now.Finished && !next.Finished && next.Cycle == now.Cycle+1 && next.Cells >= now.Cells

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,8 @@ type Config struct {
 	NoteUnkept func(context.Context) error
 	// SpaceIsLow, if set, says when leftovers are not to be spared.
 	SpaceIsLow func() bool
+	// Closings, if set, reads from cell 0 a number that changes whenever a case closes, and is 0 while none has.
+	Closings func(rsm.Reader) uint64
 }
 
 // Service is one node's part in cleanup.
@@ -95,6 +98,9 @@ func New(config Config) (*Service, error) {
 		s.tenure.Store(t)
 		defer s.tenure.CompareAndSwap(t, nil)
 		if t.coordinator != nil {
+			var wiping sync.WaitGroup
+			defer wiping.Wait()
+			wiping.Go(func() { t.coordinator.wipeAfterClosings(ctx) })
 			t.coordinator.run(ctx)
 		}
 		<-ctx.Done()

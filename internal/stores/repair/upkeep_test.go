@@ -108,6 +108,50 @@ func TestExpiredBytesWaitUntilAskedForOrAnErasedOneJoinsThem(t *testing.T) {
 	})
 }
 
+func TestANodeThatMissedACompactionWipesItsExpiredBytesLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1, func(n *packstest.Node) { n.Peer.Map().Settings.CompactionDeadline = int64(time.Hour) })
+		s := c.Store(0, 100, 2000)
+		c.SweepTwice(packdir.Marks{Live: refset.Of(s.Refs[1:]...), Expired: refset.Of(s.Refs...)})
+		time.Sleep(time.Minute)
+		holders := c.Nodes[0].Record(s.Refs[0].Pack).Stripe.Nodes
+		away := int(slices.Max(holders[:vault.DataShards])) - 1 // not the leader
+		quarter := len(vault.ChunkID{}) / vault.DataShards
+		piece := s.Chunks[0].ID[slices.Index(holders, uint32(away+1))*quarter:][:quarter]
+		require.True(t, bytes.Contains(c.EastDisks(), piece))
+		c.Nodes[away].Halt()
+		require.NoError(t, c.Nodes[0].Repair.Compact(t.Context()))
+		c.Start(away)
+		time.Sleep(time.Hour)
+		require.False(t, bytes.Contains(c.EastDisks(), piece))
+		c.MustBeWhole(0, s.Part(1, 100))
+	})
+}
+
+func TestACellThatFillsUpTakesItsDeadSpaceBackUnasked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1, func(n *packstest.Node) { n.Capacity = 1 << 20 })
+		var live, all []vault.Ref
+		fill := func(most int) (err error) {
+			for i := 0; err == nil && i < most; i++ {
+				var s packstest.Stored
+				if s, err = c.TryStore(0, packstest.RandomChunks(20, 4000)); err == nil {
+					live, all = append(live, s.Refs[4:]...), append(all, s.Refs...)
+				}
+			}
+			return err
+		}
+		require.NoError(t, fill(45))
+		for _, via := range []int{0, packstest.CellNodes} {
+			c.SweepTwiceAt(via, packdir.Marks{Live: refset.Of(live...), Expired: refset.Of(all...)})
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, vault.Full, vault.KindOf(fill(100)))
+		time.Sleep(time.Minute)
+		require.NoError(t, fill(5))
+	})
+}
+
 func TestDeadNodesShardsAreRebuiltAndItsOldOnesDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := packstest.New(t, 1)
