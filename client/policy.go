@@ -30,7 +30,7 @@ type PolicyEffect struct {
 // Policies returns the retention policies, which the caller may change as a draft.
 func (c *Client) Policies(ctx context.Context) (*Policies, error) {
 	// The cell that orders changes has the newest; any other is asked only if it is away.
-	m, err := c.cluster.CurrentFrom(ctx, c.anywhere(0).Prefer(0))
+	m, err := c.cluster.Settings(ctx, c.anywhere(0).Prefer(0))
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (c *Client) RemoveQuota(ctx context.Context, sources string) error {
 
 // Quotas returns all quotas.
 func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
-	m, err := c.cluster.CurrentFrom(ctx, c.anywhere(0).Prefer(0))
+	m, err := c.cluster.Settings(ctx, c.anywhere(0).Prefer(0))
 	if err != nil {
 		return nil, err
 	}

@@ -32,14 +32,15 @@ type hearsay struct {
 	heard, compared, serving bool
 	decided, mapVersion      uint64
 	holdsRevision, accounted uint64 // the last counts its undecided changes too
-	protections              [vault.Sites]uint64
+	protections              []*api.Protection
+	mapEdits                 []*site.Step
 	removed                  map[string]bool
 	settled                  bool // some node knows that a home has logged one of those removals too
 	live                     bool // some node has one of the backups
 	newestMap                wire.Caller
 }
 
-// hear asks each node, since one may lag. One that lacks a protection which it is asked about does not count as compared.
+// hear asks each node, since one may lag. One that lacks a protection which it is asked about counts neither as compared nor as serving.
 func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, about *api.BackupIDs) *hearsay {
 	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
 	defer cancel()
@@ -55,12 +56,12 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, abo
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			h.heard, h.compared, h.serving = true, h.compared || reply.Compared && !reply.LacksProtection, h.serving || reply.Serving
+			if h.heard = true; !reply.LacksProtection {
+				h.compared, h.serving = h.compared || reply.Compared, h.serving || reply.Serving
+			}
 			h.decided, h.holdsRevision = max(h.decided, reply.Decided), max(h.holdsRevision, reply.HoldsRevision)
 			h.accounted = max(h.accounted, reply.Decided+reply.Undecided)
-			for at, number := range protectionsIn(reply) {
-				h.protections[at] = max(h.protections[at], number)
-			}
+			h.protections, h.mapEdits = append(h.protections, beyond(reply.Protections, h.protections)...), append(h.mapEdits, reply.MapEdits...)
 			if reply.Serving && reply.MapVersion > h.mapVersion {
 				h.mapVersion, h.newestMap = reply.MapVersion, node
 			}
@@ -77,7 +78,7 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, abo
 
 // hearOfTwin asks the twin of a node's cell, which has answered alone, and fails if the node has been replaced.
 // Another call may have learnt that first.
-func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, node wire.Caller, cell vault.CellID, ids [][]byte, protections ...uint64) (*hearsay, error) {
+func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, node wire.Caller, cell vault.CellID, ids [][]byte, protections ...*api.Protection) (*hearsay, error) {
 	h := c.hear(ctx, s.Other(), cell, &api.BackupIDs{Ids: ids, Protections: protections})
 	if h.mapVersion > c.Map().Version {
 		_ = c.getMap(ctx, h.newestMap) // what the nodes have said holds without it
@@ -190,7 +191,7 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		}
 		// A cell that has not restarted is behind only if a part of it has gone on elsewhere, or its memory has gone back too.
 		// More likely the twin has moved on since the answer, which a later one shows.
-		if own, err = r.askNode(ctx, s, node, method, request, reply, other.protections[:]); own != nil {
+		if own, err = r.askNode(ctx, s, node, method, request, reply, other.protections); own != nil {
 			decided := other.decided
 			other, err = r.hearAgainst(ctx, s, node, reply, own)
 			other.decided = decided
@@ -230,23 +231,23 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 	return context.Cause(ctx)
 }
 
-// hearAgainst asks the twin about an answer. Before it lets that pass for the current cell, it has it vouch for the protections
+// hearAgainst asks the twin about an answer. Before it lets that answer in its place, it has it vouch for the protections
 // that any node of a restarted cell knows of, since the one that answered may have missed their marking.
 func (r Route) hearAgainst(ctx context.Context, s vault.Site, node wire.Caller, reply answer, own *api.Hearsay) (*hearsay, error) {
 	other, err := r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), own.Protections...)
-	if err != nil || own.Compared || !other.compared {
+	if err != nil || own.Compared || !other.serving {
 		return other, err
 	}
-	asked, known := protectionsIn(own), r.cluster.hear(ctx, s, r.cell, new(api.BackupIDs)).protections
-	if known[0] <= asked[0] && known[1] <= asked[1] {
+	unasked := beyond(r.cluster.hear(ctx, s, r.cell, new(api.BackupIDs)).protections, own.Protections)
+	if len(unasked) == 0 {
 		return other, nil
 	}
-	return r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), max(known[0], asked[0]), max(known[1], asked[1]))
+	return r.cluster.hearOfTwin(ctx, s, node, r.cell, backupsIn(reply), append(unasked, own.Protections...)...)
 }
 
 // askNode also returns how far the node is, and whether it has its twin's protections, if it has marked its answer.
 func (r Route) askNode(
-	ctx context.Context, s vault.Site, node wire.Caller, method wire.Spec, request wire.Message, reply answer, protections []uint64,
+	ctx context.Context, s vault.Site, node wire.Caller, method wire.Spec, request wire.Message, reply answer, protections []*api.Protection,
 ) (*api.Hearsay, error) {
 	reply.Reset()
 	if err := r.cluster.CallNode(ctx, s, node, method, request, reply); err != nil || !reply.GetAlone() {
@@ -255,16 +256,17 @@ func (r Route) askNode(
 	return api.AskNode.Call(ctx, node, &api.BackupIDs{Protections: protections})
 }
 
-func protectionsIn(h *api.Hearsay) (numbers [vault.Sites]uint64) {
-	copy(numbers[:], h.Protections)
-	return numbers
+// beyond returns the protections that are not among some known ones. A higher number covers nothing, since it may be of another history.
+func beyond(protections, known []*api.Protection) []*api.Protection {
+	return slices.DeleteFunc(slices.Clone(protections), func(p *api.Protection) bool {
+		return slices.ContainsFunc(known, func(k *api.Protection) bool { return proto.Equal(p, k) })
+	})
 }
 
 // mayBeAhead reports whether the cell knows of anything that a node of its twin has not told of.
 // A restarted node's counts need no second look, since its cell changes nothing.
 func (h *hearsay) mayBeAhead(own *api.Hearsay) bool {
-	known := protectionsIn(own)
-	return own.Compared && (h.outruns(own, 0) || h.holdsRevision > own.HoldsRevision) || h.protections[0] > known[0] || h.protections[1] > known[1]
+	return own.Compared && (h.outruns(own, 0) || h.holdsRevision > own.HoldsRevision) || len(beyond(h.protections, own.Protections)) > 0
 }
 
 // outruns reports whether the cell knows of more commits and removals than a node of its twin can account for, with some more.

@@ -13,15 +13,29 @@ import (
 // Current returns a map that has every change which was acknowledged before the call, or fails as Unavailable.
 // Call it before work that speaks for the whole cluster. Cell 0 of one site is enough.
 func (c *Cluster) Current(ctx context.Context) (*site.Map, error) {
-	return c.CurrentFrom(ctx, c.Anywhere(0))
+	m, _, _, err := c.currentFrom(ctx, c.Anywhere(0))
+	return m, err
 }
 
-// CurrentFrom is Current through one route to cell 0.
-func (c *Cluster) CurrentFrom(ctx context.Context, route Route) (*site.Map, error) {
-	var (
-		reply    *api.GetMapReply
-		answered vault.Site
-	)
+// Settings is Current, through one route to cell 0, for a map whose policies or quotas are the answer.
+// It fails if a site that is alone lacks a change which nodes of the other can name, but not send.
+func (c *Cluster) Settings(ctx context.Context, route Route) (*site.Map, error) {
+	m, answered, reply, err := c.currentFrom(ctx, route)
+	if err != nil || !reply.Alone {
+		return m, err
+	}
+	lacks := func(edit *site.Step) bool { return !m.Lineage.Has(edit) }
+	if slices.ContainsFunc(reply.Map.GetLineage().RatifiedEdits(), lacks) {
+		return nil, c.errBehind(answered.Other())
+	}
+	if slices.ContainsFunc(c.hear(ctx, answered.Other(), 0, new(api.BackupIDs)).mapEdits, lacks) {
+		return nil, c.errBehind(answered)
+	}
+	return m, context.Cause(ctx)
+}
+
+// currentFrom also returns which site has answered, and what.
+func (c *Cluster) currentFrom(ctx context.Context, route Route) (_ *site.Map, answered vault.Site, reply *api.GetMapReply, _ error) {
 	known := c.Map()
 	err := route.With(Query).Do(ctx, func(at vault.Site, node wire.Caller) (err error) {
 		answered = at
@@ -29,7 +43,7 @@ func (c *Cluster) CurrentFrom(ctx context.Context, route Route) (*site.Map, erro
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, nil, err
 	}
 	c.Learn(reply.Map)
 	if reply.Alone { // it may be on old disks, and the other site in this client's reach (R16)
@@ -37,7 +51,7 @@ func (c *Cluster) CurrentFrom(ctx context.Context, route Route) (*site.Map, erro
 	} else if stillJudges(known, reply.Map, answered) {
 		c.replace(known, reply.Map) // the cluster may have gone back, and lost a higher version
 	}
-	return c.Map(), nil
+	return c.Map(), answered, reply, nil
 }
 
 // stillJudges reports whether, for all that a client knows, the cell 0 which has confirmed a map is still the site's.

@@ -2,12 +2,17 @@ package rebuild
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/settings"
 )
+
+// maxProtectionsAsked is more than a cell's nodes can tell of, were each on disks of another history.
+const maxProtectionsAsked = 256
 
 // serveHearsay answers a client that is checking an answer which one of the two sites gave alone (R16).
 func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api.BackupIDs) (*api.Hearsay, error) {
@@ -17,13 +22,11 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 		Decided: level.Committed + level.Removed - open.Commits, Undecided: open.Commits + open.Removals + open.Copies,
 		HoldsRevision: catalog.GetSourceHolds(state).GetRevision(),
 	}
-	known, asked := s.Mark.Value(), (&Marks{Protected: request.Protections}).level()
-	if reply.Compared {
-		known = known.Max(s.sharedProtections())
-	} else { // it vouches only for what it still has
-		known = levelBy(state, known)
+	if len(request.Protections) > maxProtectionsAsked {
+		return nil, vault.Errorf(vault.Invalid, "a node is asked about at most %d protections", maxProtectionsAsked)
 	}
-	reply.Protections, reply.LacksProtection = known.Protected[:], lacksProtections(asked.Beyond(levelBy(state, asked)))
+	reply.Protections, reply.MapEdits = s.lastProtections(state, reply.Compared), s.Peers.Map().Lineage.RatifiedEdits()
+	reply.LacksProtection = slices.ContainsFunc(request.Protections, func(p *api.Protection) bool { return s.lacksProtection(state, reply.Compared, p) })
 	for _, raw := range request.Ids {
 		id, err := vault.ID16[vault.BackupID](raw)
 		if err != nil {
@@ -40,4 +43,38 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 		}
 	}
 	return reply, nil
+}
+
+// lastProtections returns those that this node knows both sites to have had.
+func (s *Service) lastProtections(state rsm.Reader, compared bool) (all []*api.Protection) {
+	known := s.Mark.Value()
+	if compared {
+		known = known.Max(s.sharedProtections())
+	} else { // it vouches only for what it still has
+		known = levelBy(state, known)
+	}
+	for origin, number := range known.Protected {
+		if number > 0 {
+			digest := catalog.ProtectionFrom(state, vault.Site(origin), number)
+			all = append(all, &api.Protection{Origin: uint32(origin), Number: number, Digest: digest, Era: numberAt(state, eraKey)})
+		}
+	}
+	for _, edit := range settings.RatifiedHolds(s.Peers.Map()) {
+		all = append(all, &api.Protection{SourceHolds: edit})
+	}
+	return all
+}
+
+func (s *Service) lacksProtection(state rsm.Reader, compared bool, p *api.Protection) bool {
+	switch origin, m := vault.Site(p.GetOrigin()%vault.Sites), s.Peers.Map(); {
+	case p.GetSourceHolds() != nil:
+		// A cell is given such holds before they are acknowledged, and the map only afterwards.
+		return !compared && !m.Lineage.Has(p.SourceHolds) && catalog.GetSourceHolds(state).GetRevision() <= m.HoldsRevision
+	case p.GetNumber() == 0:
+		return false
+	case len(p.Digest) == 0 || p.Era < numberAt(state, eraKey): // an operator may have given up that very entry
+		return !catalog.ProtectsFrom(state, origin, p.Number)
+	default:
+		return !catalog.HasProtection(state, origin, p.Number, p.Digest)
+	}
 }

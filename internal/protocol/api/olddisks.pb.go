@@ -7,6 +7,7 @@
 package api
 
 import (
+	site "github.com/lockvault/lockvault/internal/protocol/site"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -24,8 +25,8 @@ const (
 type BackupIDs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	// Only to a node: another's Hearsay.protections.
-	Protections   []uint64 `protobuf:"varint,117,rep,packed,name=protections,proto3" json:"protections,omitempty"`
+	// Only to a node: others' Hearsay.protections.
+	Protections   []*Protection `protobuf:"bytes,120,rep,name=protections,proto3" json:"protections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,9 +68,90 @@ func (x *BackupIDs) GetIds() [][]byte {
 	return nil
 }
 
-func (x *BackupIDs) GetProtections() []uint64 {
+func (x *BackupIDs) GetProtections() []*Protection {
 	if x != nil {
 		return x.Protections
+	}
+	return nil
+}
+
+// Protection names a change that both sites have had: to a lock, a hold or a case, or else to the holds on sources.
+type Protection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site whose audit trail has its entry, and that entry's number.
+	Origin uint32 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Tells the entry from that of another history. Empty if the node has yet to apply it.
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// That of the node's log.
+	Era uint64 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	// In place of all the others.
+	SourceHolds   *site.Step `protobuf:"bytes,5,opt,name=source_holds,json=sourceHolds,proto3" json:"source_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Protection) Reset() {
+	*x = Protection{}
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Protection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Protection) ProtoMessage() {}
+
+func (x *Protection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Protection.ProtoReflect.Descriptor instead.
+func (*Protection) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Protection) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Protection) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Protection) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Protection) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Protection) GetSourceHolds() *site.Step {
+	if x != nil {
+		return x.SourceHolds
 	}
 	return nil
 }
@@ -91,19 +173,21 @@ type Hearsay struct {
 	InDoubt [][]byte `protobuf:"bytes,115,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Those of the backups asked about that it has, and does not withhold.
 	Live [][]byte `protobuf:"bytes,116,rep,name=live,proto3" json:"live,omitempty"`
-	// For each site's audit trail, the last entry about a lock, a hold or a case that it knows both sites to have had.
-	Protections []uint64 `protobuf:"varint,117,rep,packed,name=protections,proto3" json:"protections,omitempty"`
-	// Its log lacks one of those in the request.
+	// The last that it knows of, in each site's audit trail and in its map.
+	Protections []*Protection `protobuf:"bytes,120,rep,name=protections,proto3" json:"protections,omitempty"`
+	// It lacks one of those in the request.
 	LacksProtection bool `protobuf:"varint,118,opt,name=lacks_protection,json=lacksProtection,proto3" json:"lacks_protection,omitempty"`
 	// Of its copy of the holds on sources.
 	HoldsRevision uint64 `protobuf:"varint,119,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
+	// The last edit that each life has made to its map, of those that both sites have had.
+	MapEdits      []*site.Step `protobuf:"bytes,121,rep,name=map_edits,json=mapEdits,proto3" json:"map_edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hearsay) Reset() {
 	*x = Hearsay{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +199,7 @@ func (x *Hearsay) String() string {
 func (*Hearsay) ProtoMessage() {}
 
 func (x *Hearsay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +212,7 @@ func (x *Hearsay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hearsay.ProtoReflect.Descriptor instead.
 func (*Hearsay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hearsay) GetRemoved() [][]byte {
@@ -187,7 +271,7 @@ func (x *Hearsay) GetLive() [][]byte {
 	return nil
 }
 
-func (x *Hearsay) GetProtections() []uint64 {
+func (x *Hearsay) GetProtections() []*Protection {
 	if x != nil {
 		return x.Protections
 	}
@@ -208,6 +292,13 @@ func (x *Hearsay) GetHoldsRevision() uint64 {
 	return 0
 }
 
+func (x *Hearsay) GetMapEdits() []*site.Step {
+	if x != nil {
+		return x.MapEdits
+	}
+	return nil
+}
+
 type AcceptOldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Goes into the audit trail.
@@ -220,7 +311,7 @@ type AcceptOldRequest struct {
 
 func (x *AcceptOldRequest) Reset() {
 	*x = AcceptOldRequest{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +323,7 @@ func (x *AcceptOldRequest) String() string {
 func (*AcceptOldRequest) ProtoMessage() {}
 
 func (x *AcceptOldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +336,7 @@ func (x *AcceptOldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldRequest.ProtoReflect.Descriptor instead.
 func (*AcceptOldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AcceptOldRequest) GetReason() string {
@@ -275,7 +366,7 @@ type AcceptOldReply struct {
 
 func (x *AcceptOldReply) Reset() {
 	*x = AcceptOldReply{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +378,7 @@ func (x *AcceptOldReply) String() string {
 func (*AcceptOldReply) ProtoMessage() {}
 
 func (x *AcceptOldReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +391,7 @@ func (x *AcceptOldReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldReply.ProtoReflect.Descriptor instead.
 func (*AcceptOldReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AcceptOldReply) GetForgotten() uint64 {
@@ -321,10 +412,17 @@ var File_internal_protocol_api_olddisks_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\"?\n" +
+	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"`\n" +
 	"\tBackupIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\x12 \n" +
-	"\vprotections\x18u \x03(\x04R\vprotections\"\xd5\x02\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\x12;\n" +
+	"\vprotections\x18x \x03(\v2\x19.lockvault.api.ProtectionR\vprotectionsJ\x04\bu\x10v\"\x9f\x01\n" +
+	"\n" +
+	"Protection\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\x127\n" +
+	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xa9\x03\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -334,10 +432,11 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\adecided\x18q \x01(\x04R\adecided\x12\x1c\n" +
 	"\tundecided\x18r \x01(\x04R\tundecided\x12\x19\n" +
 	"\bin_doubt\x18s \x03(\fR\ainDoubt\x12\x12\n" +
-	"\x04live\x18t \x03(\fR\x04live\x12 \n" +
-	"\vprotections\x18u \x03(\x04R\vprotections\x12)\n" +
+	"\x04live\x18t \x03(\fR\x04live\x12;\n" +
+	"\vprotections\x18x \x03(\v2\x19.lockvault.api.ProtectionR\vprotections\x12)\n" +
 	"\x10lacks_protection\x18v \x01(\bR\x0flacksProtection\x12%\n" +
-	"\x0eholds_revision\x18w \x01(\x04R\rholdsRevision\"B\n" +
+	"\x0eholds_revision\x18w \x01(\x04R\rholdsRevision\x121\n" +
+	"\tmap_edits\x18y \x03(\v2\x14.lockvault.site.StepR\bmapEditsJ\x04\bu\x10v\"B\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\"F\n" +
@@ -357,19 +456,25 @@ func file_internal_protocol_api_olddisks_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_olddisks_proto_rawDescData
 }
 
-var file_internal_protocol_api_olddisks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_protocol_api_olddisks_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_protocol_api_olddisks_proto_goTypes = []any{
 	(*BackupIDs)(nil),        // 0: lockvault.api.BackupIDs
-	(*Hearsay)(nil),          // 1: lockvault.api.Hearsay
-	(*AcceptOldRequest)(nil), // 2: lockvault.api.AcceptOldRequest
-	(*AcceptOldReply)(nil),   // 3: lockvault.api.AcceptOldReply
+	(*Protection)(nil),       // 1: lockvault.api.Protection
+	(*Hearsay)(nil),          // 2: lockvault.api.Hearsay
+	(*AcceptOldRequest)(nil), // 3: lockvault.api.AcceptOldRequest
+	(*AcceptOldReply)(nil),   // 4: lockvault.api.AcceptOldReply
+	(*site.Step)(nil),        // 5: lockvault.site.Step
 }
 var file_internal_protocol_api_olddisks_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: lockvault.api.BackupIDs.protections:type_name -> lockvault.api.Protection
+	5, // 1: lockvault.api.Protection.source_holds:type_name -> lockvault.site.Step
+	1, // 2: lockvault.api.Hearsay.protections:type_name -> lockvault.api.Protection
+	5, // 3: lockvault.api.Hearsay.map_edits:type_name -> lockvault.site.Step
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_olddisks_proto_init() }
@@ -383,7 +488,7 @@ func file_internal_protocol_api_olddisks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_olddisks_proto_rawDesc), len(file_internal_protocol_api_olddisks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,13 +47,6 @@ func compareSteps(a, b *site.Step) int {
 	return cmp.Or(cmp.Compare(a.GetLife(), b.GetLife()), cmp.Compare(a.GetPart(), b.GetPart()))
 }
 
-func lastOf(steps []*site.Step, life uint64) uint64 {
-	if at, found := slices.BinarySearchFunc(steps, &site.Step{Life: life}, compareSteps); found {
-		return steps[at].GetVersion()
-	}
-	return 0
-}
-
 // unite keeps the later step of each life and part.
 func unite(a []*site.Step, b ...*site.Step) []*site.Step {
 	all := slices.Concat(a, b)
@@ -63,14 +56,9 @@ func unite(a []*site.Step, b ...*site.Step) []*site.Step {
 	return slices.CompactFunc(all, func(a, b *site.Step) bool { return compareSteps(a, b) == 0 })
 }
 
-// has reports whether a change has gone into a map.
-func has(l *site.Lineage, step *site.Step) bool {
-	return step.GetVersion() <= max(lastOf(l.GetMade(), step.GetLife()), l.GetForgotten())
-}
-
 // knows reports whether a change has gone into a map, or is void in it.
 func knows(l *site.Lineage, step *site.Step) bool {
-	return has(l, step) || step.GetVersion() <= lastOf(l.GetVoided(), step.GetLife())
+	return l.Has(step) || step.GetVersion() <= site.LastOf(l.GetVoided(), step.GetLife())
 }
 
 // covers reports whether a map has nothing to gain from another.
@@ -81,7 +69,13 @@ func covers(l, other *site.Lineage) bool {
 
 // edited reports whether a map has a change to a part that another lacks.
 func edited(l, other *site.Lineage, part uint32) bool {
-	return l.Inherited > other.Inherited || slices.ContainsFunc(l.Edits, func(e *site.Step) bool { return e.GetPart() == part && !has(other, e) })
+	return l.Inherited > other.Inherited || slices.ContainsFunc(l.Edits, func(e *site.Step) bool { return e.GetPart() == part && !other.Has(e) })
+}
+
+// RatifiedHolds returns the last edits to a map's holds on sources, if both sites have had them.
+func RatifiedHolds(m *site.Map) []*site.Step {
+	l := lineageOf(m)
+	return slices.DeleteFunc(slices.Clone(l.Edits), func(e *site.Step) bool { return e.GetPart() != holdsPart || !l.Ratified(e) })
 }
 
 // latest returns the change with the highest version, or nil.

@@ -59,9 +59,9 @@ var errRatified = errors.New("another change has followed it")
 func (s *Service) ratify(ctx context.Context, step *site.Step) error {
 	_, err := s.updateBoth(ctx, nil, func(m *site.Map) error {
 		switch {
-		case !has(lineageOf(m), step):
+		case !lineageOf(m).Has(step):
 			return vault.Errorf(vault.Failed, "the first site has lost it")
-		case lastOf(lineageOf(m).Made, step.GetLife()) > step.GetVersion():
+		case site.LastOf(lineageOf(m).Made, step.GetLife()) > step.GetVersion():
 			return errRatified
 		}
 		return nil

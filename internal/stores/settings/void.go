@@ -31,7 +31,7 @@ func stepsOf(deposits []*escrow.Deposit) (steps []*site.Step) {
 }
 
 // Made reports whether this node's map has a deposit's change, or another that took its place in the same life.
-func (s *Service) Made(d *escrow.Deposit) bool { return has(lineageOf(s.Map()), stepOf(d)) }
+func (s *Service) Made(d *escrow.Deposit) bool { return lineageOf(s.Map()).Has(stepOf(d)) }
 
 // Void logs, in the first site's cell 0, that the deposits' changes never act unless its map has them already.
 // It returns the command that has the second site log the same, or nil if none of them is for the map.

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -88,50 +88,17 @@ func TestKnownBug_X4_ASiteThatRestoredWhileCutOffIsDestroyed(t *testing.T) {
 	})
 }
 
-func TestKnownBug_L47_OldImagesHideASourcesHoldFromAFewNodesOfTheTwin(t *testing.T) {
+func TestKnownBug_D62_DataDisksOfAnAbandonedHistoryPassTheMarks(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		ctx, few := t.Context(), slices.Clone(s.Site(1)[:2])
-		s.Save("east", "records")
-		restartCutOff(s, func() {
-			_, err := s.Client("").HoldSources(ctx, "records", "court", "an order")
-			require.NoError(t, err)
-			time.Sleep(nodetest.SettleTime)
-		})
-		s.Halt(s.Site(1))
-		s.Prepare(few)
-		nodetest.Split(s.Site(0), few)
-		s.Run(few)
-		time.Sleep(nodetest.SettleTime)
-		holds, err := s.Client("east").SourceHolds(ctx)
-		knowntest.Expect(t, err != nil || len(holds) == 1, "no answer hides a hold that nodes within the client's reach have")
-	})
-}
-
-func TestKnownBug_L48_ImagesOfAPartedHistoryHideALock(t *testing.T) {
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		ctx, east, id := t.Context(), s.Site(0), s.Save("east", "records")
-		before := s.CopyDisks(s.Machines)
-		for range 4 {
-			abandoned := s.Save("east", "records")
-			for at, name := range nodetest.SiteNames {
-				_, err := s.Client(name).Lock(ctx, abandoned, client.Span{Years: uint32(1 + at)})
-				require.NoError(t, err)
-			}
+		east, id := s.Site(0), s.Save("east", "records")
+		abandoned := &nodetest.ErasedSince{Cluster: s.Cluster, Images: map[*nodetest.Machine]*disktest.Disk{}}
+		for i, disk := range partHistories(s, id) {
+			abandoned.Images[east[i]] = disk
 		}
-		parted := s.CopyDisks(east)
-		s.PutBack(s.Machines, before)
-		s.Boot(s.Machines)
-		s.Healthy()
-		require.NoError(t, protections["lock"](s, id))
-		s.Save("east", "records")
-		time.Sleep(nodetest.SettleTime)
-
-		s.PutBack(east, parted)
-		s.Prepare(east)
-		nodetest.Split(east, s.Site(1))
-		s.Run(east)
-		time.Sleep(nodetest.SettleTime)
-		listing, err := s.Client("east").Describe(ctx, id)
-		knowntest.Expect(t, err != nil || !listing.LockedUntil.IsZero(), "no answer hides a lock that a site within the client's reach has")
+		s.Halt(s.Machines)
+		abandoned.PutBack(east)
+		s.BootAndSettle(east)
+		listing, err := s.Client("east").Describe(t.Context(), id)
+		knowntest.Expect(t, err != nil || !listing.LockedUntil.IsZero(), "a site whose marks count a lock does not list its backup as unlocked")
 	})
 }
