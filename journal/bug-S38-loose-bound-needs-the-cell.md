@@ -1,6 +1,6 @@
 # S38: With small chunks, a source far under its quota still needs a cell that is down
 
-Open. Two bounds were tried: one needs the cell, and the other is too low.
+Partly fixed. Chunks that fill their packs no longer need the cell, but a few in each of many packs still can.
 
 **Who found it.** A tester of the fix of [S36](bug-S36-bound-missed-tree-nodes.md), which caused it.
 
@@ -8,8 +8,15 @@ Open. Two bounds were tried: one needs the cell, and the other is too low.
 
 **Cause.** Each chunk in another cell counts as 256 KiB, so the bound passes the quota, and the exact sizes must be read from that cell. At the default size that happens from about a quarter of the quota.
 
-**Why the fixes stand.** Without them a source can pass its quota, which is a wrong answer. This needs a cell that is down at both sites.
+**Fix.** A source's chunks in one pack count as 16 MiB at most, which is more than any pack holds. A large backup of small chunks is then bounded about as closely as one of the default size.
 
-**What to try.** Log the size of such a backup once it has been measured, so that no later commit needs the cell.
+**Still open.** The bound is up to four times the size of full packs, and up to 256 KiB a chunk in others. A source that it takes past its quota needs the cell, which must be down at both sites for that to show.
 
-**Test.** `TestKnownBug_S38_SmallChunksInACellThatIsDownHoldUpASourceFarUnderItsQuota`.
+**Why no bound closes it.** Take two sources with the same records and refs, one with tiny chunks and one with large nodes of a tree. Only the tables in that cell tell them apart, and one is over its quota.
+Going by the logical size or by the size of chunks let that one through ([S32](bug-S32-quota-undercounted-trees.md), [S36](bug-S36-bound-missed-tree-nodes.md)), which is a wrong answer.
+
+**Left to try.** Log a backup's size once it has been measured. That takes a new command, and cannot help if the cell goes down before the first measurement, as it did in the report.
+
+**Tests.** `TestAPackOfSmallChunksInACellThatIsDownHoldsUpNoSourceFarUnderItsQuota` fails without the fix. `TestKnownBug_S38_*` shows the rest.
+
+**Cost.** None.

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	trustedPart    = 64
 	// largeTreeNode is twice the weight at which a tree's node is cut, whatever the size of chunks.
 	largeTreeNode = 256 << 10
+	// largePack is more than any pack holds. The largest is one call's chunks, with the tree's nodes that a gateway completes.
+	largePack = 2 * api.MaxBatchBytes
 )
 
 // Backup is what a charge is worked out from.
@@ -159,11 +162,14 @@ func (s *Service) bound(ctx context.Context, refs refset.Set) (uint64, error) {
 }
 
 // boundHere is bound without a call, so that old backups do not make a commit wait for their cells.
-// A chunk elsewhere counts as the largest that a client cuts.
+// A chunk elsewhere counts as the largest that a client cuts, and its pack as no more than the largest that a node makes.
 func (s *Service) boundHere(_ context.Context, refs refset.Set) (uint64, error) {
 	size, unlisted := s.listedPacks(refs)
 	largest := max(uint64(s.config.Peers.Map().Settings.ChunkSize)*(chunk.MaxSize/chunk.MaxAverage), largeTreeNode) + chunk.Overhead
-	return size + uint64(unlisted.Len())*largest, nil
+	for _, slots := range unlisted {
+		size += min(uint64(slots.Len())*largest, largePack)
+	}
+	return size, nil
 }
 
 // listedPacks returns the whole size of the packs that this replica lists, and the other refs.

@@ -137,12 +137,12 @@ func TestBackupsWithNoChargeCountMoreThanTheirFiles(t *testing.T) {
 	require.ErrorIs(t, err, vault.Full)
 }
 
-// chargeBesideOldChunks charges an empty backup of a source whose earlier one has so many chunks in a cell that is down.
-func chargeBesideOldChunks(l *laptop, chunks int) error {
-	id, away := vault.NewBackupID(0, 0, 1, 1<<40), vault.NewPackID(1, 1, 1)
+// chargeBesideOldChunks charges an empty backup of a source whose earlier one has so many chunks in each of some packs, in a cell that is down.
+func chargeBesideOldChunks(l *laptop, packs, chunks int) error {
+	id, away := vault.NewBackupID(0, 0, 1, 1<<40), vault.NewPackID(1, 1, 0)
 	refs := refset.Set{}
-	for slot := range chunks {
-		refs.Add(vault.Ref{Pack: away, Slot: uint16(slot)})
+	for i := range packs * chunks {
+		refs.Add(vault.Ref{Pack: vault.NewPackID(1, 1, uint64(i/chunks)), Slot: uint16(i % chunks)})
 	}
 	_, parts := catalog.Staged(id, 0, [][]byte{refs.Encode()})
 	l.log(&catalog.Command{Id: id[:], Op: &catalog.Command_Begin{Begin: &catalog.Begin{Upload: &catalog.Upload{Id: id[:], Source: "laptop"}}}})
@@ -159,14 +159,23 @@ func chargeBesideOldChunks(l *laptop, chunks int) error {
 }
 
 func TestOldBackupsInACellThatIsDownHoldUpNoSourceFarUnderItsQuota(t *testing.T) {
-	require.NoError(t, chargeBesideOldChunks(newLaptop(t, 1000*perBackup), 1))
+	require.NoError(t, chargeBesideOldChunks(newLaptop(t, 1000*perBackup), 1, 1))
 }
 
-func TestKnownBug_S38_SmallChunksInACellThatIsDownHoldUpASourceFarUnderItsQuota(t *testing.T) {
+// chargeBesideSmallChunks is chargeBesideOldChunks for a source that uses a twentieth of its quota, in 500 chunks of 4 KiB.
+func chargeBesideSmallChunks(t *testing.T, packs int) error {
 	const chunks, size = 500, 4 << 10
 	l := newLaptop(t, 20*chunks*size)
 	l.config.Peers.Map().Settings.ChunkSize = size
-	knowntest.Expect(t, chargeBesideOldChunks(l, chunks) == nil, "a quota holds up only a backup that could pass it")
+	return chargeBesideOldChunks(l, packs, chunks/packs)
+}
+
+func TestAPackOfSmallChunksInACellThatIsDownHoldsUpNoSourceFarUnderItsQuota(t *testing.T) {
+	require.NoError(t, chargeBesideSmallChunks(t, 1))
+}
+
+func TestKnownBug_S38_SmallChunksInManyPacksOfACellThatIsDownHoldUpASourceFarUnderItsQuota(t *testing.T) {
+	knowntest.Expect(t, chargeBesideSmallChunks(t, 10) == nil, "a quota holds up only a backup that could pass it")
 }
 
 func TestTheBoundOnChunksElsewhereCoversATreesNodes(t *testing.T) {
