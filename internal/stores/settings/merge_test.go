@@ -154,6 +154,29 @@ func TestR17_AConfigsMapBringsBackNoPolicyAndNoHold(t *testing.T) {
 	}
 }
 
+func TestR16_AConfigFromAnAbandonedHistoryUndoesNoChangeToTheNodes(t *testing.T) {
+	add := func(address string) func(*site.Map) {
+		return func(m *site.Map) { m.Nodes = append(m.Nodes, &site.Node{Id: uint32(m.NextNode()), Address: address}) }
+	}
+	base := changed(foundingMap(), 1, add("b:1"))
+	for name, changes := range map[string][2]func(*site.Map){
+		"added":         {hold('h'), add("c:1")},
+		"added another": {add("d:1"), add("c:1")},
+		"leaving":       {hold('h'), func(m *site.Map) { m.Nodes[1].Leaving = true }},
+		"removed":       {hold('h'), func(m *site.Map) { m.Nodes, m.LastNode = m.Nodes[:1], 2 }},
+	} {
+		config, present := FromConfig(changed(changed(base, 1, changes[0]), 1, hold('i'))), changed(base, 2, changes[1])
+		for _, m := range []*site.Map{merge(config, present), merge(present, config)} {
+			require.True(t, proto.Equal(shapeOf(present), shapeOf(m)), name)
+			require.Greater(t, m.Version, config.Version, name)
+		}
+		later := changed(changed(present, 2, add("e:1")), 2, hold('h'))
+		for _, lagging := range []*site.Map{base, present} {
+			require.True(t, proto.Equal(shapeOf(later), shapeOf(merge(FromConfig(later), lagging))), name)
+		}
+	}
+}
+
 func TestR16_AMergeKeepsWhatOnlyOneHistoryChanged(t *testing.T) {
 	base := changed(foundingMap(), 1, hold('h'))
 	released := changed(base, 1, func(m *site.Map) { m.SealedHolds, m.HoldsRevision = nil, 2 })

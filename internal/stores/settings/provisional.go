@@ -1,6 +1,10 @@
 package settings
 
-import "github.com/lockvault/lockvault/internal/protocol/site"
+import (
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
 
 // A config may be years old, written by an earlier release that drops the lineage, or edited with a tool that rounds numbers.
 // So its map is no history of the cluster: nothing but the nodes, and what it revokes, ever passes from it to another map.
@@ -28,10 +32,22 @@ func mergeProvisional(a, b *site.Map) *site.Map {
 	}
 	m := made.CloneVT()
 	m.Version, m.Change, m.Lineage = config.Version+1, site.Rendezvous(made.Change, config.Version), lineageOf(m)
-	if config.Version > made.Version { // the node may be one that the other has yet to hear of
+	if config.Version > made.Version {
 		config = config.CloneVT()
-		m.Sites, m.Cells, m.Nodes, m.LastNode = config.Sites, config.Cells, config.Nodes, config.LastNode
+		if keepsShape(config, made) { // the node may be one that the other has yet to hear of
+			m.Sites, m.Cells, m.Nodes, m.LastNode = config.Sites, config.Cells, config.Nodes, config.LastNode
+		}
 		m.Credentials = uniteCredentials(m.Credentials, config.Credentials)
 	}
 	return m
+}
+
+// keepsShape reports whether a config undoes none of a map's changes to the nodes. Its version may be from a history that was abandoned.
+func keepsShape(config, made *site.Map) bool {
+	next := made.NextNode()
+	undoes := func(n *site.Node) bool {
+		was := made.Node(n.NodeID())
+		return n.NodeID() < next && (was == nil || was.Name != n.Name || was.Address != n.Address || was.Leaving && !n.Leaving)
+	}
+	return config.NextNode() >= next && !slices.ContainsFunc(config.Nodes, undoes)
 }
