@@ -15,4 +15,6 @@ Merging by name was wrong too: one history may add a harsh policy beside a long 
 
 **Cost.** Those sources grow until an operator acts. `policy list` shows it, and the nodes log a warning at the merge. A policy that one history had removed locks new backups until then.
 
+**If only one history changed them,** its policies apply at once. They were acknowledged and have waited out their delay, and a new one would hold back the locks that they owe.
+
 **Rejected.** Having such a policy wait out a new delay. Three days later it would expire backups under rules that the operator had withdrawn.
