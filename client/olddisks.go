@@ -6,9 +6,13 @@ import (
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
+
+// maxLooks is how often the word is given to a cell whose nodes, as they start, show further losses.
+const maxLooks = 3
 
 // AcceptOld lets a site that is on old disks serve reads without the other, although it has forgotten backups,
 // locks, holds, cases or erasures. It returns how many changes that were, at least. Each cell that has forgotten any
@@ -35,23 +39,47 @@ func (c *Client) StartAfresh(ctx context.Context, siteName, reason string) (cell
 
 // acceptOld returns each cell's reply, or nil for one that gave none.
 func (c *Client) acceptOld(ctx context.Context, siteName string, request *api.AcceptOldRequest) ([]*api.AcceptOldReply, error) {
-	m, _ := c.cluster.Refresh(ctx) // a cell that serves nothing gives no map, and the known one must do
+	m, _ := c.cluster.Refresh(ctx) // a cell that serves nothing gives no map, but for its reply to the word
 	at, err := m.SiteNamed(siteName)
 	if err != nil {
 		return nil, err
 	}
-	replies := make([]*api.AcceptOldReply, len(m.Cells))
-	failures := make([]error, len(m.Cells))
-	var all sync.WaitGroup
-	for cell := range vault.CellID(len(m.Cells)) {
-		all.Go(func() {
-			if replies[cell], failures[cell] = api.AcceptOld.Call(ctx, c.anywhere(cell).At(at), request); failures[cell] != nil {
-				failures[cell] = fmt.Errorf("cell %d: %w", cell, failures[cell])
-			}
-		})
+	var (
+		replies  []*api.AcceptOldReply
+		failures []error
+	)
+	for ; len(replies) < len(m.Cells); m = c.cluster.Map() {
+		asked := len(replies)
+		replies, failures = append(replies, make([]*api.AcceptOldReply, len(m.Cells)-asked)...), append(failures, make([]error, len(m.Cells)-asked)...)
+		var all sync.WaitGroup
+		for cell := asked; cell < len(replies); cell++ {
+			all.Go(func() {
+				if replies[cell], failures[cell] = c.giveWord(ctx, c.anywhere(vault.CellID(cell)).At(at), request); failures[cell] != nil {
+					failures[cell] = fmt.Errorf("cell %d: %w", cell, failures[cell])
+				}
+			})
+		}
+		all.Wait()
 	}
-	all.Wait()
 	return replies, outcomeOfWord(replies, failures)
+}
+
+// giveWord first asks what the cell lacks, so that no copy of the word can cover more. A node of an earlier release takes it at once.
+func (c *Client) giveWord(ctx context.Context, route remote.Route, word *api.AcceptOldRequest) (reply *api.AcceptOldReply, err error) {
+	for range maxLooks {
+		reply, err = api.AcceptOld.Call(ctx, route, &api.AcceptOldRequest{Reason: word.Reason, Afresh: word.Afresh, Look: true, MapVersion: c.cluster.Map().Version})
+		if m := reply.GetMap(); m != nil {
+			c.cluster.Learn(m)
+		}
+		if len(reply.GetMarks()) == 0 {
+			return reply, err
+		}
+		reply, err = api.AcceptOld.Call(ctx, route, &api.AcceptOldRequest{Reason: word.Reason, Afresh: word.Afresh, Marks: reply.Marks})
+		if vault.KindOf(err) != vault.Stale {
+			return reply, err
+		}
+	}
+	return nil, vault.Rekind(Unavailable, err)
 }
 
 // outcomeOfWord is Unavailable only if no cell has taken the word, or may have.

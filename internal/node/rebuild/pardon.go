@@ -17,8 +17,16 @@ import (
 // pardonCheck is how often a leader looks whether a pardon has done its work.
 const pardonCheck = time.Second
 
-// serveAcceptOld logs an operator's word that the cell may serve, although it is behind the marks.
 func (s *Service) serveAcceptOld(ctx context.Context, from *vault.Identity, request *api.AcceptOldRequest) (*api.AcceptOldReply, error) {
+	reply, err := s.acceptOld(ctx, from, request)
+	if m := s.Peers.Map(); err == nil && request.Look && m.Version > request.MapVersion {
+		reply.Map = m
+	}
+	return reply, err
+}
+
+// acceptOld logs an operator's word that the cell may serve, although it is behind the marks.
+func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *api.AcceptOldRequest) (*api.AcceptOldReply, error) {
 	if request.Reason == "" || len(request.Reason) > catalog.MaxReasonBytes {
 		return nil, vault.Errorf(vault.Invalid, "give a reason of 1 to %d bytes", catalog.MaxReasonBytes)
 	}
@@ -47,14 +55,35 @@ func (s *Service) serveAcceptOld(ctx context.Context, from *vault.Identity, requ
 	case request.Afresh:
 		return &api.AcceptOldReply{}, nil
 	}
+	marks.Founded = lack.Founded
+	if request.Look {
+		return &api.AcceptOldReply{Marks: marks.Append(nil)}, nil
+	}
+	if err := checkSeen(marks, request.Marks); err != nil {
+		return nil, err
+	}
 	// The entry goes first, so that the word never holds without it.
 	detail := fmt.Sprintf("cell %d %s: %s", s.Peers.Self().Cell, describeLack(lack), request.Reason)
 	if err := s.Audit(ctx, &catalog.Event{Action: action, By: from.Name, Detail: detail}); err != nil {
 		return nil, err
 	}
-	marks.Founded = lack.Founded
 	_, err = s.Log.Propose(ctx, rsm.Rebuild, marks.Append([]byte{pardonCommand}))
 	return &api.AcceptOldReply{Forgotten: cmp.Or(lack.Removed+lack.Committed, lack.Packs, 1), Afresh: lack.Founded}, err
+}
+
+// checkSeen keeps a late copy of the word from covering a loss that has shown since (R18). A client of an earlier release names no marks.
+func checkSeen(marks highwater.Level, raw []byte) error {
+	if len(raw) == 0 {
+		return nil
+	}
+	seen, err := highwater.ParseLevel(raw)
+	if err != nil {
+		return vault.Errorf(vault.Invalid, "the marks are malformed: %v", err)
+	}
+	if marks.Beyond(seen) != (highwater.Level{}) {
+		return vault.Errorf(vault.Stale, "it has learnt of a further loss since the word was given")
+	}
+	return nil
 }
 
 // endPardon, on the leader, keeps a pardon until both sites have lowered their marks, so that a restart meanwhile needs no second one.

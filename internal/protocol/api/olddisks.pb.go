@@ -304,7 +304,13 @@ type AcceptOldRequest struct {
 	// Goes into the audit trail.
 	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The word is for a cell that has served and is now empty at both sites, and for no other.
-	Afresh        bool `protobuf:"varint,120,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	Afresh bool `protobuf:"varint,120,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	// The cell records nothing yet, and names the marks that it is behind.
+	Look bool `protobuf:"varint,200,opt,name=look,proto3" json:"look,omitempty"`
+	// Those marks. The word is for no further loss, and fails as Stale if the cell has learnt of one.
+	Marks []byte `protobuf:"bytes,201,opt,name=marks,proto3" json:"marks,omitempty"`
+	// With look: that of the client's map.
+	MapVersion    uint64 `protobuf:"varint,202,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,8 +359,33 @@ func (x *AcceptOldRequest) GetAfresh() bool {
 	return false
 }
 
+func (x *AcceptOldRequest) GetLook() bool {
+	if x != nil {
+		return x.Look
+	}
+	return false
+}
+
+func (x *AcceptOldRequest) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *AcceptOldRequest) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 type AcceptOldReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only after a look, if the cell needs the word.
+	Marks []byte `protobuf:"bytes,200,opt,name=marks,proto3" json:"marks,omitempty"`
+	// Only after a look, if the node has a later one. A cell that serves nothing gives its map in no other way.
+	Map *site.Map `protobuf:"bytes,201,opt,name=map,proto3" json:"map,omitempty"`
 	// How many backups, erasures and expiries the cell has forgotten, or else how many packs.
 	// With neither field set, it needed no word and none was recorded.
 	Forgotten uint64 `protobuf:"varint,1,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
@@ -392,6 +423,20 @@ func (x *AcceptOldReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AcceptOldReply.ProtoReflect.Descriptor instead.
 func (*AcceptOldReply) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AcceptOldReply) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *AcceptOldReply) GetMap() *site.Map {
+	if x != nil {
+		return x.Map
+	}
+	return nil
 }
 
 func (x *AcceptOldReply) GetForgotten() uint64 {
@@ -436,11 +481,17 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\vprotections\x18x \x03(\v2\x19.lockvault.api.ProtectionR\vprotections\x12)\n" +
 	"\x10lacks_protection\x18v \x01(\bR\x0flacksProtection\x12%\n" +
 	"\x0eholds_revision\x18w \x01(\x04R\rholdsRevision\x121\n" +
-	"\tmap_edits\x18y \x03(\v2\x14.lockvault.site.StepR\bmapEditsJ\x04\bu\x10v\"B\n" +
+	"\tmap_edits\x18y \x03(\v2\x14.lockvault.site.StepR\bmapEditsJ\x04\bu\x10v\"\x90\x01\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06afresh\x18x \x01(\bR\x06afresh\"F\n" +
-	"\x0eAcceptOldReply\x12\x1c\n" +
+	"\x06afresh\x18x \x01(\bR\x06afresh\x12\x13\n" +
+	"\x04look\x18\xc8\x01 \x01(\bR\x04look\x12\x15\n" +
+	"\x05marks\x18\xc9\x01 \x01(\fR\x05marks\x12 \n" +
+	"\vmap_version\x18\xca\x01 \x01(\x04R\n" +
+	"mapVersion\"\x85\x01\n" +
+	"\x0eAcceptOldReply\x12\x15\n" +
+	"\x05marks\x18\xc8\x01 \x01(\fR\x05marks\x12&\n" +
+	"\x03map\x18\xc9\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x1c\n" +
 	"\tforgotten\x18\x01 \x01(\x04R\tforgotten\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afreshB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
@@ -464,17 +515,19 @@ var file_internal_protocol_api_olddisks_proto_goTypes = []any{
 	(*AcceptOldRequest)(nil), // 3: lockvault.api.AcceptOldRequest
 	(*AcceptOldReply)(nil),   // 4: lockvault.api.AcceptOldReply
 	(*site.Step)(nil),        // 5: lockvault.site.Step
+	(*site.Map)(nil),         // 6: lockvault.site.Map
 }
 var file_internal_protocol_api_olddisks_proto_depIdxs = []int32{
 	1, // 0: lockvault.api.BackupIDs.protections:type_name -> lockvault.api.Protection
 	5, // 1: lockvault.api.Protection.source_holds:type_name -> lockvault.site.Step
 	1, // 2: lockvault.api.Hearsay.protections:type_name -> lockvault.api.Protection
 	5, // 3: lockvault.api.Hearsay.map_edits:type_name -> lockvault.site.Step
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: lockvault.api.AcceptOldReply.map:type_name -> lockvault.site.Map
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_olddisks_proto_init() }
