@@ -18,7 +18,22 @@ The home restores it until it has settled the removal. With `--site` for the twi
 | Lists it, and keeps the key and restores | Its disks from that moment restore the backup after the erasure has been acknowledged, and the marks do not show it, since they count the decision. It also restores after the home has answered exit 4. |
 | Lists it, and restores nothing | This bug, which costs only time. |
 
-**Left to try.** The third way can be made safe, so this is no proof that no fix exists. The marks must count settled removals, and a removal needs a third step, until which both sites keep the key and the home gives no exit 4.
-That changes when keys are destroyed, and what a restarted cell adopts. It has not been built. Images of whole machines from the longer wait would then restore erased backups, as in [X1](bug-X1-whole-machines-go-back.md).
+**Why a fix needs a new phase.** A removal has three steps that bear on answers: the home logs its intent, the twin its decision, and the home the outcome. From then on the home gives exit 4.
+Cut the link in two runs: in one before the twin's reply arrives, and in the other just after. The twin's log, its memory and all that it can hear are the same in both, so it acts the same.
+
+| In the run where | The twin must |
+| --- | --- |
+| The reply was lost | List the backup, since the loss of its disks cancels the removal. What it lists as `unconfirmed`, it must restore. |
+| The reply arrived | Not restore it, since the home has given exit 4, after which nothing restores a backup. |
+
+No rule at the twin meets both. A client that checks with the home does not help, since it may reach only the twin. So the home must withhold exit 4 until the twin has confirmed the outcome, which is a fourth step.
+
+**Left to try.** That step. It has not been built, and it changes three stored things:
+
+- The twin's logged decision must keep the record, the key and the roots for cleanup. A further command removes them.
+- The marks must count those commands, and not decisions. Otherwise the twin's disks from between the two restore a backup whose erasure was acknowledged.
+- The home's tombstone needs a state that gives exit 5, which lasts until the twin is back or replaced.
+
+Images of whole machines from the longer wait would then restore erased backups, as in [X1](bug-X1-whole-machines-go-back.md).
 
 **Test.** `TestKnownBug_L42_TheTwinListsARemovalInDoubtAndCannotRestoreIt` in `changes`.
