@@ -1,6 +1,6 @@
 # D59: After a rebuild on emptied machines, a cell's older disks pass for whole
 
-Partly fixed. A replacement is refused without `--accept-loss`, but `status` still says that every backup can be restored.
+Fixed. A replacement is refused without `--accept-loss`, and `status` says that some backups cannot be restored.
 
 **Who found it.** A tester of the fix of [D57](bug-D57-copied-packs-raised-no-mark.md).
 
@@ -11,11 +11,16 @@ Partly fixed. A replacement is refused without `--accept-loss`, but `status` sti
 
 **Fix.** The guard of `site replace` and `cell replace` no longer rests on the count, which three fixes had changed. Each surviving cell must keep every slot that the catalogs reach, whatever its log and marks say.
 
-**Cost.** One field in a call between nodes. A node of an earlier version ignores it, and answers as before. A replacement walks the roots of every catalog once for each cell that it replaces.
-If a catalog answers at neither site, or the walk takes over a minute, the replacement needs `--accept-loss`. The walk has not been timed on a large store.
+The leader of a cell that has started without its twin makes the same check for `status`, if the site has other cells. It logs nothing. Until it has the result, `status` says that it is not known yet.
 
-**Still open.** While the twin is down, `status` takes such a cell for whole. No fix has been tried. A cell that starts without its twin could make the same check, and log that it lacks packs.
+The walk first had a minute, after which a whole site needed `--accept-loss`. It now goes on for as long as the catalog's log answers. The request's ticket perishes after two minutes,
+so the node remembers the result of a long walk for the client's repeat. The refusal names the catalog that does not answer.
 
-**Tests.** `TestR16_DisksThatOutcountNewMarksDoNotPassForTheLastCopy` fails without the fix. `TestKnownBug_D59_StatusTakesDisksThatOutcountNewMarksForWhole` shows the rest.
+The first version of that check never ended if each site had a different cell running, since a cell that is alone answers no node of the other site. `TestABackupRestoresFromDifferentCellsThatRestartAtEachSite` caught it.
 
-**Attacked.** It held in 19 runs. With a catalog cell down at both sites a whole survivor is refused, and the message does not name that cell.
+**Cost.** One call and two fields between nodes, and one in a cell's report. A node of an earlier version ignores them, and answers as before. A replacement walks the roots of every catalog once for each cell that it replaces, even with `--accept-loss`.
+A cell that is alone repeats the walk every two minutes, or for a tenth of the time at most. If a catalog answers at neither site, the replacement needs `--accept-loss`. The walk has not been timed on a large store.
+
+**Tests.** `TestR16_DisksThatOutcountNewMarksDoNotPassForTheLastCopy`, and the three in `shapes/walks_test.go`. Each fails without its part of the fix.
+
+**Attacked.** The guard held in 19 runs.

@@ -3,15 +3,20 @@ package rebuild
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -23,12 +28,28 @@ const (
 	catalogsAtOnce = 8
 )
 
-var reachCall = wire.NewMethod[ReachRequest, ReachReply]("rebuild.reach", vault.RoleNode, wire.Ordinary)
+type reachMethod = wire.Method[ReachRequest, ReachReply]
 
-func serveReach(_ context.Context, state rsm.Reader, request *ReachRequest) (*ReachReply, error) {
+var (
+	reachCall = wire.NewMethod[ReachRequest, ReachReply]("rebuild.reach", vault.RoleNode, wire.Ordinary)
+	// A cell that serves without its twin answers the other site only this one, on which nothing but a report rests.
+	reachAloneCall = wire.NewMethod[ReachRequest, ReachReply]("rebuild.reach-alone", vault.RoleNode, wire.OnceJoined)
+)
+
+func (s *Service) serveReachAlone(ctx context.Context, state rsm.Reader, request *ReachRequest) (*ReachReply, error) {
+	if s.Stage() == Stage_CLOSED {
+		return nil, vault.Errorf(vault.Unavailable, "%s is catching up", s.Peers.Self().Name)
+	}
+	return serveReach(ctx, state, request)
+}
+
+func serveReach(ctx context.Context, state rsm.Reader, request *ReachRequest) (*ReachReply, error) {
 	reached, reply := refset.Set{}, new(ReachReply)
 	for _, generation := range catalog.Generations(state) {
 		for _, refs := range catalog.Roots(state, generation.ID, 0) {
+			if ctx.Err() != nil {
+				return nil, context.Cause(ctx)
+			}
 			if err := refset.Walk(refs, func(id vault.PackID, slots refset.Slots) {
 				if bytes.Compare(id[:], request.First) >= 0 && bytes.Compare(id[:], request.Last) <= 0 {
 					reached[id] = reached[id].Or(slots)
@@ -49,7 +70,7 @@ func serveReach(_ context.Context, state rsm.Reader, request *ReachRequest) (*Re
 }
 
 // reached returns what backups reach of some packs, as far as keep leaves it. After an error there may be more.
-func (s *Service) reached(ctx context.Context, first, last vault.PackID, keep func(refset.Set)) (refset.Set, error) {
+func (s *Service) reached(ctx context.Context, atTwin reachMethod, first, last vault.PackID, keep func(refset.Set)) (refset.Set, error) {
 	var (
 		all errgroup.Group
 		mu  sync.Mutex
@@ -59,12 +80,12 @@ func (s *Service) reached(ctx context.Context, first, last vault.PackID, keep fu
 	for _, cell := range s.Peers.Map().OpenCells() {
 		all.Go(func() error {
 			for request := (&ReachRequest{First: first[:], Last: last[:]}); len(request.First) > 0; {
-				reply, err := call(ctx, reachCall, s.Peers.Cell(here, cell), request)
+				reply, err := callAtLength(ctx, reachCall, s.Peers.Cell(here, cell), request)
 				if err != nil { // its twin has the same backups
-					reply, err = call(ctx, reachCall, s.Peers.Cell(here.Other(), cell), request)
+					reply, err = callAtLength(ctx, atTwin, s.Peers.Cell(here.Other(), cell), request)
 				}
 				if err != nil {
-					return vault.Errorf(vault.Unavailable, "cell %d does not say what its backups need: %v", cell, err.Error())
+					return vault.Errorf(vault.Unavailable, "cell %d says at neither site what its backups need: %v", cell, err.Error())
 				}
 				if len(reply.Refs) == 0 {
 					break
@@ -92,11 +113,11 @@ func (s *Service) Reached(ctx context.Context, among refset.Set) (refset.Set, er
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	return s.reached(ctx, ids[0], ids[len(ids)-1], func(part refset.Set) { part.Subtract(part.Without(among)) })
+	return s.reached(ctx, reachCall, ids[0], ids[len(ids)-1], func(part refset.Set) { part.Subtract(part.Without(among)) })
 }
 
 // unkept returns the refs of this cell that backups reach, and that its directory does not keep.
-func (s *Service) unkept(ctx context.Context) (refset.Set, error) {
+func (s *Service) unkept(ctx context.Context, atTwin reachMethod) (refset.Set, error) {
 	dropKept := func(refs refset.Set) {
 		state, release := s.Log.Snapshot()
 		defer release()
@@ -107,7 +128,7 @@ func (s *Service) unkept(ctx context.Context) (refset.Set, error) {
 		}
 	}
 	cell := s.Peers.Self().CellID()
-	refs, err := s.reached(ctx, vault.NewPackID(cell, 0, 0), vault.NewPackID(cell+1, 0, 0), dropKept)
+	refs, err := s.reached(ctx, atTwin, vault.NewPackID(cell, 0, 0), vault.NewPackID(cell+1, 0, 0), dropKept)
 	if err == nil && len(refs) > 0 { // this replica may not have seen the newest packs
 		err = s.Log.Barrier(ctx)
 		dropKept(refs)
@@ -118,18 +139,55 @@ func (s *Service) unkept(ctx context.Context) (refset.Set, error) {
 // needsNothing reports whether no backup lacks a key or a chunk that this cell has yet to copy. Such a cell is
 // no unfinished copy, though it cannot finish comparing packs with a twin that is gone.
 func (s *Service) needsNothing(ctx context.Context) bool {
-	return s.Stage() != Stage_CLOSED && view(s, established) && len(s.keyless()) == 0 && s.keepsAllReached(ctx)
+	return s.Stage() != Stage_CLOSED && view(s, established) && len(s.keyless()) == 0 && s.checkKept(ctx, reachCall) == nil
 }
 
-// keepsAllReached is false too if some catalog does not answer.
-func (s *Service) keepsAllReached(ctx context.Context) bool {
-	refs, err := s.unkept(ctx)
-	return err == nil && len(refs) == 0
+// checkKept fails as Damaged if the cell lacks slots that backups reach, and otherwise if some catalog does not answer.
+func (s *Service) checkKept(ctx context.Context, atTwin reachMethod) error {
+	refs, err := s.unkept(ctx, atTwin)
+	if len(refs) > 0 {
+		return vault.Errorf(vault.Damaged, "it lacks chunks of %s", human.Count(len(refs), "pack"))
+	}
+	return err
+}
+
+// finding is what a leader's checkKept has shown.
+type finding struct{ lack error }
+
+// checkAlone runs on the leader of a cell that serves without its twin. Older disks may have passed its marks,
+// while the backups in the site's other cells need newer packs.
+func (s *Service) checkAlone(ctx context.Context, _ uint64) {
+	defer s.foundAlone.Store(nil)
+	for s.await(ctx, s.needsCheckAlone) {
+		began, rest := time.Now(), backfillPause
+		if err := s.checkKept(ctx, reachAloneCall); err == nil || vault.KindOf(err) == vault.Damaged {
+			s.foundAlone.Store(&finding{err})
+			rest = searchEvery // a catalog may yet take up backups from its own twin
+		}
+		if !pace.Sleep(ctx, max(rest, needsRest*time.Since(began))) {
+			return
+		}
+	}
+}
+
+func (s *Service) needsCheckAlone(stage Stage) bool {
+	return stage == Stage_READING && len(s.Peers.Map().Cells) > 1
+}
+
+// reportAlone keeps such a cell from passing for whole.
+func (s *Service) reportAlone(report *api.NodeReport) {
+	switch found := s.foundAlone.Load(); {
+	case found == nil:
+		report.Cell.Unchecked = true
+	case found.lack != nil:
+		report.Cell.WorstMissingShards = vault.TotalShards
+		report.Problems = append(report.Problems, fmt.Sprintf("Its cell is on older disks than the backups: %v, which only its twin may have.", found.lack))
+	}
 }
 
 // accountForPacks follows the copying. What backups still lack then, the twin lacks too, and the directory must say so.
 func (s *Service) accountForPacks(ctx context.Context) error {
-	refs, err := s.unkept(ctx)
+	refs, err := s.unkept(ctx, reachCall)
 	if err != nil {
 		return err
 	}
@@ -143,7 +201,7 @@ func (s *Service) NoteUnkept(ctx context.Context) error {
 	if !s.Whole() {
 		return nil
 	}
-	refs, err := s.unkept(ctx)
+	refs, err := s.unkept(ctx, reachCall)
 	if len(refs) == 0 {
 		return err
 	}

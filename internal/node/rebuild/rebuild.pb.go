@@ -193,7 +193,9 @@ type Standing struct {
 	// Before OPEN: the index in the twin's log up to which it has adopted what the twin's nodes tell.
 	Heard uint64 `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`
 	// Without a leader: counts that grow with the log and, unlike its index, mean the same in every history.
-	Counts        []uint64 `protobuf:"varint,190,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Counts []uint64 `protobuf:"varint,190,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// With last_copy: why it is not complete, though its log says so.
+	Doubt         string `protobuf:"bytes,200,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *Standing) GetCounts() []uint64 {
 		return x.Counts
 	}
 	return nil
+}
+
+func (x *Standing) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 // Outline is what a cell tells its twin first.
@@ -906,7 +915,7 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\bR\x06quorum\x12\x1b\n" +
 	"\tlast_copy\x18\x03 \x01(\bR\blastCopyB\t\n" +
-	"\a_unless\"\xc9\x01\n" +
+	"\a_unless\"\xe0\x01\n" +
 	"\bStanding\x12.\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageR\x05stage\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -914,7 +923,8 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x05whole\x18\x04 \x01(\bR\x05whole\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05heard\x18\x06 \x01(\x04R\x05heard\x12\x17\n" +
-	"\x06counts\x18\xbe\x01 \x03(\x04R\x06counts\"\xcd\x02\n" +
+	"\x06counts\x18\xbe\x01 \x03(\x04R\x06counts\x12\x15\n" +
+	"\x05doubt\x18\xc8\x01 \x01(\tR\x05doubt\"\xcd\x02\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +

@@ -26,12 +26,12 @@ func (s *Service) MayBeLastCopy(ctx context.Context, cell vault.CellID) error {
 
 func (s *Service) completeBy(ctx context.Context, at vault.Site, cell vault.CellID, request *StandingRequest) error {
 	name := s.Peers.Map().Sites[at].Name
-	standing, err := call(ctx, standingCall, s.Peers.Cell(at, cell), request)
+	standing, err := callAtLength(ctx, standingCall, s.Peers.Cell(at, cell), request)
 	switch {
 	case err != nil:
 		return vault.Errorf(vault.Unavailable, "cell %d at %s does not answer: %v", cell, name, err.Error())
-	case request.LastCopy && standing.Stage != Stage_CLOSED && !standing.Complete:
-		return vault.Errorf(vault.Unavailable, "cell %d at %s has not finished copying from its twin, or cannot show that it has all that backups need", cell, name)
+	case standing.Stage != Stage_CLOSED && standing.Doubt != "":
+		return vault.Errorf(vault.Unavailable, "cell %d at %s cannot show that it has all that backups need: %s", cell, name, standing.Doubt)
 	case standing.Stage == Stage_CLOSED || !standing.Complete:
 		return vault.Errorf(vault.Unavailable, "cell %d at %s has not finished copying from its twin", cell, name)
 	}

@@ -93,6 +93,7 @@ type Service struct {
 	lacks     pace.Bell              // there may be keys or packs to fetch
 
 	protections protections
+	foundAlone  atomic.Pointer[finding] // as leader, without the twin
 
 	looks   *batch.Batcher[struct{}, uint64]
 	counts  *batch.Batcher[struct{}, bool]
@@ -110,6 +111,7 @@ func New(config Config) *Service {
 			s.lacks.Ring()
 		}
 	})
+	s.Log.Lead(s.checkAlone)
 	s.logFrom(Stage_OPEN).Lead(s.backfill)
 	s.logFrom(Stage_OPEN).Lead(s.watchTwin)
 	return s
@@ -167,6 +169,8 @@ func (s *Service) Report(report *api.NodeReport) {
 	}
 	if report.Cell != nil && !view(s, s.complete) && !s.spare.Load() {
 		report.Cell.WorstMissingShards = vault.TotalShards
+	} else if report.Cell != nil && s.needsCheckAlone(stage) {
+		s.reportAlone(report)
 	}
 	switch {
 	case stage == Stage_CLOSED:
@@ -191,4 +195,24 @@ func call[Request, Reply any](ctx context.Context, method wire.Method[Request, R
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return method.Call(ctx, to, request)
+}
+
+// callAtLength is call for work that grows with the data. It waits for as long as the cell's log goes on answering.
+func callAtLength[Request, Reply any](ctx context.Context, method wire.Method[Request, Reply], to wire.Caller, request *Request) (*Reply, error) {
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(callTimeout, cancel)
+	defer silence.Stop()
+	go func() {
+		for pace.Sleep(waiting, callTimeout/4) {
+			if _, err := cycleCall.Call(waiting, to, &CycleRequest{}); err == nil {
+				silence.Reset(callTimeout)
+			}
+		}
+	}()
+	reply, err := method.Call(waiting, to, request)
+	if err != nil && waiting.Err() != nil && ctx.Err() == nil {
+		return nil, vault.Errorf(vault.Unavailable, "its log has not answered for %v", callTimeout)
+	}
+	return reply, err
 }

@@ -1,6 +1,7 @@
 package reshape
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -19,6 +21,8 @@ import (
 const (
 	// surveyPatience is how long nodes that have just started are given to find out what they lack, and their leader to count again.
 	surveyPatience = 10 * time.Second
+	// longCheck leaves the rest of a replacement most of a ticket's life.
+	longCheck = requests.TicketLife / 8
 	// maxLossBytes bounds what an error or an audit entry says of the cells that lack something.
 	maxLossBytes = catalog.MaxReasonBytes
 )
@@ -35,7 +39,7 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 	for i, cell := range lost {
 		all.Go(func() {
 			if m.Cells[cell].TakesPacks() { // any other has never held anything
-				lacks[i] = s.lackOf(ctx, cell)
+				lacks[i] = s.lackOf(ctx, cell, request.Ticket.GetRequest())
 			}
 			works, err := s.Rebuild.Works(ctx, here.Other(), cell)
 			if refusals[i] = err; works {
@@ -58,9 +62,9 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 }
 
 // lackOf says why a cell of this site may not be a whole copy, or is empty.
-func (s *Service) lackOf(ctx context.Context, cell vault.CellID) string {
+func (s *Service) lackOf(ctx context.Context, cell vault.CellID, request []byte) string {
 	here := s.Peers.Self().SiteID()
-	if err := s.Rebuild.MayBeLastCopy(ctx, cell); err != nil {
+	if err := s.mayBeLastCopy(ctx, cell, request); err != nil {
 		return err.Error()
 	}
 	err := pace.Retry(ctx, surveyPatience, func() error {
@@ -74,6 +78,28 @@ func (s *Service) lackOf(ctx context.Context, cell vault.CellID) string {
 		return fmt.Sprintf("cell %d at %s: %v", cell, s.Peers.Map().Sites[here].Name, err)
 	}
 	return ""
+}
+
+// verdict is what a cell has shown to a request.
+type verdict struct {
+	request []byte
+	given   time.Time
+	err     error
+}
+
+// mayBeLastCopy remembers a check that took so long that the request's ticket may have perished. It comes again with a new one.
+func (s *Service) mayBeLastCopy(ctx context.Context, cell vault.CellID, request []byte) error {
+	if last, found := s.verdicts.Load(cell); found {
+		if last := last.(verdict); bytes.Equal(last.request, request) && time.Since(last.given) < requests.TicketLife {
+			return last.err
+		}
+	}
+	began := time.Now()
+	err := s.Rebuild.MayBeLastCopy(ctx, cell)
+	if time.Since(began) > longCheck && ctx.Err() == nil {
+		s.verdicts.Store(cell, verdict{request, time.Now(), err})
+	}
+	return err
 }
 
 // readsEverything demands a leader's word, given when its nodes knew what they lack. Its errors are transient, since a count

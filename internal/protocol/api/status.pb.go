@@ -283,7 +283,9 @@ type CellReport struct {
 	// Only from cell 0: the last that this site was told of.
 	Rehearsal *Rehearsal `protobuf:"bytes,71,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	// Only from cell 0: the site's cleanup cycle is failing or overdue. An idle site runs none, so age alone does not say.
-	CycleHeldUp   bool `protobuf:"varint,40,opt,name=cycle_held_up,json=cycleHeldUp,proto3" json:"cycle_held_up,omitempty"`
+	CycleHeldUp bool `protobuf:"varint,40,opt,name=cycle_held_up,json=cycleHeldUp,proto3" json:"cycle_held_up,omitempty"`
+	// It has started without its twin, and has yet to find that it keeps all that the site's backups need.
+	Unchecked     bool `protobuf:"varint,200,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +460,13 @@ func (x *CellReport) GetCycleHeldUp() bool {
 	return false
 }
 
+func (x *CellReport) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
+}
+
 var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
@@ -495,7 +504,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\tsurveying\x18x \x01(\bR\tsurveying\x12\x1f\n" +
 	"\n" +
 	"unwritable\x18\xaa\x01 \x01(\bR\n" +
-	"unwritable\"\xcb\x05\n" +
+	"unwritable\"\xea\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -521,7 +530,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\x14oldest_dead_byte_age\x18\x10 \x01(\x03R\x11oldestDeadByteAge\x12\x1a\n" +
 	"\brestores\x18F \x01(\x04R\brestores\x126\n" +
 	"\trehearsal\x18G \x01(\v2\x18.lockvault.api.RehearsalR\trehearsal\x12\"\n" +
-	"\rcycle_held_up\x18( \x01(\bR\vcycleHeldUpB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\rcycle_held_up\x18( \x01(\bR\vcycleHeldUp\x12\x1d\n" +
+	"\tunchecked\x18\xc8\x01 \x01(\bR\tuncheckedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_status_proto_rawDescOnce sync.Once

@@ -61,6 +61,8 @@ func (j *judge) conclude() {
 
 func (j *judge) allReadable() bool { return len(j.readable) == j.Sites[0].Cells }
 
+func (j *judge) allChecked() bool { return len(j.checked) == j.Sites[0].Cells }
+
 func (j *judge) risk() (atRisk bool, text string) {
 	worse, better := j.Sites[0], j.Sites[1]
 	if worse.FailuresTolerated > better.FailuresTolerated {
@@ -79,6 +81,8 @@ func (j *judge) risk() (atRisk bool, text string) {
 		return true, "Data is lost: some chunks can be read at neither site."
 	case !j.allReadable():
 		return true, "Data is at risk: some can be read at neither site until nodes return."
+	case !j.allChecked():
+		return true, "Data is at risk: a cell has started without its twin, and is still checking that it has all that backups need."
 	case better.FailuresTolerated < 0:
 		return true, "Data is at risk: some can be read only at one site, and some only at the other."
 	case worse.FailuresTolerated < 0:
@@ -99,6 +103,8 @@ func (j *judge) works() string {
 		restores = "Backups that need the lost chunks restore only in part."
 	} else if !j.allReadable() {
 		restores = "Some backups cannot be restored for now."
+	} else if !j.allChecked() {
+		restores = "Restores work, but it is not known yet whether all will."
 	}
 	switch {
 	case j.Writable && j.erasuresWait:

@@ -122,7 +122,8 @@ func seconds(nanos int64) Seconds { return Seconds(time.Duration(nanos).Seconds(
 func Judge(reply *api.StatusReply, now time.Time) *Cluster {
 	j := &judge{
 		Cluster:  Cluster{Writable: true, Problems: []string{}, Warnings: []string{}},
-		readable: map[int]bool{}, trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
+		readable: map[int]bool{}, checked: map[int]bool{},
+		trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
 	}
 	j.roomy = map[int]int{}
 	for _, site := range reply.Sites {

@@ -32,6 +32,7 @@ type judge struct {
 	nodeProblems []string
 	roomy        map[int]int  // at how many sites each cell has room
 	readable     map[int]bool // the cells whose data some site can read
+	checked      map[int]bool // those of them which that site knows to have all that backups need
 }
 
 func clockSlack(maxSkew time.Duration) time.Duration {
@@ -96,7 +97,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			}
 		}
 		if cell.Unused { // it holds nothing, and no backup needs it
-			if j.readable[id] = true; lead == nil {
+			if j.readable[id], j.checked[id] = true, true; lead == nil {
 				s.CellsWithoutLeader = append(s.CellsWithoutLeader, id)
 			} else {
 				s.Leaders = append(s.Leaders, leader)
@@ -119,7 +120,9 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		// A disk that fails its writes may fail its reads too.
 		tolerated := min(failuresTolerated(lead, len(cell.Nodes)), max(vault.ParityShards-failing, 0))
 		if s.FailuresTolerated = min(s.FailuresTolerated, tolerated); tolerated >= 0 {
-			j.readable[id] = true
+			if j.readable[id] = true; !lead.Unchecked {
+				j.checked[id] = true
+			}
 		}
 		s.Leaders = append(s.Leaders, leader)
 		cycles = append(cycles, lead.Cycle)

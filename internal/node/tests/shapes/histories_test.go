@@ -4,7 +4,6 @@ package shapes_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -226,13 +224,4 @@ func (c *packCell) outcounted() []*disktest.Disk {
 
 func TestR16_DisksThatOutcountNewMarksDoNotPassForTheLastCopy(t *testing.T) {
 	withPackCell(t, func(c *packCell) { c.requireNoLastCopy(c.outcounted()) })
-}
-
-func TestKnownBug_D59_StatusTakesDisksThatOutcountNewMarksForWhole(t *testing.T) {
-	withPackCell(t, func(c *packCell) {
-		c.standAloneOn(c.outcounted())
-		status, err := c.Client("east").Status(c.T.Context())
-		require.NoError(c.T, err)
-		knowntest.Expect(c.T, !strings.Contains(status.Advice.Works, "Every backup can be restored"), "status calls no backup restorable that is not")
-	})
 }
