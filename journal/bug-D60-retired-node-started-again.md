@@ -12,6 +12,8 @@ Fixed. A node does not end while it is storing a map.
 
 **Test.** `TestR8_ANodeThatAMapStopsFindsThatMapAtItsNextStart`. On real processes under load, with each sync of the map's file delayed by 1.5 s, 2 of 60 removed nodes started again without the fix, and none of 60 with it. One of the two had left the new map half written beside the old. CI kept no log of the node, so that its failure had this cause is inferred.
 
+**With no room for the map.** A tester of this fix filled the one disk of a development node, which has no ballast (D64). The node could not store the map, started again, served nothing, and stopped once it had asked the others. That breaks no promise: it is they who shut it out, as they do a node that was off when it was replaced.
+
 **Cost.** A stop can wait for two syncs.
 
 **Failed attempts.** With ordinary syncs it did not show in 24 removals. A test on whole nodes in simulated time could not make the renewal hear first: a node that is cut off has no leader, and refuses the calls that would renew its lease.

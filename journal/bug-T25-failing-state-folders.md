@@ -8,7 +8,7 @@ Fixed. `status` names each node that cannot write its state folder as a problem.
 
 **Cause.** A node confirms an erasure only once its high-water mark is raised. A state folder's failure was reported only if it was there at the start.
 
-**Fix.** The write that [P20](bug-P20-hung-disk-hung-commands.md) makes every 5 seconds reports its error. The erasure still waits, as it must.
+**Fix.** The mark is written every 5 seconds, for [P20](bug-P20-hung-disk-hung-commands.md), and that reports its error. The first fix wrote another file, which gave [T29](bug-T29-remounted-state-disk.md) and [T30](bug-T30-full-state-disk.md). The erasure still waits, as it must.
 
 **Test.** `TestStatusNamesAStateFolderThatFails`.
 

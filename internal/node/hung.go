@@ -27,26 +27,27 @@ const (
 
 // watchDisks returns once each of the node's folders has answered, and then watches them until ctx ends.
 func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
-	var stateFault atomic.Pointer[error]
-	folders := map[string]func(error){n.config.DataDir: func(error) {}} // the stores report their own failures
+	// The stores report their own failures.
+	pulses := map[string]func(){n.config.DataDir: func() { _ = n.pulse(n.config.DataDir) }}
 	if n.config.KeyDir != "" {
-		folders[n.keyDir()] = func(error) {}
+		pulses[n.keyDir()] = func() { _ = n.pulse(n.keyDir()) }
 	}
 	if n.mark != nil {
-		folders[n.stateDir()] = func(err error) { stateFault.Store(&err) }
+		var stateFault atomic.Pointer[error]
+		pulses[n.stateDir()] = func() { stateFault.Store(new(n.mark.Rewrite())) }
 		n.reporters = append(n.reporters, func(report *api.NodeReport) {
 			if err := *stateFault.Load(); err != nil {
 				report.Problems = append(report.Problems, "It cannot write its state folder, so it confirms no erasure: "+err.Error())
 			}
 		})
 	}
-	for dir, note := range folders {
-		if err := n.awaitPulse(dir, note); err != nil {
+	for dir, pulse := range pulses {
+		if err := awaitPulse(dir, pulse); err != nil {
 			return err
 		}
 		watching.Go(func() {
 			for pace.Sleep(ctx, pulseEvery) {
-				if err := n.awaitPulse(dir, note); err != nil {
+				if err := awaitPulse(dir, pulse); err != nil {
 					n.end(err)
 					return
 				}
@@ -56,14 +57,16 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 	return nil
 }
 
-// awaitPulse fails if a write hangs. One that returns has its outcome noted.
-func (n *node) awaitPulse(dir string, note func(error)) error {
-	outcome := make(chan error, 1)
-	go func() { outcome <- n.pulse(dir) }()
+// awaitPulse fails if a write to a folder hangs.
+func awaitPulse(dir string, pulse func()) error {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		pulse()
+	}()
 	for range hungAfter {
 		select {
-		case err := <-outcome:
-			note(err)
+		case <-done:
 			return nil
 		case <-time.After(time.Second):
 		}

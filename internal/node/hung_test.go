@@ -42,6 +42,9 @@ func TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow(t *testing.T) {
 				ctx, stop := context.WithCancel(t.Context())
 				var watching sync.WaitGroup
 				require.NoError(t, n.watchDisks(ctx, &watching))
+				files, err := disk.List(n.stateDir())
+				require.NoError(t, err)
+				require.Len(t, files, 1, "a full state disk has room for the mark alone")
 
 				syncTakes.Store(int64(25 * time.Second))
 				time.Sleep(5 * time.Minute)
@@ -55,7 +58,7 @@ func TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow(t *testing.T) {
 				require.ErrorContains(t, err, ailing)
 				require.ErrorIs(t, n.watchDisks(ctx, &watching), ErrRestart, "nor does it start while the disk hangs")
 				stop()
-				time.Sleep(time.Hour)
+				time.Sleep(3 * time.Hour)
 			})
 		})
 	}

@@ -43,7 +43,7 @@ func simulate(t *testing.T, test func(t *testing.T, net *testnet.Net, nodes []*n
 			var err error
 			n.Service, err = settings.New(settings.Config{
 				Peers: member, Server: member, Log: member.Log, FS: n.disk, Dir: "settings", Logger: slog.New(slog.DiscardHandler),
-				Open:     func() bool { return !n.behind.Load() },
+				Open: func() bool { return !n.behind.Load() },
 				OnChange: func(m *site.Map) {
 					assert.Less(t, n.seen.Swap(m.Version), m.Version)
 					if told := n.told.Load(); told != nil {
