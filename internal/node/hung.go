@@ -22,7 +22,7 @@ const (
 	pulseFile  = "pulse"
 	pulseEvery = 5 * time.Second
 	// hungAfter is in seconds. They are counted one by one, so that a pause of the process is not taken for the disk's.
-	hungAfter = 30
+	hungAfter = 40
 )
 
 // watchDisks returns once each of the node's folders has answered, and then watches them until ctx ends.

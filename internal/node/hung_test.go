@@ -46,7 +46,7 @@ func TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow(t *testing.T) {
 				require.NoError(t, err)
 				require.Len(t, files, 1, "a full state disk has room for the mark alone")
 
-				syncTakes.Store(int64(25 * time.Second))
+				syncTakes.Store(int64(35 * time.Second))
 				time.Sleep(5 * time.Minute)
 				require.Empty(t, n.ended)
 

@@ -122,17 +122,17 @@ func TestR16_NoReleaseTakesALaterOnesMarkForARottenOne(t *testing.T) {
 
 func TestAMarkMovesToTheFileThatHasItsPath(t *testing.T) {
 	disk := vfs.NewMem()
-	mark, err := highwater.Open(disk, "state")
+	mark, err := Open(disk, "state")
 	require.NoError(t, err)
-	require.NoError(t, mark.Raise(highwater.Level{Committed: 9}))
+	require.NoError(t, mark.Raise(Level{Committed: 9}))
 	require.NoError(t, disk.RemoveAll("state"))
 	require.Error(t, mark.Rewrite(), "the disk is not mounted")
 	require.NoError(t, disk.MkdirAll("state", 0o700))
 	require.NoError(t, mark.Rewrite())
-	require.NoError(t, mark.Raise(highwater.Level{Removed: 2}))
+	require.NoError(t, mark.Raise(Level{Removed: 2}))
 	require.NoError(t, mark.Close())
 
-	mark, err = highwater.Open(disk, "state")
+	mark, err = Open(disk, "state")
 	require.NoError(t, err)
-	require.Equal(t, highwater.Level{Committed: 9, Removed: 2}, mark.Value())
+	require.Equal(t, Level{Committed: 9, Removed: 2}, mark.Value())
 }
