@@ -17,6 +17,7 @@ const (
 	OrphanAge   = orphanAge
 	LeastMerged = leastMerged
 	LapseMemory = lapseMemory
+	LeastGap    = leastGap
 )
 
 func (s *Service) CompactDisk(ctx context.Context, effort shard.Effort) (time.Duration, error) {

@@ -31,9 +31,12 @@ func (s *Service) lapsed() bool {
 }
 
 // mayMerge reports whether a new pack would outlast the return of every disk that may be the right one.
-func (s *Service) mayMerge() bool {
+func (s *Service) mayMerge() bool { return fewDoubtful(s.askHealth()) }
+
+// fewDoubtful reports whether parity can make up for all the nodes that may be on the wrong disk.
+func fewDoubtful(replies map[uint32]*HealthReply) bool {
 	doubtful := 0
-	for _, reply := range s.askHealth() {
+	for _, reply := range replies {
 		if reply.Lapsed || !reply.Audited {
 			doubtful++
 		}

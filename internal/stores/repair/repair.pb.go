@@ -342,7 +342,9 @@ type HealthReply struct {
 	Audited           bool  `protobuf:"varint,3,opt,name=audited,proto3" json:"audited,omitempty"`
 	OldestDeadByteAge int64 `protobuf:"varint,4,opt,name=oldest_dead_byte_age,json=oldestDeadByteAge,proto3" json:"oldest_dead_byte_age,omitempty"`
 	// It has lately lacked shards that were its own, so it may be running on the wrong disk.
-	Lapsed        bool `protobuf:"varint,5,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Lapsed bool `protobuf:"varint,5,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// The free bytes that it has for a crowded cellmate's shards: none while it has repairs to do.
+	Room          int64 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,190 @@ func (x *HealthReply) GetLapsed() bool {
 	return false
 }
 
+func (x *HealthReply) GetRoom() int64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+// Offer asks a node to take over some shards of a crowded cellmate, as far as it has far more room.
+type Offer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// What the crowded node will have free once it has dropped those that have moved so far.
+	Free   int64      `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
+	Shards []*Offered `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	// A pack may come to lie in fewer racks.
+	Pressed       bool `protobuf:"varint,5,opt,name=pressed,proto3" json:"pressed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_internal_stores_repair_repair_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Offer) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Offer) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Offer) GetFree() int64 {
+	if x != nil {
+		return x.Free
+	}
+	return 0
+}
+
+func (x *Offer) GetShards() []*Offered {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Offer) GetPressed() bool {
+	if x != nil {
+		return x.Pressed
+	}
+	return false
+}
+
+type Offered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offered) Reset() {
+	*x = Offered{}
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offered) ProtoMessage() {}
+
+func (x *Offered) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offered.ProtoReflect.Descriptor instead.
+func (*Offered) Descriptor() ([]byte, []int) {
+	return file_internal_stores_repair_repair_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Offered) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *Offered) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// OfferReply follows the moves, which only the log tells of.
+type OfferReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in HealthReply.
+	Room          int64 `protobuf:"varint,1,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferReply) Reset() {
+	*x = OfferReply{}
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferReply) ProtoMessage() {}
+
+func (x *OfferReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferReply.ProtoReflect.Descriptor instead.
+func (*OfferReply) Descriptor() ([]byte, []int) {
+	return file_internal_stores_repair_repair_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *OfferReply) GetRoom() int64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -420,7 +606,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_stores_repair_repair_proto_msgTypes[7]
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +618,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_repair_repair_proto_msgTypes[7]
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +631,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_stores_repair_repair_proto_rawDescGZIP(), []int{7}
+	return file_internal_stores_repair_repair_proto_rawDescGZIP(), []int{10}
 }
 
 var File_internal_stores_repair_repair_proto protoreflect.FileDescriptor
@@ -469,13 +655,26 @@ const file_internal_stores_repair_repair_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\x0e\n" +
 	"\fCompactReply\")\n" +
 	"\rHealthRequest\x12\x18\n" +
-	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\xa6\x01\n" +
+	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\xba\x01\n" +
 	"\vHealthReply\x12\x18\n" +
 	"\amissing\x18\x01 \x01(\fR\amissing\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\x12\x18\n" +
 	"\aaudited\x18\x03 \x01(\bR\aaudited\x12/\n" +
 	"\x14oldest_dead_byte_age\x18\x04 \x01(\x03R\x11oldestDeadByteAge\x12\x16\n" +
-	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\"\a\n" +
+	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\x12\x12\n" +
+	"\x04room\x18\x06 \x01(\x03R\x04room\"\x8c\x01\n" +
+	"\x05Offer\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\x12\x12\n" +
+	"\x04free\x18\x03 \x01(\x03R\x04free\x121\n" +
+	"\x06shards\x18\x04 \x03(\v2\x19.lockvault.repair.OfferedR\x06shards\x12\x18\n" +
+	"\apressed\x18\x05 \x01(\bR\apressed\"3\n" +
+	"\aOffered\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\" \n" +
+	"\n" +
+	"OfferReply\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\x03R\x04room\"\a\n" +
 	"\x05EmptyB7Z5github.com/lockvault/lockvault/internal/stores/repairb\x06proto3"
 
 var (
@@ -490,7 +689,7 @@ func file_internal_stores_repair_repair_proto_rawDescGZIP() []byte {
 	return file_internal_stores_repair_repair_proto_rawDescData
 }
 
-var file_internal_stores_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_stores_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_stores_repair_repair_proto_goTypes = []any{
 	(*VerifyRequest)(nil),  // 0: lockvault.repair.VerifyRequest
 	(*VerifyReply)(nil),    // 1: lockvault.repair.VerifyReply
@@ -499,14 +698,18 @@ var file_internal_stores_repair_repair_proto_goTypes = []any{
 	(*CompactReply)(nil),   // 4: lockvault.repair.CompactReply
 	(*HealthRequest)(nil),  // 5: lockvault.repair.HealthRequest
 	(*HealthReply)(nil),    // 6: lockvault.repair.HealthReply
-	(*Empty)(nil),          // 7: lockvault.repair.Empty
+	(*Offer)(nil),          // 7: lockvault.repair.Offer
+	(*Offered)(nil),        // 8: lockvault.repair.Offered
+	(*OfferReply)(nil),     // 9: lockvault.repair.OfferReply
+	(*Empty)(nil),          // 10: lockvault.repair.Empty
 }
 var file_internal_stores_repair_repair_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	8, // 0: lockvault.repair.Offer.shards:type_name -> lockvault.repair.Offered
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_repair_repair_proto_init() }
@@ -520,7 +723,7 @@ func file_internal_stores_repair_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_repair_repair_proto_rawDesc), len(file_internal_stores_repair_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

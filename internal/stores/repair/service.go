@@ -1,5 +1,5 @@
 // Package repair looks after stored packs. It rebuilds lost shards, mends wrong bytes, merges small
-// packs, and takes dead bytes off the disks.
+// packs, relieves crowded disks, and takes dead bytes off the disks.
 //
 // Bytes leave a disk only when the log says that nothing can use them again: their slots are
 // trimmed, or their shard is behind the fence and has no place.
@@ -63,6 +63,7 @@ type Service struct {
 	dead                         sinceFile // it has held dead bytes that are due
 	lapse                        sinceFile // it has lacked shards that were its own
 	awaited                      awaited
+	ushering, taking             pace.Lock // held while an offer is passed on, and while one is taken up
 }
 
 // New registers the service's methods and the leader's jobs.
@@ -84,6 +85,8 @@ func New(config Config) *Service {
 	accountMethod.Handle(config.Server, s.serveAccount)
 	mendMethod.Handle(config.Server, s.serveMend)
 	listMethod.Handle(config.Server, s.serveList)
+	usherMethod.Handle(config.Server, s.serveUsher)
+	takeMethod.Handle(config.Server, s.serveTake)
 	config.Log.Lead(s.keepTrimmed)
 	config.Log.Lead(s.keepLossesKnown)
 	config.Log.Lead(s.keepSeeking)
@@ -91,13 +94,13 @@ func New(config Config) *Service {
 	return s
 }
 
-// Run repairs, compacts and scrubs until ctx ends. Call it once the node has caught up.
+// Run repairs, compacts, scrubs and keeps room until ctx ends. Call it once the node has caught up.
 func (s *Service) Run(ctx context.Context) error {
 	if s.store.AwaitLoaded(ctx) != nil {
 		return nil // the node is stopping
 	}
 	var jobs sync.WaitGroup
-	for _, job := range []func(context.Context){s.keepRepaired, s.keepCompact, s.keepScrubbed} {
+	for _, job := range []func(context.Context){s.keepRepaired, s.keepCompact, s.keepScrubbed, s.keepRoomy} {
 		jobs.Go(func() { job(ctx) })
 	}
 	jobs.Wait()

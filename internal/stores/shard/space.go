@@ -35,7 +35,7 @@ type share int64
 
 const (
 	newShare         share = 0
-	takeoverShare    share = 4 // another node's shards never move back
+	takeoverShare    share = 4 // another node's shards stay until a cellmate has far more room
 	urgentShare      share = 5 // cleanup frees the tree that a redaction replaces
 	replacementShare share = 6 // compaction frees the earlier copy
 	wholeHeadroom    share = 8

@@ -1,0 +1,208 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/shard"
+)
+
+// A pack needs six nodes with room. So a node that is low on space offers its shards to cellmates that have far more,
+// in rounds, and frees their space after each. Its copies go as any others do that have lost their place.
+
+const (
+	// reliefTick is how often a node looks whether it is crowded.
+	reliefTick = 5 * time.Second
+	// reliefRetry follows a round whose space could not be freed.
+	reliefRetry = time.Minute
+	// A round moves a sixteenth of the disk's shards, and no more than this.
+	maxRoundBytes = 4 << 30
+	roundPart     = 16
+	// offerBytes is where an offer takes no further shard.
+	offerBytes = 2 * packs.FullBytes
+)
+
+// keepRoomy does nothing while the disk has room.
+func (s *Service) keepRoomy(ctx context.Context) {
+	for pause := reliefTick; pace.Sleep(ctx, pause); {
+		if pause = reliefTick; !s.packs.SpaceIsLow() || s.store.Space().Used == 0 || !s.mayTrade() {
+			continue
+		}
+		r := s.newRound()
+		err := r.run(ctx)
+		s.warn(ctx, "moving shards to emptier nodes failed", err)
+		if r.moved == 0 {
+			pause += restFactor * r.scan
+			continue
+		}
+		s.config.Logger.Info("shards have moved to emptier nodes", "bytes", r.moved)
+		_, unfreed := s.compactDisk(ctx, shard.Thorough)
+		if s.warn(ctx, "compaction failed", unfreed); unfreed != nil {
+			pause = reliefRetry
+		} else if err == nil {
+			pause = 0
+		}
+	}
+}
+
+// round is what a crowded node knows while it offers shards.
+type round struct {
+	*Service
+	usher   vault.NodeID
+	rooms   map[uint32]int64 // of the nodes that may take shards
+	sound   map[uint32]bool  // the nodes that stay, answer, and can name all the shards that they lack
+	lacking map[vault.PackID]bool
+	space   shard.Space // as it was before any move
+	moved   int64
+	scan    time.Duration
+}
+
+func (s *Service) newRound() *round {
+	r := &round{Service: s, rooms: map[uint32]int64{}, sound: map[uint32]bool{}, lacking: map[vault.PackID]bool{}, space: s.store.Space()}
+	replies := s.askHealth()
+	// Nodes that share a disk differ only in when they have looked at it.
+	r.space.Free = max(r.space.Free, s.store.Space().Free)
+	for _, node := range s.config.Peers.Members() {
+		reply := replies[node.Id]
+		if reply == nil || node.Leaving {
+			continue
+		}
+		r.sound[node.Id] = reply.Audited && reply.Unlisted == 0
+		for id := range reply.missingPacks {
+			r.lacking[id] = true
+		}
+		// The right disk would lack what moves to the wrong one.
+		if node.Id != s.self.Id && (!reply.Lapsed || fewDoubtful(replies)) {
+			r.rooms[node.Id] = reply.Room
+		}
+	}
+	if len(r.sound) > 0 {
+		r.usher = vault.NodeID(slices.Min(slices.Collect(maps.Keys(r.sound))))
+	}
+	return r
+}
+
+func (r *round) free() int64 { return r.space.Free + r.moved }
+
+// left returns the bytes that the round may yet move.
+func (r *round) left() int64 { return min(r.space.Used/roundPart+1, maxRoundBytes) - r.moved }
+
+// takers returns the nodes that have far more room, the emptiest first, unless the round has moved enough.
+func (r *round) takers() []uint32 {
+	if r.left() <= 0 {
+		return nil
+	}
+	takers := slices.DeleteFunc(slices.Sorted(maps.Keys(r.rooms)), func(id uint32) bool { return !farMore(r.rooms[id], r.free()) })
+	slices.SortStableFunc(takers, func(a, b uint32) int { return cmp.Compare(r.rooms[b], r.rooms[a]) })
+	return takers
+}
+
+// run lets packs come to lie in fewer racks only if nothing else helps a disk that is nearly full.
+func (r *round) run(ctx context.Context) error {
+	err := r.offerAll(ctx, false)
+	if err == nil && r.moved == 0 && r.free() < max(r.space.Used/roundPart, packs.FullBytes) {
+		err = r.offerAll(ctx, true)
+	}
+	return err
+}
+
+// offerAll goes file by file, so that few must be rewritten.
+func (r *round) offerAll(ctx context.Context, pressed bool) (err error) {
+	takers := r.takers()
+	if len(takers) == 0 || !r.sound[r.self.Id] {
+		return nil
+	}
+	var some []shard.Held
+	bytes, start := 0, time.Now()
+	for h := range r.store.ByFile {
+		if slices.ContainsFunc(takers, func(to uint32) bool { return r.mayOffer(h, to, pressed) }) {
+			some, bytes = append(some, h), bytes+h.Bytes
+		}
+		if len(some) == batchPacks || int64(bytes) >= min(offerBytes, r.left()) {
+			r.scan += time.Since(start)
+			err = errors.Join(err, r.offer(ctx, some, pressed))
+			some, bytes, takers, start = nil, 0, r.takers(), time.Now()
+		}
+		if len(takers) == 0 || ctx.Err() != nil {
+			return err
+		}
+	}
+	r.scan += time.Since(start)
+	return errors.Join(err, r.offer(ctx, some, pressed))
+}
+
+// mayOffer leaves alone a pack that needs repair, or may.
+func (r *round) mayOffer(h shard.Held, to uint32, pressed bool) bool {
+	p := r.packs.Record(h.Pack)
+	return r.isMine(p, h) && !r.lacking[h.Pack] && !slices.ContainsFunc(p.Stripe.Nodes, func(id uint32) bool { return !r.sound[id] }) &&
+		evensOut(r.rooms[to], r.free(), int64(h.Bytes)) && mayMove(r.config.Peers.Map(), p, r.self.Id, to, pressed)
+}
+
+// offer gives each taker in turn what the others have left. One that fails gets no more in this round.
+func (r *round) offer(ctx context.Context, held []shard.Held, pressed bool) (err error) {
+	for _, to := range r.takers() {
+		offer := &Offer{From: r.self.Id, To: to, Free: r.free(), Pressed: pressed}
+		for _, h := range held {
+			if r.mayOffer(h, to, pressed) {
+				offer.Shards = append(offer.Shards, &Offered{Pack: h.Pack[:], Bytes: int64(h.Bytes)})
+			}
+		}
+		if len(offer.Shards) == 0 || !farMore(r.rooms[to], r.free()) {
+			continue
+		}
+		began := time.Now()
+		reply, failed := r.send(ctx, offer)
+		r.rooms[to], err = reply.GetRoom(), errors.Join(err, failed)
+		if failed := r.config.Log.Barrier(ctx); failed != nil {
+			clear(r.rooms)
+			return errors.Join(err, failed)
+		}
+		held = slices.DeleteFunc(held, func(h shard.Held) bool {
+			gone := !r.isMine(r.packs.Record(h.Pack), h)
+			if gone {
+				r.moved += int64(h.Bytes)
+			}
+			return gone
+		})
+		if r.space.Free > r.space.Used/roundPart {
+			r.clients.Rest(ctx, time.Since(began))
+		}
+	}
+	return err
+}
+
+func (r *round) send(ctx context.Context, offer *Offer) (*OfferReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*site.CallTimeout) // it may wait for those of all the others
+	defer cancel()
+	return usherMethod.Call(ctx, r.config.Peers.Node(r.usher), offer)
+}
+
+// mayMove reports whether a pack is at rest, and stays spread over the racks if one node takes another's shard.
+// If pressed, it need only outlast the loss of any one rack, and only if it does now.
+func mayMove(m *site.Map, p *packdir.Pack, from, to uint32, pressed bool) bool {
+	nodes := p.GetStripe().GetNodes()
+	if !slices.Contains(nodes, from) || slices.Contains(nodes, to) || !isSettled(p) || p.KeptSlots().Empty() {
+		return false
+	}
+	rack := func(id uint32) string { return m.Node(vault.NodeID(id)).GetRack() }
+	if rack(to) == "" || rack(to) == rack(from) {
+		return true
+	}
+	counts := map[string]int{}
+	for _, id := range nodes {
+		if rack(id) != "" {
+			counts[rack(id)]++
+		}
+	}
+	there := counts[rack(to)]
+	return there < max(counts[rack(from)], 1) || pressed && (there < vault.ParityShards || slices.Max(slices.Collect(maps.Values(counts))) > vault.ParityShards)
+}
