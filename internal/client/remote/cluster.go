@@ -26,7 +26,8 @@ type Cluster struct {
 
 	unheard atomic.Bool
 	closed  atomic.Bool
-	vouched atomic.Bool // since the last CatchUp, a node has said that the map will do
+	vouched atomic.Bool               // since the last CatchUp, a node has said that the map will do
+	served  atomic.Pointer[site.Node] // the last that a route found to work
 	health  site.Health
 	mu      sync.Mutex // guards changes of current
 }

@@ -38,9 +38,13 @@ func (c *Cluster) NoteVersion(needed uint64) { c.vouched.Store(needed <= c.Map()
 
 // CatchUp asks for the map, briefly, unless a node has vouched for the known one since the last time. Most replies say nothing of it.
 func (c *Cluster) CatchUp(ctx context.Context) {
-	if !c.vouched.Swap(false) {
-		ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
-		defer cancel()
+	if c.vouched.Swap(false) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+	defer cancel()
+	// The known map's cell 0 may be gone, and silent.
+	if node := c.served.Load(); node == nil || c.getMap(ctx, c.pool.At(node.Address, node.NodeID())) != nil {
 		_ = c.getMap(ctx, c.Anywhere(0).With(BestEffort)) // the next command asks again
 	}
 }

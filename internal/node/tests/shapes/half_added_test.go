@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -143,4 +144,30 @@ func TestACellThatWaitsForAHostHoldsUpNoAuditCaseOrPreview(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAConfigLearnsOfACell0WhoseOldHostsAreSilent(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir() + "/client.json"
+	nodetest.WithSteeredMap(t, 2, func(m *site.Map) { m.Settings.CatalogCells = 2 }, func(t *testing.T, s *nodetest.Steered) {
+		cfg, err := s.Secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
+		require.NoError(t, err)
+		require.NoError(t, cfg.Save(path))
+		for _, m := range s.Machines[:config.MinCellNodes] {
+			defer m.Process.Mute()()
+		}
+		time.Sleep(nodetest.SettleTime)
+		s.Boot(reshape(s, withNodes(s, &client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes)))
+		s.Healthy()
+		user, err := client.New(cfg, client.Options{Site: "east", Cache: client.NoCache{}, Network: &s.Network})
+		require.NoError(t, err)
+		defer user.Close()
+		_, err = user.QuickStatus(t.Context())
+		require.NoError(t, err)
+		_, err = user.RenewIfDue(t.Context(), path)
+		require.NoError(t, err)
+		kept, err := config.LoadClient(path)
+		require.NoError(t, err)
+		require.Nil(t, kept.Map.Node(s.Machines[0].Config.ID))
+	})
 }
