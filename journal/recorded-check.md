@@ -82,7 +82,17 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 7013 | f68b009 | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks --overlap 1 --key-dir` | 18 | 7,602 | 7 | listed-before-copied 6 (see below; which disks had gone back was not traced); a `case redact` of a closed case that exited 1, as in 7001 |
 | 7014 | 8e997b3 | `--nodes 16 --seconds 200 --overlap 2 --network --officers 8` | 19 | 7,975 | 2 | duplicates 2 (S16) |
 | 7015 | 86470e9 | `--nodes 32 --catalog-cells 2 --seconds 220 --only replace,rebuild,empty --overlap 1 --network` | 12 | 5,348 | 0 |  |
-| All | | | 552 | 260,141 | 111 | |
+| 8000 | cc56ac6 | `--nodes 32 --seconds 300 --network --overlap 1 --catalog-cells 2` | 16 | 7,308 | 2 | duplicates (S16) |
+| 8001 | cc56ac6 | `--nodes 16 --seconds 280 --only limit_ --pace 1.5` | 24 | 10,752 | 2 | duplicates (S16) |
+| 8002 | cc56ac6 | `--nodes 32 --catalog-cells 2 --seconds 300 --only disks --overlap 1 --pace 2 --key-dir` | 15 | 8,692 | 2 | duplicates (S16) |
+| 8003 | cc56ac6 | `--nodes 32 --catalog-cells 2 --seconds 280 --network --only net_split_and_kill,net_cell_0_and_kill,net_cell_from,net_random,net_one_way,add_cell,net_split_cell --overlap 2 --pace 2` | 15 | 8,686 | 4 | duplicates 2 (S16); not-oldest-first 2 (L54) |
+| 8004 | cc56ac6 | `--nodes 16 --seconds 260 --only empty,roll_back,rebuild,replace --prove 1 --overlap 1 --routine-cleanup --cleanup-interval 15s --wan-rtt 80ms --officers 8 --pace 1.5` | 20 | 9,203 | 13 | duplicates 2 (S16); false alarm of `audit verify` 1 (A36); a case open after exit 5, 3 (L53, by its signs); removal-audited-twice 7 |
+| 8005 | cc56ac6 | `--nodes 64 --catalog-cells 3 --seconds 200 --overlap 1 --network --pace 4` | 14 | 6,273 | 2 | duplicates (S16) |
+| 8006 | cc56ac6 | `--nodes 16 --seconds 170 --only mild --network --pace 1.5` | 14 | 9,510 | 0 |  |
+| 8007 | cc56ac6 | `--nodes 16 --seconds 260 --mounts --only fill_ --overlap 1 --pace 1.5` | 18 | 10,608 | 0 |  |
+| 8008 | cc56ac6 | `--nodes 16 --seconds 170 --mounts --only up_to_headroom,kill_two,kill_leader,pause_leader --pace 1.5 --prove 0 --just-saved 0` | 11 | 8,217 | 1 | keys-left-on-disk |
+| 8009 | cc56ac6 | `--nodes 16 --seconds 150 --only storms --wan-rtt 100ms --officers 10 --key-dir --pace 1.5` | 6 | 5,206 | 2 | removal-audited-twice 1, setting-audited-twice 1 |
+| All | | | 705 | 344,596 | 139 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
@@ -97,6 +107,7 @@ No run lost a backup, broke a lock or hold, served erased or wrong bytes, hung, 
 | `recovery-credential-ended-early` | The cost of A4's fix, and a breach of M98 as 0.4.0 worded it. |
 | A backup failed by a closing case | The cost of L6's fix, and a breach of M28: one stuttering node held a small backup up for 4 s. |
 | `keys-left-on-disk` | In 7011 a live backup had one of its six shards on two nodes. Most likely a store whose answer was lost had been repeated on a spare. An erasure wipes every node of the cell, so only a slot is lost. 6005 did not record whose its two were. |
+| `removal-audited-twice`, `setting-audited-twice` | A site's disks were set aside, it went on, and they returned. The merged trail then had two entries for one change, one from each set of disks. No promise says that there is only one. |
 | `listed-before-copied` | Three or four disks of one cell went back while its log stayed whole, and the other site was killed before repair had ended. Older backups were listed as `committed`, and exited 5 until that site returned. `status` was not healthy, and every backup made after the fault restored. A site stands alone with two disks lost, so no verdict counts this, but `copying` does not cover it. |
 
 The same happens by design in the fault that loses three disks, so there only the backups made afterwards are demanded. A lone site is not asked to restore while it is itself cut in two.
@@ -110,4 +121,10 @@ On a88978d, `demo` passed, and `bench history --seed 6100` had 25 faults, 20,807
 
 On e88158f the steps met 113 expectations and failed that one, and `demo` passed. `bench history` dealt no faults with seed 7100, and was interrupted with 7101.
 
-Not reached: power cuts, full disks under load, and both sites on old disks for good.
+On cc56ac6 the steps met 113 expectations and failed that one. From seed 8001 on, further clients judge `ls`, `diff`, `--at`, receipts, tokens, cases, quotas, policies and `audit verify --since` under load,
+and there are faults of failing writes, few descriptors, SIGTERM and full disks. They found A36, L53 and L54, and a script of their author's found L52.
+
+Another tester's own checker dealt 69 faults over 19,626 requests on loop-mounted ext4, XFS and btrfs, with power cuts and with full, failing and frozen disks. Nothing was lost.
+Of its 25 violations, 20 were its own mistakes, and 5 were errors while a disk hung (P20).
+
+Not reached: listings of several pages under faults, and both sites on old disks for good.
