@@ -22,9 +22,7 @@ const (
 
 // ExpireDue expires the backups of this home whose retention has ended (R13), or that no policy keeps (R17).
 func (s *Service) ExpireDue(ctx context.Context) error {
-	// The leader's own task may have expired some just now. A twin that is away hears of those later.
-	defer func() { _ = s.config.Catalog.ConfirmRemovals(ctx) }()
-	return vault.NoEffect(pace.Retry(ctx, site.ElectionPatience, func() error {
+	err := vault.NoEffect(pace.Retry(ctx, site.ElectionPatience, func() error {
 		if err := s.config.Log.Barrier(ctx); err != nil {
 			return err
 		}
@@ -37,6 +35,14 @@ func (s *Service) ExpireDue(ctx context.Context) error {
 		_, err := s.expireDue(ctx)
 		return err
 	}))
+	if err != nil {
+		return err
+	}
+	// The leader's own task may have expired some just now, which the twin must not list afterwards.
+	if err := s.config.Catalog.ConfirmRemovals(ctx); err != nil {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	return nil
 }
 
 func (s *Service) nextDue() (left time.Duration, some bool) {

@@ -331,6 +331,31 @@ func TestR6_NoBackupIsListedOnceItsCaseHasClosed(t *testing.T) {
 	})
 }
 
+func TestR6_NoExpiredBackupIsListedOnceCleanupHasFinished(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx := t.Context()
+		_, err := s.Client("east").Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward", Keep: client.Span{Duration: time.Minute}})
+		require.NoError(t, err)
+		lose := losing("twin.settled", "twin.shred")
+		s.Steer(func(h *nodetest.HeldCall) error {
+			sent, _ := h.Request.(*catalog.Command)
+			if slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetAdopt().GetSettled() != nil }) {
+				return vault.Errorf(vault.Unavailable, "lost")
+			}
+			return lose(h)
+		})
+		time.Sleep(3 * time.Minute)
+		require.Empty(t, s.ListedAt(0))
+		require.Len(t, s.ListedAt(1), 1)
+		_, err = s.Client("").GC(ctx)
+		require.ErrorIs(t, err, client.Unavailable)
+		s.Steer(lose)
+		_, err = s.Client("").GC(ctx)
+		require.NoError(t, err)
+		require.Empty(t, s.ListedAt(1))
+	})
+}
+
 // Its disks are those of the next test, in which the twin has the commit.
 func TestKnownBug_L12_AHomeThatListedItsCommitAloneLosesItsDisks(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
