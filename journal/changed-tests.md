@@ -67,7 +67,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The script `erased-chunk-ids-stay-in-index` | `TestNoFileConfirmsAGuessAboutErasedData` replaces it. | The script's control needed the bug. The test searches for less of the ID, and sooner, in a smaller store. With IDs stored in the clear it fails, on the index and its standby. |
 | The scripts `commit-settled-by-its-abort` and `failed-backup-returns-committed` | Two cases of `TestR5_AnInterruptedChangeEndsOneWayWhateverDisksReturn` replace them. | The scripts wait for a listing that is now withheld. The cases deal the same disks, and demand equal listings that never change. Both fail without the rules that let an abort stand against its commit. |
 | Two tests of a small backup that outlasts a case | Its client is cut off during the closing, which would otherwise wait for it. | The demands are the same. Without L6's fix all five of their closings fail, and without the cut-off's token the same one as before. `TestAClosingWaitsForASmallBackupWhoseSourceIsSlow` has the client that is not cut off. |
-| `TestR16_AHomeOnOldDisksConfirmsNoRepeatedCommit...` | It waits for the second site to be in touch. | That comes before any fault, and the demands are the same. But it passes with the home's fetch taken out, and did so in e88158f: **it does not guard that fix.** |
+| `TestR16_AHomeOnOldDisksConfirmsNoRepeatedCommit...` | It waits for the second site to be in touch. | That comes before any fault, and the demands are the same. But it passes with the home's fetch taken out, and did so in e88158f: it does not guard that fix, since the backfill is the quicker. `TestR16_AHomeOnOldDisksFetchesARepeatedCommitAheadOfItsBackfill` now stands beside it, and holds the backfill up. Without the fetch it failed 12 times of 12. |
 
 ## Less strict, as the cost of a fix
 
@@ -87,7 +87,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestEveryPromiseHoldsInAShortHistoryOfFaults` | See [its limit](wider-simulation.md#the-short-historys-limit). | The first replacement was less strict. CI now keeps the old limit, with the test run by itself. |
 | `withForged` and `strayMap` | They take parameters. | As strict. |
 | The simulation's `untidy` | A shard may also stay if only a lost log opened its secret's group. | Accepted, by reading. It has no test of its own, and also counts an opening that the old disk kept. |
-| The history check's rule for a row that returns | It was made stricter after L32's fix. | **Not strict enough yet.** It passes a row that returns after a wipe which ended before the row was dropped, an expired backup that the twin lists for ever, and any returning row that is marked as given alone. |
+| The history check's rule for a row that returns | It was made stricter after L32's fix. | It was not strict enough, in three ways. A row may now return only after a loss that had not ended when it was last omitted or, if it is given alone, when it was last omitted by a twin in touch. It may not outlast a `gc` that began after any listing omitted it. `TestARowReturnsOrStaysAtTheTwinOnlyForAReason` has 18 scripts that the earlier rule passed. With no `gc` in a record, only the run's last demand bounds such a row, since no verdict depends on time. |
 | `TestR17_AHangUpNeverCutsADumpShort` | It has more rows that must commit nothing. Those that had to be saved moved to a test of `nohup`, or to C48's known bug. | As strict about cut-off dumps, and **weaker about whole ones**: all five old rows now exit 1, which is what is open of C48. One was saved before any of these fixes. |
 | The tests that look for a key's holders, in `slots_test.go` | The node that they read first applies all that its cell has logged. It could lack the backup that had just been acknowledged, and the test then panicked: 4 of 60 runs. Faults and demands are the same. | Not yet read. |
 | The tests of installed clusters in `e2e/` | Their ports stay reserved until they end. Two could get the same ones. | Not yet read. |

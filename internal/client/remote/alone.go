@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -253,6 +254,9 @@ func (r Route) askNode(
 	if err := r.cluster.CallNode(ctx, s, node, method, request, reply); err != nil || !reply.GetAlone() {
 		return nil, err
 	}
+	if seen, watched := ctx.Value(aloneWatch{}).(*atomic.Bool); watched {
+		seen.Store(true)
+	}
 	return api.AskNode.Call(ctx, node, &api.BackupIDs{Protections: protections})
 }
 
@@ -261,6 +265,14 @@ func beyond(protections, known []*api.Protection) []*api.Protection {
 	return slices.DeleteFunc(slices.Clone(protections), func(p *api.Protection) bool {
 		return slices.ContainsFunc(known, func(k *api.Protection) bool { return proto.Equal(p, k) })
 	})
+}
+
+type aloneWatch struct{}
+
+// WatchAlone returns a flag that is set once an answer to a call under the returned context is given alone.
+func WatchAlone(ctx context.Context) (context.Context, *atomic.Bool) {
+	seen := new(atomic.Bool)
+	return context.WithValue(ctx, aloneWatch{}, seen), seen
 }
 
 // mayBeAhead reports whether the cell knows of anything that a node of its twin has not told of.

@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -140,6 +142,52 @@ func TestR16_AHomeOnOldDisksConfirmsNoRepeatedCommitThatItIsStillFetching(t *tes
 				slow.Store(false)
 				c.Start(east)
 				require.NoError(t, home.WriteTar(t.Context(), io.Discard, saved.ID, client.ReadOptions{}, nil))
+			})
+		})
+	}
+}
+
+// The test above passes as long as the backfill is the quicker. Here that copies no pack, and no key before the repeat asks for it.
+func TestR16_AHomeOnOldDisksFetchesARepeatedCommitAheadOfItsBackfill(t *testing.T) {
+	for name, size := range map[string]int{"small": 9 << 10, "large": 2 << 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				east := s.Site(0)
+				images := s.CopyDisks(east)
+				s.Steer(func(h *nodetest.HeldCall) error {
+					sent, _ := h.Request.(*catalog.Command)
+					if slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil }) {
+						_ = h.Send()
+						return vault.Errorf(vault.Unknown, "the reply was lost")
+					}
+					return h.Send()
+				})
+				var saved *client.BackupResult
+				home, answer := s.Client("east"), make(chan error, 1)
+				go func() {
+					var err error
+					saved, err = home.Backup(t.Context(), nodetest.Noise(1, size), client.BackupOptions{Source: "laptop"})
+					answer <- err
+				}()
+				s.Await("the twin has decided", func() bool { return s.HasLogged(s.Site(1)[0]) })
+				s.PutBack(east, images)
+				require.Empty(t, answer)
+				var fetching atomic.Bool
+				s.Steer(func(h *nodetest.HeldCall) error {
+					if h.Method == "rebuild.fetch" {
+						fetching.Store(true)
+					} else if h.Method == "rebuild.pull" || h.Method == "keys.reveal" && !fetching.Load() {
+						return vault.Errorf(vault.Unavailable, "lost")
+					}
+					return h.Send()
+				})
+				s.Boot(east)
+
+				require.NoError(t, <-answer)
+				s.Halt(s.Machines)
+				s.BootAndSettle(east)
+				require.NoError(t, s.ReadAt("east", saved.ID))
 			})
 		})
 	}

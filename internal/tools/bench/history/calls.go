@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/client/remote"
 )
 
 // hangLimit is far longer than any wait that the manual allows.
@@ -82,6 +83,8 @@ func (r *run) siteName(site int) string { return r.cluster.Config.Map.Sites[site
 func (r *run) list(ctx context.Context, u user, source string) ([]Listed, error) {
 	e := &Event{Verb: verbList, Site: u.site, Source: source}
 	err := r.call(ctx, e, func(ctx context.Context) error {
+		ctx, alone := remote.WatchAlone(ctx)
+		defer func() { e.Alone = alone.Load() }()
 		for row, err := range u.List(ctx, source) {
 			if err != nil {
 				return err

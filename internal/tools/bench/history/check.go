@@ -74,8 +74,9 @@ func Check(events []*Event) *Result {
 	for _, e := range events {
 		c.file(e)
 	}
+	cleanups := slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return e.Verb != verbGC || e.Answer != done })
 	for _, l := range c.lives {
-		l.expires = c.earliestExpiry(l)
+		l.expires, l.cleanups = c.earliestExpiry(l), cleanups
 		c.checkReads(l)
 		c.checkOrder(l)
 		c.checkSourceHolds(l)

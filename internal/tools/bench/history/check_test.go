@@ -41,6 +41,8 @@ func script(t *testing.T, text string) (events []*Event) {
 				e.LastRead = span
 			case "wipe":
 				e.LosesLog, e.LostAt, e.ID = true, e.Start, vault.BackupID{}
+			case "apart":
+				e.Alone = true
 			case "amid":
 				e.Amid = true
 			case "off":
@@ -161,6 +163,34 @@ func TestTheCheckExcusesNoListingOfWhatOneLogLacks(t *testing.T) {
 		"0-1 backup done; 2-3 redact unknown; 4-5 list done twin copy; 6-9 fault done wipe twin; 10-11 list done twin committed",
 	} {
 		require.NotEmpty(t, Check(script(t, text)).Violations, text)
+	}
+}
+
+func TestARowReturnsOrStaysAtTheTwinOnlyForAReason(t *testing.T) {
+	for _, removed := range []string{"0-1 backup done; 2-3 erase unknown; ", "0-1 backup done keep=2; "} {
+		for text, right := range map[string]bool{
+			"10-11 list done twin; 12-15 fault done wipe twin; 13-14 list done twin alone":                           true,
+			"4-12 fault done wipe twin; 10-11 list done twin; 13-14 list done twin unconfirmed":                      true,
+			"4-9 fault done wipe twin; 10-11 list done twin; 13-14 list done twin unconfirmed":                       false,
+			"4-9 fault done wipe twin; 10-11 list done twin; 13-14 list done twin alone":                             false,
+			"4-5 list done twin; 6-9 fault done wipe twin; 10-11 list done twin; 13-14 list done twin unconfirmed":   false,
+			"10-11 list done twin; 12-15 fault done wipe; 16-17 list done twin unconfirmed":                          false,
+			"10-11 list done twin apart; 12-13 list done twin alone":                                                 true,
+			"10-11 list done twin apart; 12-13 list done twin unconfirmed":                                           false,
+			"10-11 list done twin; 12-13 list done twin alone":                                                       false,
+			"8-9 list done twin; 10-11 list done twin apart; 12-13 list done twin alone":                             false,
+			"10-13 list done twin; 12-14 list done twin alone":                                                       true,
+			"10-11 list done; 12-13 gc done; 14-15 list done twin unconfirmed":                                       false,
+			"10-11 list done; 12-13 gc done; 14-15 list done twin alone":                                             false,
+			"4-9 fault done wipe twin; 10-11 list done; 12-13 gc done; 14-15 list done twin unconfirmed":             false,
+			"10-11 list done; 12-15 gc done; 14-16 list done twin unconfirmed":                                       true,
+			"10-11 list done; 9-13 gc done; 14-15 list done twin unconfirmed":                                        true,
+			"10-11 list done; 12-13 gc unavailable; 14-15 list done twin unconfirmed":                                true,
+			"10-11 list done; 12-13 gc done; 14-19 fault done wipe twin; 15-16 list done twin alone":                 true,
+			"10-11 list done; 12-13 gc done; 14-19 fault done wipe twin elsewhere; 15-16 list done twin unconfirmed": false,
+		} {
+			require.Equal(t, right, len(Check(script(t, removed+text)).Violations) == 0, removed+text)
+		}
 	}
 }
 

@@ -44,8 +44,9 @@ type state struct {
 	shownAtHome bool
 	// swapping means that the removal is a redaction, whose copy the twin lists in its place.
 	swapping bool
-	// dropped means that the twin has left it out of a listing since it was gone.
-	dropped bool
+	// dropped is the start of the last listing in which the twin has left it out since it was gone, and forgotten of
+	// the last that it did not give alone. They are 0 if there is none.
+	dropped, forgotten time.Duration
 	// undecided means that the twin lost a removal which the home had not heard of.
 	undecided bool
 	// refused means that such a removal was refused in the end, and so cannot be made again.
@@ -76,6 +77,8 @@ type life struct {
 	holds  []string
 	// losses are the faults in which its cell lost its log.
 	losses []*Event
+	// cleanups are the calls of gc that have finished.
+	cleanups []*Event
 	// original is set for a redacted copy, whose backup stands for the redaction.
 	original *life
 	// expires is the earliest that it may expire.
@@ -252,26 +255,49 @@ func (l *life) missing(e *Event, s *state) bool {
 	if s.phase == removing {
 		return s.swapping && e.Verb == verbList && e.Site != l.home
 	}
-	s.dropped = s.dropped || s.phase == gone && e.Verb == verbList && e.Site == otherSite(l.home)
+	if s.phase == gone && e.Verb == verbList && e.Site == otherSite(l.home) {
+		if s.dropped = max(s.dropped, e.Start, 1); !e.Alone && !slices.ContainsFunc(e.Listed, func(row Listed) bool { return row.Alone }) {
+			s.forgotten = max(s.forgotten, e.Start, 1)
+		}
+	}
 	return s.phase != live
 }
 
 // leaving says whether the twin may have removed the backup, and not know that the home has. It forgets that only with its log.
 // But from the listing of a twin that is alone, a client drops what it hears from the home to be gone, and the next may not hear that.
 func (l *life) leaving(e *Event, row Listed, s *state) bool {
-	if s.dropped && !row.Alone && !l.twinLostLogBy(e.End) {
+	omitted := s.dropped
+	if row.Alone {
+		omitted = s.forgotten
+	}
+	if omitted > 0 && !l.twinLostLog(omitted, e.End) {
 		return false
 	}
 	return e.Site != l.home && !s.swapping && (s.phase == removing || s.phase == gone && e.Start < l.erased())
 }
 
-// lostLogBy says whether its cell lost a log between the backup's start and a time.
-func (l *life) lostLogBy(end time.Duration) bool {
-	return slices.ContainsFunc(l.losses, func(loss *Event) bool { return l.backup.Start < loss.End && loss.Start < end })
+// overdue says whether the twin must have heard of the removal before a listing began: an earlier one had left
+// the backup out, and a gc, which tells the twin, has run since. Either site may forget that with its log.
+func (l *life) overdue(e *Event) bool {
+	cleaned := time.Duration(-1)
+	for _, gc := range l.cleanups {
+		if gc.End < e.Start {
+			cleaned = max(cleaned, gc.Start)
+		}
+	}
+	return l.backup.Answer == done && slices.ContainsFunc(l.events, func(list *Event) bool {
+		return list.Verb == verbList && l.backup.End < list.Start && list.End < cleaned && !l.shows(list) &&
+			!slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.overlaps(list.Start, e.End) })
+	})
 }
 
-func (l *life) twinLostLogBy(end time.Duration) bool {
-	return slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.Site != l.home && l.backup.Start < loss.End && loss.Start < end })
+// lostLogBy says whether its cell lost a log between the backup's start and a time.
+func (l *life) lostLogBy(end time.Duration) bool {
+	return slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.overlaps(l.backup.Start, end) })
+}
+
+func (l *life) twinLostLog(start, end time.Duration) bool {
+	return slices.ContainsFunc(l.losses, func(loss *Event) bool { return loss.Site != l.home && loss.overlaps(start, end) })
 }
 
 // lasted says whether the backup was confirmed in the end, or may have been removed before anyone saw that.
@@ -293,7 +319,7 @@ func (l *life) mayBeOneSided(e *Event, s *state) bool {
 		return atTwin || l.original == nil
 	case live: // the twin is told before the client is, but may lose that
 		told := l.backup.Answer == done && l.backup.End < e.Start
-		return atHome || !told || l.twinLostLogBy(e.End)
+		return atHome || !told || l.twinLostLog(l.backup.Start, e.End)
 	default:
 		return atHome && s.phase == removing
 	}
@@ -322,11 +348,11 @@ func (l *life) listing(e *Event) step {
 	}
 	row := e.Listed[at]
 	holds := l.bits(row.Holds...)
-	policyLock := l.showsPolicyLock(e, row)
+	policyLock, overdue := l.showsPolicyLock(e, row), row.Unconfirmed && l.overdue(e)
 	return func(s *state) bool {
 		if row.Unconfirmed {
 			s.shownAtHome = s.shownAtHome || s.phase == offered && e.Site == l.home && !row.Alone
-			return l.mayBeOneSided(e, s) || l.leaving(e, row, s)
+			return l.mayBeOneSided(e, s) || !overdue && l.leaving(e, row, s)
 		}
 		if policyLock {
 			s.lockEnds = max(s.lockEnds, l.backup.Start+sevenYears)

@@ -1,4 +1,4 @@
-// Package history checks Lockvault's promises from outside. It knows only the public
+// Package history checks Lockvault's promises from outside. It goes by the public
 // client and the manual: it records every request and answer while faults strike, and
 // judges the record alone. No verdict on safety depends on how fast anything ran.
 package history
@@ -119,6 +119,8 @@ type Event struct {
 	// LastRead is when a restore was last asked for bytes, and gave some.
 	LastRead time.Duration `json:"last_read,omitzero"`
 	Listed   []Listed      `json:"listed,omitzero"`
+	// Alone means that some cell gave its part of a listing alone, which an empty one would not show.
+	Alone bool `json:"alone,omitzero"`
 
 	// What names a fault, a demand or a case's state, and Blows the steps of a fault.
 	What  string   `json:"what,omitzero"`
@@ -134,6 +136,8 @@ type Event struct {
 }
 
 const everyCell = -1
+
+func (e *Event) overlaps(start, end time.Duration) bool { return start < e.End && e.Start < end }
 
 // mayAct says whether a request was not refused.
 func (e *Event) mayAct() bool { return e.Answer == done || e.Answer == unknown || e.Answer == hung }
