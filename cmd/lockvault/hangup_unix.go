@@ -30,8 +30,9 @@ type hangUpWatch struct {
 	own chan os.Signal
 	// leaders lead the sessions of writers that can have no witness. The loss of their terminal stands for a hang-up.
 	leaders []int
-	unseen  bool   // the pipe's writer is in no census
-	before  census // the last one that is known to be from before a hang-up
+	killed  []func() bool // tell whether those writers have died of one
+	unseen  bool          // the pipe's writer is in no census
+	before  census        // the last one that is known to be from before a hang-up
 	err     error
 }
 
@@ -57,6 +58,7 @@ func (a *app) watchHangUps(command bool) func() error {
 		}
 		if w.witnesses[group] == nil {
 			w.watchTerminal(writer)
+			w.killed = append(w.killed, watchDeath(writer))
 		}
 	}
 	if w.unseen || slices.Contains(slices.Collect(maps.Values(w.witnesses)), nil) {
@@ -97,6 +99,8 @@ func (w *hangUpWatch) look() (census, error) {
 	now := w.census()
 	switch {
 	case w.err != nil:
+	case slices.ContainsFunc(w.killed, func(killed func() bool) bool { return killed() }):
+		w.err = errHungUp
 	case !w.struck():
 		w.before = now
 	case !w.before.immune || w.census() != w.before:

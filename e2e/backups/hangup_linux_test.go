@@ -114,6 +114,23 @@ func TestR17_AHangUpNeverCutsADumpShort(t *testing.T) {
 	}
 }
 
+// The job has no terminal to lose, and no witness can join a group in another session.
+func TestR17_AHangUpThatKillsAWriterInAnotherSessionFailsTheBackup(t *testing.T) {
+	t.Parallel()
+	var major, minor int
+	must(fmt.Sscanf(string(must(os.ReadFile("/proc/sys/kernel/osrelease"))), "%d.%d", &major, &minor))
+	if major*100+minor < 615 {
+		t.Skip("this kernel does not keep the status of another's child")
+	}
+	c := e2e.StartCluster(t)
+	for script, size := range map[string]int{hangingUp: 0, hangingUp + ` | (trap "" HUP; cat)`: 0, `sh -c '` + fill + `; echo'`: wholeDump} {
+		j := startJob(t, c, nil, `trap : HUP; `+script+` | setsid -w `+reporting)
+		j.await("exited")
+		_ = j.Wait() // the backup's verdict is what it saved
+		require.Equal(t, size, j.saved(), script)
+	}
+}
+
 func TestAJobUnderNohupOutlivesHangUps(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)
