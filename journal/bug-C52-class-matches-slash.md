@@ -8,6 +8,6 @@ Fixed. No class matches the `/` between two names, in an exclusion or in `find`.
 
 **Fix.** `tree.MatchGlob` takes the `/` out of each class first. Backups now record `rules` 2, and a rollback reads an earlier backup's patterns as its own program did, so it spares what that left out.
 
-**Tests.** `FuzzAClassMatchesWhatItDidButNeverASlash`, and three more cases in `TestAPatternLeavesOutOnlyWhatItNames`.
+**Tests.** `FuzzAClassMatchesWhatItDidButNeverASlash`, and three more cases in `TestAPatternLeavesOutOnlyWhatItNames`. Both fail without the fix.
 
 **Cost.** A backup with such a pattern may grow, by the files that it was missing.

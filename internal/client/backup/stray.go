@@ -28,6 +28,7 @@ const (
 type strayRead struct {
 	reader       io.Reader
 	source, name string
+	told         bool // a stream of its source has failed for it
 	*filling
 }
 
@@ -43,7 +44,7 @@ type filling struct {
 // strays belongs to the process, since the next try may use another Client.
 var strays struct {
 	sync.Mutex
-	reads []strayRead
+	reads []*strayRead
 }
 
 // abandon ends a failed job's use of its stream, which is being read.
@@ -56,7 +57,7 @@ func (j *Job) abandon(reader io.Reader, f *filling) {
 	case <-time.After(strayPatience):
 		strays.Lock()
 		defer strays.Unlock()
-		strays.reads = append(strays.reads[max(0, len(strays.reads)+1-maxStrays):], strayRead{reader, j.Source, j.StreamName, f})
+		strays.reads = append(strays.reads[max(0, len(strays.reads)+1-maxStrays):], &strayRead{reader: reader, source: j.Source, name: j.StreamName, filling: f})
 	}
 }
 
@@ -72,20 +73,24 @@ func oneWay(reader io.Reader) bool {
 	return false
 }
 
-// checkStrays comes before and after a stream. Another reader under the same names may wrap the same data.
+// checkStrays comes before and after a stream. Another reader for the same source may wrap the same data.
+// One under another name may as well be other data, so the Read is still held against a later try under its own.
 func (j *Job) checkStrays(reader io.Reader) (err error) {
 	strays.Lock()
 	defer strays.Unlock()
-	strays.reads = slices.DeleteFunc(strays.reads, func(s strayRead) (over bool) {
+	strays.reads = slices.DeleteFunc(strays.reads, func(s *strayRead) bool {
 		same := reflect.ValueOf(reader).Comparable() && s.reader == reader
-		if !same && (s.source != j.Source || s.name != j.StreamName || oneWay(reader)) {
+		renamed := !same && s.name != j.StreamName
+		if !same && (s.source != j.Source || renamed && s.told || oneWay(reader)) {
 			return false
 		}
-		if over = s.over.Load(); over && s.latest > 0 || !over && same {
+		over := s.over.Load()
+		if over && s.latest > 0 || !over && same {
+			s.told = s.told || over
 			err = vault.Errorf(vault.Failed, "no backup was made: a Read of %s went on after an earlier backup had failed, "+
-				"and may have taken some of its bytes: open or rewind the stream, and try again", j.StreamName)
+				"and may have taken some of its bytes: open or rewind the stream, and try again", s.name)
 		}
-		return over
+		return over && (!renamed || s.latest == 0)
 	})
 	return err
 }
