@@ -245,3 +245,18 @@ func TestR17_OnlyACommandThatSucceedsIsCommitted(t *testing.T) {
 		g.requireNoTrace()
 	}
 }
+
+func TestR17_AVolumeThatHasOnlyItsLostAndFoundLeftIsRefused(t *testing.T) {
+	for _, name := range []string{"early", "lost+found/#12", "records"} {
+		g, dir := newGateway(t, 1024), t.TempDir()
+		writeFiles(t, dir, map[string]string{"etc/a": "1"})
+		require.NoError(t, os.MkdirAll(dir+"/data/lost+found", 0o700))
+		backUp := func() error { _, err := g.disk(&meddler{}, dir+"/data", dir+"/etc"); return err }
+		require.NoError(t, backUp())
+		require.NoError(t, backUp(), "it has lost nothing")
+		writeFiles(t, dir+"/data", map[string]string{name: "2"})
+		require.NoError(t, backUp())
+		require.NoError(t, os.Remove(dir+"/data/"+name))
+		require.ErrorContains(t, backUp(), dir+"/data is empty", name)
+	}
+}

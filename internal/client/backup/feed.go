@@ -13,8 +13,9 @@ import (
 // visit takes the walk's next node.
 func (p *pipeline) visit(n *source.Node) error {
 	old := p.parent.find(n.Path)
-	if p.markUncovered(n); p.wasEmptied(n) {
-		return turnedEmpty(p.Tree.Locate(n.Path), "is a disk not mounted?")
+	p.markUncovered(n)
+	if path, found := p.emptied(n); found {
+		return turnedEmpty(p.Tree.Locate(path), "is a disk not mounted?")
 	}
 	if p.review != nil {
 		p.review.Place(n, old)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // missedDuring returns what a backup names, if a script runs between its folders "a" and "z".
@@ -98,6 +99,14 @@ func TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed(t *testing.T) {
 			require.Equal(t, want, missedDuring(t, top, script, paths...), "%s: %s", how, script)
 		}
 	}
+}
+
+// A container sees two folders of this mount as two volumes, so its mv copies the file and deletes it.
+func TestKnownBug_C55_AFileIsMovedBetweenMountsThatAreOneHere(t *testing.T) {
+	dir := t.TempDir()
+	writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/sub/scan": "333"})
+	missed := missedDuring(t, dir, "cp -a z/sub/scan a; rm z/sub/scan", dir)
+	knowntest.Expect(t, missed == "a/scan", "a file that is moved during a backup is saved or named")
 }
 
 // The name at the top is listed first, and comes last in the tree.

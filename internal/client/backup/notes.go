@@ -143,10 +143,19 @@ func (r *run) markUncovered(n *source.Node) {
 	}
 }
 
-// wasEmptied reports whether a named folder has lost all that the parent had in it, and no missing mount accounts for that.
-func (r *run) wasEmptied(n *source.Node) bool {
-	return n.Deserted && n.Err == nil && !r.AllowEmpty && r.parent.hadContents(n.Path) &&
-		(r.review == nil || !r.review.LacksMount(n.Path, r.parent.coverage.GetMounts()))
+// emptied returns a named folder that has lost all that the parent had in it, if no missing mount accounts for that.
+// What the parent had after a lost+found shows only once the walk has come to that.
+func (r *run) emptied(n *source.Node) (path string, found bool) {
+	switch path, found = n.Path, n.Deserted && n.Err == nil; {
+	case n.Formatted && n.Err == nil:
+		r.parent.lostAndFound = tree.Join(path, source.LostAndFound)
+		found = r.parent.next != nil && r.parent.next.Path != r.parent.lostAndFound
+	case path != "" && path == r.parent.lostAndFound:
+		path, _ = tree.Split(path)
+		found = true
+	}
+	return path, found && !r.AllowEmpty && r.parent.hadContents(path) &&
+		(r.review == nil || !r.review.LacksMount(path, r.parent.coverage.GetMounts()))
 }
 
 // finishReview counts what the walk has missed, and notes in the manifest all that the backup lacks.

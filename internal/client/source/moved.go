@@ -146,13 +146,43 @@ func (l *walkLog) add(n *Node, vanished bool) {
 }
 
 // recheck looks again at each folder, and searches those that have changed for what was missed.
+// A file can elude a search as it did the walk, so there is another if a folder changes while it is searched.
 func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
-	var changed []string
 	l.leftBy = map[zone]time.Time{}
-	path, rest := "", string(l.paths)
-	for _, was := range l.folders {
-		if ctx.Err() != nil {
+	told := map[string]bool{}
+	for looks := range maxLooks {
+		changed := l.findChanged(ctx, d, looks == 0, missed)
+		if len(changed) == 0 {
 			return
+		}
+		if looks == 0 {
+			slices.Sort(l.met)
+		}
+		l.mounts = readMounts()
+		for _, f := range changed {
+			d.anyChild(ctx, &Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
+				if d.places[n.Path] == nil && !told[n.Path] && l.wasMissed(ctx, d, in, n, time.Time{}) {
+					told[n.Path] = true
+					missed(n.Path, errMoved)
+				}
+				return false
+			})
+		}
+		if !slices.ContainsFunc(changed, func(f openFolder) bool {
+			n, was := Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}, l.folders[f.index]
+			return was.recent || d.restat(&n) != nil || l.describe(&n).changed != was.changed
+		}) {
+			return
+		}
+	}
+}
+
+// findChanged returns the folders that may have changed since they were last looked at, and notes their times.
+func (l *walkLog) findChanged(ctx context.Context, d *Disk, first bool, missed func(path string, why error)) (changed []openFolder) {
+	path, rest, began := "", string(l.paths), time.Now()
+	for i, was := range l.folders {
+		if ctx.Err() != nil {
+			return nil
 		}
 		shared, length := binary.Uvarint([]byte(rest[:min(len(rest), binary.MaxVarintLen32)]))
 		var name string
@@ -162,27 +192,22 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 		there := d.restat(&n) == nil && n.Kind == tree.Dir
 		switch now := l.describe(&n); {
 		case there && now.device != was.device && was.lacking:
-			missed(path, errCovered)
+			if first {
+				missed(path, errCovered)
+			}
+			continue
 		case !there || now.key != was.key:
-			l.noteChange(d, path, was)
 		case now.changed != was.changed || was.recent:
-			changed = append(changed, path)
+			changed = append(changed, openFolder{path, i})
+			l.folders[i].changed, l.folders[i].recent = now.changed, !Settled(&n.Entry).Before(began)
+		default:
+			continue
+		}
+		if first {
 			l.noteChange(d, path, was)
 		}
 	}
-	if len(changed) == 0 {
-		return
-	}
-	slices.Sort(l.met)
-	l.mounts = readMounts()
-	for _, path := range changed {
-		d.anyChild(ctx, &Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
-			if d.places[n.Path] == nil && l.wasMissed(ctx, d, in, n, time.Time{}) {
-				missed(n.Path, errMoved)
-			}
-			return false
-		})
-	}
+	return changed
 }
 
 // noteChange takes a folder that something may have left before the walk saw it.

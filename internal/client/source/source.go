@@ -38,6 +38,8 @@ type Node struct {
 	Mappable bool
 	// Deserted marks a folder that the caller named, and that holds nothing, or only an unfinished restore.
 	Deserted bool
+	// Formatted marks a named folder that holds only an empty LostAndFound besides, as a new volume does.
+	Formatted bool
 	// ListingBytes is about what a folder's names take in memory while it is walked.
 	ListingBytes int
 

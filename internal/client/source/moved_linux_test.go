@@ -1,0 +1,60 @@
+package source
+
+import (
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+)
+
+// afterListing is called between the listing of a folder and the look at its entries.
+type afterListing func()
+
+func (f afterListing) TagName() string        { f(); return "" }
+func (afterListing) MayBe([]byte, int64) bool { return false }
+func (afterListing) Is(io.Reader) bool        { return false }
+func (afterListing) IsTag(io.Reader) bool     { return false }
+
+// missedAfter returns what a review names, if a file is renamed just after each of the first listings of its folder.
+func missedAfter(t *testing.T, renames int) (missed []string, name string) {
+	dir := t.TempDir()
+	name = dir + "/job"
+	require.NoError(t, os.WriteFile(name, nil, 0o644))
+	var n Node
+	require.NoError(t, statNamed(name, &n))
+	time.Sleep(time.Until(Settled(&n.Entry)) + fineTick) // it is older than the backup
+	d, err := OpenDisk([]string{dir}, Filter{})
+	require.NoError(t, err)
+	defer d.Close()
+	var mu sync.Mutex
+	d.Secrets = afterListing(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if strings.Count(name[len(dir):], "+") < renames {
+			require.NoError(t, os.Rename(name, name+"+"))
+			name += "+"
+		}
+	})
+	r := d.Review()
+	require.NoError(t, Walk(t.Context(), d, func(n *Node) error { r.Add(n); return nil }))
+	r.Finish(t.Context(), nil, 1000, func(path string, _ error) { missed = append(missed, path) })
+	return missed, name
+}
+
+func TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed(t *testing.T) {
+	for _, renames := range []int{1, 2, maxLooks} {
+		missed, name := missedAfter(t, renames)
+		require.Equal(t, []string{name}, missed)
+	}
+}
+
+func TestKnownBug_C80_AFileIsRenamedAtEveryLook(t *testing.T) {
+	missed, _ := missedAfter(t, 200)
+	knowntest.Expect(t, len(missed) > 0, "a file that is renamed during a backup is saved or named")
+}
