@@ -6,13 +6,13 @@ Fixed. Every 4 KiB of an archive end where tar expects more, and a file that is 
 
 **Cause.** The fix of [C57](bug-C57-killed-tar-reads-as-whole.md) took a write to a file to be all or nothing. The kernel stops one at the end of any page, and a full disk has no room for the text that spoils the archive.
 
-**Fix.** `snapshot/tar.go` pads an entry's `comment` record until no page ends between its records and its header, or with the entry. That holds for any output, so it covers `| cat > FILE` on a full disk too.
+**Fix.** `snapshot/tar.go` pads an entry's `comment` record until no page ends between its records and its header, or with the entry. That holds for any output, so it covers `| cat > FILE` on a full disk too. Pages are counted from the start of a file that the archive is added to.
 A write can fail at other lengths, as under `ulimit -f`. The restore is alive then, and truncates the file to inside the last records or bytes.
 
-**Tests.** `TestAnArchiveThatEndsWithAPageNeverReadsAsWhole` and `TestAnArchiveThatMeetsAFileSizeLimitNeverReadsAsWhole`.
+**Tests.** `TestAnArchiveThatEndsWithAPageNeverReadsAsWhole`, `TestAnArchiveThatIsAddedToAFileNeverReadsAsWholeWhereAPageEnds` and `TestAnArchiveThatMeetsAFileSizeLimitNeverReadsAsWhole`.
 
 **Cost.** About one entry in four takes 0.5 to 2 KiB more.
 
-**Not covered.** An archive of less than 1 KiB, and a kill while the archive is added to a file whose length was no multiple of 4 KiB.
+**Limits.** An archive of no bytes reads as an empty one, as the manual says. GNU tar refused each that was cut within its first KiB, from 1 byte on, so those break no promise.
 
 **Not taken.** Writing the first header last. That fails for a file that is opened to append, and for a reader that follows the file.

@@ -29,7 +29,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
   lockvault restore latest /home/ana --source laptop-ana --path Documents/thesis.tex --overwrite
   lockvault restore 3fa9 /var/lib/records --site west --critical
   lockvault restore latest /srv/share --source files-1 --at '2027-01-04 18:00' --delete --dry-run
-  lockvault restore 3fa9 --tar | ssh spare tar -xpf - --acls --xattrs -C /srv`,
+  lockvault restore 3fa9 --tar | ssh spare "tar -xpf - --acls --xattrs --xattrs-include='*' -C /srv"`,
 		Args: func(command *cobra.Command, args []string) error {
 			if slices.Contains(options.Paths, "") { // an unset variable, most likely
 				return errors.New(`--path is empty: leave it out to restore everything`)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // headersOf reads an archive, which must be whole.
@@ -70,6 +71,22 @@ func TestTheCopiesOfACLsInAnOlderBackupAreNotRestored(t *testing.T) {
 	require.NoError(t, c.WriteTar(t.Context(), &out, id, client.ReadOptions{}, nil))
 	require.NotContains(t, out.String(), "SGI_ACL")
 	require.NoError(t, c.Diff(t.Context(), id, g.save(plain), func(change client.Change) error { return fmt.Errorf("%q differs", change.Old.Path) }))
+}
+
+func TestAnArchiveNamesTheAccountsInACLs(t *testing.T) {
+	g := newGateways(t)
+	g.madeOf("").AclAccounts = []*api.Account{{Id: 77, Name: []byte("ana")}, {Group: true, Id: 77, Name: []byte("ward 3")}, {Id: 78, Name: []byte("12")}}
+	record := g.file("record", nil)
+	record.Xattrs = []tree.Xattr{{Name: tree.AccessACL, Value: "\x02\x00\x00\x00" +
+		"\x02\x00\x06\x00\x4d\x00\x00\x00" + "\x02\x00\x04\x00\x4e\x00\x00\x00" + "\x08\x00\x04\x00\x4d\x00\x00\x00"}}
+	for id, want := range map[client.BackupID]string{
+		g.save(record): "user:ana:rw-:77\nuser:78:r--\ngroup:ward\\0403:r--:77\n",
+		g.save(folder("etc", 0o755), g.file("etc/passwd", nil), record): "user:77:rw-\nuser:78:r--\ngroup:77:r--\n",
+	} {
+		var out bytes.Buffer
+		require.NoError(t, g.client("").WriteTar(t.Context(), &out, id, client.ReadOptions{}, nil))
+		require.Equal(t, want, headersOf(t, &out)["./record"].PAXRecords["SCHILY.acl.access"])
+	}
 }
 
 func TestDiffTakesAHoleForZeros(t *testing.T) {

@@ -39,11 +39,8 @@ type owners struct {
 
 func newOwners(s *snapshot.Snapshot, selection snapshot.Selection, numeric bool) *owners {
 	return &owners{
-		numeric: numeric,
-		ownAccounts: sync.OnceValue(func() bool {
-			accounts, err := s.Select("/etc/passwd")
-			return err == nil && selection.Contains(accounts[0])
-		}),
+		numeric:     numeric,
+		ownAccounts: sync.OnceValue(func() bool { return s.HasAccounts(selection) }),
 		named: sync.OnceValue(func() map[account]string {
 			names := map[account]string{}
 			for _, a := range s.Manifest.GetCoverage().GetAclAccounts() {

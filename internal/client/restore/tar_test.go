@@ -101,6 +101,23 @@ func TestAnArchiveThatEndsWithAPageNeverReadsAsWhole(t *testing.T) {
 	}
 }
 
+func TestAnArchiveThatIsAddedToAFileNeverReadsAsWholeWhereAPageEnds(t *testing.T) {
+	g := newGateways(t)
+	id, name := g.save(filesOfManySizes(g)...), t.TempDir()+"/t.tar"
+	for _, before := range []int{1, 512, 3000, 10240} {
+		require.NoError(t, os.WriteFile(name, make([]byte, before), 0o600))
+		out, err := os.OpenFile(name, os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(g.client("").WriteTar(t.Context(), out, id, client.ReadOptions{}, nil), out.Close()))
+		whole, err := os.ReadFile(name)
+		require.NoError(t, err)
+		for cut := before/4096*4096 + 4096; cut < 256<<10; cut += 4096 {
+			_, err := readAsTar(whole[before:cut])
+			require.NotErrorIs(t, err, io.EOF, "after %d bytes, cut at %d", before, cut)
+		}
+	}
+}
+
 // A limit on the size of files stops a write anywhere. It holds for a whole process, so the test runs in its own.
 func TestAnArchiveThatMeetsAFileSizeLimitNeverReadsAsWhole(t *testing.T) {
 	const alone = "LOCKVAULT_TEST_ALONE"

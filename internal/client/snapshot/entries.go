@@ -72,6 +72,12 @@ func withoutACLCopies(e *tree.Entry) *tree.Entry {
 	return &without
 }
 
+// HasAccounts reports whether a selection has the backup's list of accounts, as that of a whole system does.
+func (s *Snapshot) HasAccounts(selection Selection) bool {
+	accounts, err := s.Select("/etc/passwd")
+	return err == nil && selection.Contains(accounts[0])
+}
+
 // Contains reports whether a path is selected.
 func (s Selection) Contains(name string) bool {
 	at, found := slices.BinarySearchFunc(s, name, tree.Compare)

@@ -48,10 +48,10 @@ var tarFailure = fmt.Appendf(nil, "%-1024s", "The restore failed, so this archiv
 // WriteTar writes the selection, and the folders that lead to it, as a POSIX (pax) archive. The archive gets its end
 // marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
-	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress}
+	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress, accounts: s.aclNames(selection)}
 	file, isFile := out.(*os.File)
 	if isFile {
-		w.piped = waitsForReader(file)
+		w.piped, w.start = waitsForReader(file), startIn(file)
 	}
 	w.archive = tar.NewWriter(&w.pending)
 	buffer := make([]byte, tarBufferBytes)
@@ -93,11 +93,14 @@ type tarWriter struct {
 	archive *tar.Writer // writes to pending
 	pending bytes.Buffer
 	out     io.Writer
-	piped   bool // a long write may rest anywhere
+	piped   bool  // a long write may rest anywhere
+	start   int64 // see startIn
 	sent    int64
 	// bodies holds where those start and end in the archive that are not all sent.
 	bodies [][2]int64
 	shown  int64 // the last byte of the last body that is all sent
+
+	accounts func(group bool, id uint32) string
 
 	trimmed      int // entries that lack attributes
 	firstTrimmed string
@@ -110,7 +113,7 @@ func (w *tarWriter) begin(e *tree.Entry) error {
 	if err := cmp.Or(w.archive.Flush(), w.passOn()); err != nil {
 		return err
 	}
-	header := tarHeader(e)
+	header := tarHeader(e, w.accounts)
 	if trim(header, e.Xattrs) {
 		w.trimmed, w.firstTrimmed = w.trimmed+1, cmp.Or(w.firstTrimmed, strings.Clone(cmp.Or(e.Path, ".")))
 	}
@@ -137,13 +140,22 @@ func (w *tarWriter) writeHeader(header *tar.Header) error {
 		}
 		own := w.written() - tarBlockBytes
 		end := w.written() + (header.Size+tarBlockBytes-1)/tarBlockBytes*tarBlockBytes
-		if end%pageBytes != 0 && (own%pageBytes != 0 || own == 0) {
+		if (w.start+end)%pageBytes != 0 && ((w.start+own)%pageBytes != 0 || own == 0) {
 			return nil
 		}
 		w.pending.Truncate(before)
 		w.archive = tar.NewWriter(&w.pending)
 		header.PAXRecords["comment"] += strings.Repeat("-", tarBlockBytes)
 	}
+}
+
+// startIn returns the length of a file that an archive is added to. It is rounded up, since tar ignores a part of a block.
+func startIn(file *os.File) int64 {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return 0
+	}
+	return (info.Size() + tarBlockBytes - 1) / tarBlockBytes * tarBlockBytes
 }
 
 func (w *tarWriter) written() int64 { return w.sent + int64(w.pending.Len()) }
@@ -242,7 +254,18 @@ func tarName(e *tree.Entry) string {
 	return "./" + e.Path
 }
 
-func tarHeader(e *tree.Entry) *tar.Header {
+// aclNames returns the names of the accounts in ACLs. There are none if the list of accounts comes back too: the numbers then hold.
+func (s *Snapshot) aclNames(selection Selection) func(group bool, id uint32) string {
+	names := map[bool]map[uint32]string{false: {}, true: {}}
+	if accounts := s.Manifest.GetCoverage().GetAclAccounts(); len(accounts) > 0 && !s.HasAccounts(selection) {
+		for _, a := range accounts {
+			names[a.Group][a.Id] = string(a.Name)
+		}
+	}
+	return func(group bool, id uint32) string { return names[group][id] }
+}
+
+func tarHeader(e *tree.Entry, accounts func(group bool, id uint32) string) *tar.Header {
 	header := &tar.Header{
 		Format: tar.FormatPAX, Typeflag: tarTypes[e.Kind], Name: tarName(e), Linkname: e.Target, Size: e.Size,
 		Mode: int64(e.Mode), Uid: int(e.UID), Gid: int(e.GID), Uname: e.User, Gname: e.Group, ModTime: e.ModTime,
@@ -257,7 +280,7 @@ func tarHeader(e *tree.Entry) *tar.Header {
 	for _, xattr := range e.Xattrs {
 		header.PAXRecords[tarKey(xattr)] = xattr.Value
 		if key := tarACLKeys[xattr.Name]; key != "" {
-			if text, ok := tree.ACLText(xattr.Value); ok {
+			if text, ok := tree.NamedACLText(xattr.Value, accounts); ok {
 				header.PAXRecords[key] = text
 			}
 		}

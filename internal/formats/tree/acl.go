@@ -2,8 +2,10 @@ package tree
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // The extended attributes that Linux keeps ACLs in.
@@ -33,6 +35,11 @@ var aclTags = map[uint16]string{0x01: "user", aclNamedUser: "user", 0x04: "group
 
 // ACLText turns an ACL into lines such as "user:77:r--", and reports whether it was well formed.
 func ACLText(value string) (text string, ok bool) {
+	return NamedACLText(value, func(bool, uint32) string { return "" })
+}
+
+// NamedACLText has lines such as "user:ana:r--:77" for the accounts that have a name.
+func NamedACLText(value string, nameOf func(group bool, id uint32) string) (text string, ok bool) {
 	if len(value)%aclEntryBytes != len(aclVersion) || value[:len(aclVersion)] != aclVersion {
 		return "", false
 	}
@@ -43,12 +50,28 @@ func ACLText(value string) (text string, ok bool) {
 			return "", false
 		}
 		lines = append(append(lines, aclTags[tag]...), ':')
-		if tag == aclNamedUser || tag == aclNamedGroup {
-			lines = strconv.AppendUint(lines, uint64(binary.LittleEndian.Uint32(entry[4:])), 10)
+		var account, after string
+		if id := binary.LittleEndian.Uint32(entry[4:]); tag == aclNamedUser || tag == aclNamedGroup {
+			account = strconv.FormatUint(uint64(id), 10)
+			if name := nameOf(tag == aclNamedGroup, id); strings.Trim(name, "0123456789") != "" { // or it would read as a number
+				account, after = quoteInACL(name), ":"+account
+			}
 		}
-		lines = append(lines, ':', "-r"[entry[2]>>2&1], "-w"[entry[2]>>1&1], "-x"[entry[2]&1], '\n')
+		lines = fmt.Appendf(lines, "%s:%c%c%c%s\n", account, "-r"[entry[2]>>2&1], "-w"[entry[2]>>1&1], "-x"[entry[2]&1], after)
 	}
 	return string(lines), true
+}
+
+func quoteInACL(name string) string {
+	var quoted []byte
+	for _, c := range []byte(name) {
+		if c <= ' ' || strings.IndexByte(`:,#\`, c) >= 0 {
+			quoted = fmt.Appendf(quoted, `\%03o`, c)
+		} else {
+			quoted = append(quoted, c)
+		}
+	}
+	return string(quoted)
 }
 
 // RenumberACL replaces the number of each user and group that an ACL names.
