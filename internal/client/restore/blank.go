@@ -4,12 +4,14 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+
+	"github.com/lockvault/lockvault/internal/client/source"
 )
 
 // ErrNotEmpty refuses a destination that holds somebody's files.
 var ErrNotEmpty = errors.New("the destination is not empty: use --overwrite to restore over what is there")
 
-const lostAndFound = "lost+found"
+const lostAndFound = source.LostAndFound
 
 // systemFolders are what systems and file servers put at the top of every new volume.
 var systemFolders = []string{

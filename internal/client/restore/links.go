@@ -60,7 +60,8 @@ func (all *inodes) find(key tree.LinkKey, on *volume) (_ *inode, later bool) {
 func (s *stager) contentOf(n *node) (tree.Content, error) {
 	key, linked, err := s.snapshot.LinkKey(n.entry)
 	if linked {
-		if n.inode, n.later = s.inodes.find(key, n.volume); !n.later && s.adoptPlaced(n, key) {
+		n.home = s.homeOf(key, n.volume)
+		if n.inode, n.later = s.inodes.find(key, n.home); !n.later && s.adoptPlaced(n, key) {
 			s.inodes.unmade.Delete(n.inode.name)
 			n.inode.made, n.later = nil, true
 		}
@@ -69,6 +70,25 @@ func (s *stager) contentOf(n *node) (tree.Content, error) {
 		}
 	}
 	return n.entry.Content, err
+}
+
+// homeOf returns the volume that makes an inode for a name on some volume. In a second round, one quota project may have many.
+func (s *stager) homeOf(key tree.LinkKey, on *volume) *volume {
+	if !s.repeating {
+		return on
+	}
+	hash := hashInode(key, nil)
+	for _, home := range s.homes[hash] {
+		pair := [2]*volume{home, on}
+		if _, tried := s.linkable[pair]; !tried {
+			s.linkable[pair] = home == on || s.linksTo(home, on)
+		}
+		if s.linkable[pair] {
+			return home
+		}
+	}
+	s.homes[hash] = append(s.homes[hash], on)
+	return on
 }
 
 // await waits for an inode's first name, which is in an earlier batch, or earlier in this one.
@@ -103,7 +123,7 @@ func (s *stager) share(n *node) {
 
 // linkIn makes a further name. If the inode may have no more, it takes the one that was only for making them.
 func (n *node) linkIn(folder handle) error {
-	links := n.volume.links.handle
+	links := n.home.links.handle
 	err := links.link(n.inode.name, folder, n.name)
 	if errors.Is(err, syscall.EMLINK) && links.renameToFree(n.inode.name, folder, n.name) == nil {
 		return nil

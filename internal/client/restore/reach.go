@@ -78,8 +78,11 @@ func (r *reach) spares(path string, isFolder bool) bool {
 
 // sparesFolder reports whether a folder that stands at an entry's path keeps its own metadata. A backup has an entry, without
 // attributes, for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
+// Where a mount hid the folder, it has that mount's top.
 func (j *job) sparesFolder(e *tree.Entry, found status, self *target) (bool, error) {
-	if !j.Overwrite || !j.reach.spares(e.Path, true) {
+	above, _ := tree.Split(e.Path)
+	hidden := e.ChangeTime.Equal(tree.MountPoint) && !found.mounted && e.Path != "" && j.selection.Contains(above)
+	if !j.Overwrite || !hidden && !j.reach.spares(e.Path, true) {
 		return false, nil
 	}
 	leftOut := slices.ContainsFunc(j.snapshot.Manifest.GetCoverage().GetLeftOut(), func(path []byte) bool { return string(path) == e.Path })

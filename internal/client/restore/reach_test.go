@@ -73,6 +73,24 @@ func TestDeleteSparesAFolderThatAnOlderBackupListedWithoutItsKey(t *testing.T) {
 	require.Equal(t, []string{"delete bob/new", "miss ana/docs", "miss eve/todo", "spare ana/" + docs + "/" + file, "spare ana/docs", "spare eve/todo"}, told)
 }
 
+func TestDeleteSparesAFolderThatAMountHidFromTheBackup(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.madeOf("/srv")
+	mask, logs := folder("home", 0o500), folder("log", 0o755)
+	mask.ChangeTime, logs.ChangeTime = tree.MountPoint, tree.MountPoint
+	id := g.save(mask, logs, folder("log/app", 0o755))
+	write(t, dest, map[string]string{"home/ana/thesis": "", "log/app/old": "", "new": ""})
+	mode := statOf(t, dest+"/home").Mode
+	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"delete new", "spare home", "spare log"}, told)
+	require.Equal(t, mode, statOf(t, dest+"/home").Mode)
+
+	told, err = g.rollBack(t, id, dest, client.RestoreOptions{Delete: true, ReadOptions: client.ReadOptions{Paths: []string{"log"}}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"delete log/app/old"}, told)
+}
+
 func TestDeleteGoesByWhatARedactedCopyStillRecords(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
 	// The top is among the paths only to say where it is: the root's entry is implied.

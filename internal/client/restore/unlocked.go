@@ -61,7 +61,7 @@ func (t *trail) writeSlip(found status, next *trail) {
 	}
 	t.dropSlip()
 	if file, err := t.staging.createFile(t.slipName(), false); err == nil {
-		_, _ = file.writeAt([]byte(text), 0), file.close()
+		_, _, _ = file.writeAt([]byte(text), 0), file.sync(), file.close() // or a power cut may keep only the new mode
 	}
 }
 

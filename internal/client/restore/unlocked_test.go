@@ -6,12 +6,17 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/client/restore"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestAResumeLocksTheFoldersThatAKillLeftUnlocked(t *testing.T) {
@@ -77,4 +82,59 @@ func TestAResumeLocksTheFoldersThatAKillLeftUnlocked(t *testing.T) {
 		require.Equal(t, 1, unlocked)
 		resumes(t, []string{image}, client.RestoreOptions{}, want)
 	})
+}
+
+func TestASlipIsOnTheDiskWhileItsFolderIsUnlocked(t *testing.T) {
+	dirtyPages := func(path string) uint64 {
+		file, err := os.Open(path)
+		require.NoError(t, err)
+		defer file.Close()
+		var pages unix.Cachestat_t
+		if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
+			t.Skip("this kernel does not count dirty pages:", err)
+		}
+		return pages.Dirty
+	}
+	g, dest, probe := newGateways(t), t.TempDir(), t.TempDir()+"/synced"
+	require.NoError(t, exec.CommandContext(t.Context(), "dd", "if=/dev/zero", "of="+probe, "count=1", "conv=fsync").Run())
+	if os.Geteuid() == 0 || dirtyPages(probe) > 0 {
+		t.Skip("root unlocks no folder, and memory has no clean pages")
+	}
+	t.Cleanup(func() { _ = os.Chmod(dest+"/a", 0o700) })
+	var dirty []uint64
+	defer func(was func()) { *restore.BeforeRelocking = was }(*restore.BeforeRelocking)
+	*restore.BeforeRelocking = func() {
+		slips, _ := filepath.Glob(dest + "/*/*.unlocked-*")
+		for _, slip := range slips {
+			dirty = append(dirty, dirtyPages(slip))
+		}
+	}
+	_, err := g.client("").Restore(t.Context(), g.save(folder("a", 0o555)), dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{0}, slices.Compact(dirty))
+}
+
+// The slips have gone with the hidden folder, whose removal needs a destination that is unlocked.
+func TestKnownBug_C73_AKillAtTheVeryEndLeavesTheDestinationUnlocked(t *testing.T) {
+	if os.Geteuid() == 0 {
+		t.Skip("root unlocks no folder")
+	}
+	g, dest, image := newGateways(t), t.TempDir(), t.TempDir()
+	t.Cleanup(func() { _, _ = os.Chmod(dest, 0o700), os.Chmod(image, 0o700) })
+	write(t, dest, map[string]string{"f": "mine"})
+	require.NoError(t, os.Chmod(dest, 0o555))
+	defer func(was func()) { *restore.BeforeRelocking = was }(*restore.BeforeRelocking)
+	copyOnce := sync.OnceFunc(func() { require.NoError(t, exec.CommandContext(t.Context(), "/bin/cp", "-a", dest+"/.", image).Run()) })
+	*restore.BeforeRelocking = func() {
+		if len(restore.Staged(dest)) == 0 {
+			copyOnce()
+		}
+	}
+	id := g.save(g.file("f", []byte("f")))
+	for _, into := range []string{dest, image} {
+		_, err := g.client("").Restore(t.Context(), id, into, client.RestoreOptions{Overwrite: true, ReadOptions: client.ReadOptions{Paths: []string{"f"}}})
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 0o555, statOf(t, dest).Mode&0o777)
+	knowntest.Expect(t, statOf(t, image).Mode&0o777 == 0o555, "after a kill, the same command leaves what an unbroken restore does")
 }

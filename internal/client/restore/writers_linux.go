@@ -21,7 +21,7 @@ func (w *writers) has(in handle, name string) bool {
 		return false
 	}
 	defer func() { _ = file.close() }() // which gives the lease back
-	if file.syncsWhole() {
+	if file.syncsWhole() || file.isOn(unix.OVERLAYFS_SUPER_MAGIC) {
 		_, err = unix.FcntlInt(uintptr(file.fd), unix.F_SETLEASE, unix.F_RDLCK)
 		return errors.Is(err, unix.EAGAIN)
 	}

@@ -1,0 +1,109 @@
+//go:build linux
+
+package restore_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/client/restore"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+)
+
+const (
+	mountXFS     = `truncate -s 300M image; mkfs.xfs -q image; mkdir disk; mount -o loop image disk; `
+	mountOverlay = `mkdir -p disk/lower disk/upper disk/work dest; mount -t overlay overlay -o lowerdir=disk/lower,upperdir=disk/upper,workdir=disk/work dest`
+	makeProject  = `mkdir -p disk/ana/a disk/ana/b; xfs_io -c "chproj -R 42" -c "chattr -D +P" disk/ana`
+)
+
+// mounted returns a new folder in which a script has mounted "dest", "disk" or "thin".
+func mounted(t *testing.T, script string) string {
+	dir := t.TempDir()
+	t.Cleanup(func() {
+		for _, name := range []string{"dest", "disk", "thin"} {
+			_ = syscall.Unmount(dir+"/"+name, syscall.MNT_DETACH)
+		}
+	})
+	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", `test $(id -u) = 0; cd "$0"; `+script, dir).CombinedOutput(); err != nil {
+		t.Skipf("this needs root, loop devices and the file systems' tools: %s", output)
+	}
+	return dir
+}
+
+func (g *gateways) links(paths ...string) (entries []tree.Entry) {
+	e := g.file("", []byte("shared"))
+	for _, path := range paths {
+		e.Path, e.Linked, e.Inode = path, true, 7
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+func TestHardLinksInAQuotaProjectStayJoined(t *testing.T) {
+	g, dest := newGateways(t), mounted(t, mountXFS+makeProject+`; mkdir disk/bob; xfs_io -c "chproj 43" -c "chattr +P" disk/bob`)+"/disk"
+	id := g.save(append(g.links("ana/a/f", "ana/b/f", "bob/f"), folder("ana", 0o755), folder("ana/a", 0o755), folder("ana/b", 0o755), folder("bob", 0o755))...)
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"ana": "/", "ana/a": "/", "ana/a/f": "shared", "ana/b": "/", "ana/b/f": "shared", "bob": "/", "bob/f": "shared"}, contents(t, dest))
+	require.Equal(t, statOf(t, dest+"/ana/a/f").Ino, statOf(t, dest+"/ana/b/f").Ino)
+}
+
+// XFS lets a project's file have a name outside all projects, but not the other way round.
+func TestKnownBug_C81_AHardLinkLeadsOutOfAQuotaProject(t *testing.T) {
+	g, dest := newGateways(t), mounted(t, mountXFS+makeProject)+"/disk"
+	_, err := g.client("").Restore(t.Context(), g.save(append(g.links("ana/f", "f"), folder("ana", 0o755))...), dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	knowntest.Expect(t, statOf(t, dest+"/ana/f").Ino == statOf(t, dest+"/f").Ino, "hard links come back")
+}
+
+// What a kill in a second round leaves is made by hand: a mark in the staging, and a staging at the marked place.
+func TestAResumeRemovesTheHiddenFoldersOfASecondRound(t *testing.T) {
+	g, dest, options := newGateways(t), t.TempDir(), client.RestoreOptions{Overwrite: true}
+	id := g.save(folder("ana", 0o755), folder("ana/a", 0o755), g.file("ana/a/f", []byte("saved")))
+	write(t, dest, map[string]string{"ana/a/f": "later"})
+	ctx, interrupt := context.WithCancel(t.Context())
+	after(t, restore.AfterRename, 1, interrupt)
+	_, err := g.client("").Restore(ctx, id, dest, options)
+	require.ErrorIs(t, err, context.Canceled)
+	stagings, err := filepath.Glob(dest + "/" + tree.StagingMark + "*")
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(stagings[0]+"/ana/a", 0o700))
+	write(t, dest+"/ana/a/"+filepath.Base(stagings[0]), map[string]string{"old": "replaced"})
+
+	_, err = g.client("").Restore(t.Context(), id, dest, options)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"ana": "/", "ana/a": "/", "ana/a/f": "saved"}, contents(t, dest))
+}
+
+func TestAFolderThatWasDeletedFromAnOverlayGetsItsTimeBack(t *testing.T) {
+	g, dest := newGateways(t), mounted(t, mountXFS+`mkdir -p disk/lower/a/d; `+mountOverlay+`; rmdir dest/a/d`)+"/dest"
+	_, err := g.client("").Restore(t.Context(), g.save(folder("a", 0o755), folder("a/d", 0o755)), dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	require.Equal(t, savedTime.UnixNano(), statOf(t, dest+"/a/d").Mtim.Nano())
+}
+
+// The disk has room for the volume's own records and the first files. The rest fail only as they are written back.
+func TestAWriteThatFailsUnderAnOverlayFailsTheRestore(t *testing.T) {
+	g, dest := newGateways(t), mounted(t, `mkdir thin disk; mount -t tmpfs -o size=16M thin thin; truncate -s 100M thin/image
+		mkfs.ext4 -q -b 4096 -J size=4,location=2M -N 1000 thin/image; fallocate -l 12M thin/image; mount -o loop thin/image disk; `+mountOverlay)+"/dest"
+	var entries []tree.Entry
+	for i := range 200 {
+		entries = append(entries, g.file(fmt.Sprint("a", i), nil))
+	}
+	large := g.file("", random(1, 200<<10))
+	for i := range 150 {
+		large.Path = fmt.Sprint("z", i)
+		entries = append(entries, large)
+	}
+	_, err := g.client("").Restore(t.Context(), g.save(entries...), dest, client.RestoreOptions{})
+	require.Error(t, err)
+}

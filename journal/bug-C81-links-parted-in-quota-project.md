@@ -1,0 +1,15 @@
+# C81: A restore parted hard links inside a quota project
+
+Partly fixed. Names in one project stay joined, but one that lies outside it comes back as a file of its own.
+
+**How it showed.** Found by a tester of the client. `restore --overwrite` over an XFS project made two files of two names in different subfolders, with exit 0.
+
+**Cause.** Each folder that refuses a rename gets a staging of its own, and links were made only within one staging.
+
+**Fix.** `homeOf` in `restore/links.go` makes a further name from the first one's staging, if a trial link between the two succeeds. That asks nothing of the reason for the refusal, so it holds for encrypted folders too.
+
+**Open.** A name outside the project is made first, of a file that belongs to no project, and XFS refuses to link that into one. Both names have the right bytes.
+
+**Tests.** `TestHardLinksInAQuotaProjectStayJoined` and `TestKnownBug_C81_AHardLinkLeadsOutOfAQuotaProject`. Both need root.
+
+**Cost.** One trial link for each such pair of folders.
