@@ -252,10 +252,34 @@ func TestACachedParentIsNotReadAndNotReliedOn(t *testing.T) {
 	g.requireFiles(f.data)
 }
 
-func TestR17_LossesAreNamedAndMarked(t *testing.T) {
+// shrinking lists only its first file from the second time on.
+type shrinking struct {
+	*folder
+	listed atomic.Bool
+}
+
+func (s *shrinking) ReadDir(string) ([]source.FileInfo, error) {
+	if s.listed.Swap(true) {
+		return s.infos[:1], nil
+	}
+	return s.infos, nil
+}
+
+func TestR17_AFileThatAnFSListsAndDeniesIsNamed(t *testing.T) {
 	g, f := newGateway(t, 1024), newFolder(4, 100)
 	f.fail = map[string]error{"file-000001": fs.ErrNotExist}
 	result, err := g.tryFolder(f)
+	require.NoError(t, err)
+	require.Equal(t, Counts{Files: 3, Folders: 1, LogicalBytes: 300, Unreadable: 1}, result.Counts)
+	require.True(t, g.backups[0].incomplete)
+}
+
+func TestR17_LossesAreNamedAndMarked(t *testing.T) {
+	g, f := newGateway(t, 1024), newFolder(4, 100)
+	f.fail = map[string]error{"file-000001": fs.ErrNotExist}
+	first := g.job()
+	first.Tree = source.Virtual(&shrinking{folder: f})
+	result, err := Run(t.Context(), first)
 	require.NoError(t, err)
 	require.Equal(t, Counts{Files: 3, Folders: 1, LogicalBytes: 300, Vanished: 1}, result.Counts)
 	require.False(t, g.backups[0].incomplete)

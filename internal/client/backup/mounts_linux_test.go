@@ -293,3 +293,21 @@ func TestAFileInAReadOnlyOverlayIsReadEachTime(t *testing.T) {
 		require.NotEmpty(t, g.opened(merged, false))
 	}
 }
+
+func TestR17_AMissingMountOfOneFileIsNamed(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"volume/db": "records", "app/db": "", "app/other": "1"})
+	require.NoError(t, unix.Mount(dir+"/volume/db", dir+"/app/db", "", unix.MS_BIND, ""))
+	for range 2 {
+		require.Empty(t, g.paths(source.Filter{}, nil, dir+"/app"))
+	}
+	require.NoError(t, unix.Unmount(dir+"/app/db", unix.MNT_DETACH))
+	for range 2 {
+		require.Equal(t, []string{"unreadable " + dir + "/app/db"}, g.paths(source.Filter{}, nil, dir+"/app"))
+	}
+	require.Empty(t, g.paths(source.Filter{}, func(job *Job, _ *source.Disk) { job.AllowEmpty = true }, dir+"/app"))
+	require.Empty(t, g.paths(source.Filter{}, nil, dir+"/app"))
+}

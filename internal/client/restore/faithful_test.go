@@ -9,6 +9,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -87,6 +88,15 @@ func TestAnArchiveNamesTheAccountsInACLs(t *testing.T) {
 		require.NoError(t, g.client("").WriteTar(t.Context(), &out, id, client.ReadOptions{}, nil))
 		require.Equal(t, want, headersOf(t, &out)["./record"].PAXRecords["SCHILY.acl.access"])
 	}
+}
+
+func TestATimeThatTheVolumeCannotHoldIsCounted(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	e := g.file("f", nil)
+	e.ModTime = time.Date(1800, 1, 1, 0, 0, 0, 0, time.UTC)
+	result, err := g.client("").Restore(t.Context(), g.save(e), dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, statOf(t, dest+"/f").Mtim.Sec != e.ModTime.Unix(), result.Attributes.Count == 1)
 }
 
 func TestDiffTakesAHoleForZeros(t *testing.T) {

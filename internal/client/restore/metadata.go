@@ -2,7 +2,10 @@ package restore
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -54,6 +57,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 		keep(t.self.removeXattrs(func(name string) bool { return xattrIndex(e, name) < 0 }))
 	}
 	keep(t.setModTime(e.ModTime))
+	keep(t.checkModTime(e.ModTime))
 	for _, xattr := range xattrs {
 		if xattr.Name != tree.AccessACL {
 			keep(t.setXattr(xattr))
@@ -73,6 +77,17 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	}
 	if refused != nil {
 		j.fallShort(&j.result.Attributes, e, refused)
+	}
+	return nil
+}
+
+// checkModTime finds a time that the system has brought into its volume's range, which it does without an error.
+func (t target) checkModTime(modified time.Time) error {
+	if seconds := modified.Unix(); seconds >= 0 && seconds <= math.MaxInt32 {
+		return nil
+	}
+	if found, err := t.in.stat(t.name); err == nil && found.modified.Sub(modified).Abs() > 2*time.Second {
+		return fmt.Errorf("the volume cannot hold the time %s", modified.UTC().Format(time.DateTime))
 	}
 	return nil
 }

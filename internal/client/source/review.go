@@ -85,7 +85,7 @@ func (r *Review) Add(n *Node) {
 		r.entered = r.entered[:len(r.entered)-1]
 	}
 	d := r.disk
-	if len(r.sought) > 0 && n.Kind == tree.Dir {
+	if len(r.sought) > 0 && (n.Kind == tree.Dir || n.mounted) {
 		r.recognize(d.realPath(n.Path))
 	}
 	if len(r.summed.unsolved) > 0 && n.Kind == tree.Dir && n.empty && n.mount == 0 {
@@ -100,6 +100,9 @@ func (r *Review) Add(n *Node) {
 		}
 	} else if n.mount != 0 || errors.Is(n.Err, ErrMountGone) {
 		r.enter(n.Path, d.realPath(n.Path), n.mount)
+	} else if n.mounted && n.Kind == tree.File {
+		point := d.realPath(n.Path)
+		r.enter(n.Path, point, mountIdentity(d.mounts[point]))
 	}
 	if len(r.entered) > 0 && (n.Kind != tree.Dir || n.Err != nil) {
 		tally := r.mounts[r.entered[len(r.entered)-1].point]

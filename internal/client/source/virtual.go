@@ -48,7 +48,7 @@ func (virtual) Root() (Node, error)       { return ImpliedFolder(""), nil }
 func (v virtual) List(dir *Node) (Listing, error) {
 	infos, err := v.files.ReadDir(dir.Path)
 	if err != nil {
-		return nil, virtualError(err)
+		return nil, v.explain(dir.Path, err)
 	}
 	if byName := func(a, b FileInfo) int { return strings.Compare(a.Name, b.Name) }; !slices.IsSortedFunc(infos, byName) {
 		infos = slices.Clone(infos)
@@ -61,18 +61,30 @@ func (v virtual) List(dir *Node) (Listing, error) {
 func (v virtual) Open(file *Node) (File, error) {
 	reader, err := v.files.Open(file.Path)
 	if err != nil {
-		return nil, virtualError(err)
+		return nil, v.explain(file.Path, err)
 	}
 	return virtualFile{reader}, nil
 }
 
 func (v virtual) Reopen(file *Node) (File, error) { return v.Open(file) }
 
-func virtualError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
+// explain counts a path as deleted only if its folder no longer lists it.
+func (v virtual) explain(path string, err error) error {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if path == "" {
 		return ErrVanished
 	}
-	return err
+	dir, name := tree.Split(path)
+	infos, err := v.files.ReadDir(dir)
+	if err != nil {
+		return v.explain(dir, err)
+	}
+	if slices.ContainsFunc(infos, func(info FileInfo) bool { return info.Name == name }) {
+		return errStillListed
+	}
+	return ErrVanished
 }
 
 type virtualListing struct {
