@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -24,24 +23,26 @@ import (
 // mountExFAT returns a volume that folds case and has private folders, as a Mac's does.
 // The kernel caches each spelling apart, until remount.
 func mountExFAT(t *testing.T) (dir string, remount func()) {
-	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	script := `which mount.exfat-fuse >/dev/null && truncate -s 20M $1 && mkfs.exfat $1 >/dev/null && losetup -f --show $1`
-	device, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", image).Output()
-	if err != nil {
-		t.Skip("this needs root, exfatprogs and exfat-fuse")
-	}
-	loop := strings.TrimSpace(string(device))
-	t.Cleanup(func() { assert.NoError(t, exec.Command("losetup", "-d", loop).Run()) })
-	mount := func() error {
+	dir = t.TempDir()
+	var loop string
+	mount := func(makeImage string) error {
+		device, err := exec.CommandContext(t.Context(), "sh", "-c", makeImage+` && losetup -f --show $1`, "sh", filepath.Join(t.TempDir(), "image"), loop).Output()
+		if err != nil {
+			return err
+		}
+		attached := strings.TrimSpace(string(device))
+		t.Cleanup(func() { assert.NoError(t, exec.Command("losetup", "-d", attached).Run()) })
+		loop = attached
 		return exec.CommandContext(t.Context(), "mount.exfat-fuse", "-o", "umask=077", loop, dir).Run()
 	}
-	if mount() != nil {
-		t.Skip("this user may not mount")
+	if mount(`which mount.exfat-fuse >/dev/null && truncate -s 20M $1 && mkfs.exfat $1 >/dev/null`) != nil {
+		t.Skip("this needs root, exfatprogs and exfat-fuse")
 	}
 	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	// It mounts a copy. Any mount namespace that was made meanwhile keeps the first alive, and the same device would get its cache back.
 	return dir, func() {
 		require.NoError(t, syscall.Unmount(dir, 0))
-		require.Eventually(t, func() bool { return mount() == nil }, time.Minute, 10*time.Millisecond)
+		require.NoError(t, mount(`cp --sparse=always $2 $1`))
 	}
 }
 
