@@ -243,7 +243,7 @@ func (h handle) closeTop() {
 // steady keeps a folder open until it is closed: to hold its lock, or because its name may cease to lead to it.
 func (h handle) steady() (_ handle, err error) {
 	if h.pooled != nil {
-		h.fd, err = h.pool.pin(h.pooled)
+		h.fd, err = h.pool.take(h.pooled)
 		h.pooled = nil
 	}
 	return h, err

@@ -83,6 +83,16 @@ func (p *pool) pin(f *pooled) (fd int, err error) {
 
 func (f *pooled) unpin() { f.uses.Add(-1) }
 
+// take gives a folder's descriptor away. It stays pinned, and no longer takes up one of the pool's places.
+func (p *pool) take(f *pooled) (fd int, err error) {
+	if fd, err = p.pin(f); err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.open.Remove(f.place)
+	}
+	return fd, err
+}
+
 // drop closes a folder, unless a call is using it. It may be opened again.
 func (p *pool) drop(f *pooled) error {
 	p.mu.Lock()
