@@ -1,6 +1,6 @@
 # T29: After a state disk was mounted again, erasures failed while `status` said "Healthy"
 
-Fixed. The node opens its high-water mark by its path and writes it again every 5 seconds, and `status` shows that write's error.
+Fixed. Every 5 seconds a node writes its high-water mark and looks at its path. `status` shows a failure, and the node starts again if another file is there.
 
 **Who found it.** A tester of the fix of [T25](bug-T25-failing-state-folders.md).
 
@@ -8,6 +8,8 @@ Fixed. The node opens its high-water mark by its path and writes it again every 
 
 **Cause.** The mark kept its descriptor on the dead mount. `status` went by another file, which was opened afresh.
 
-**Test.** `TestAMarkMovesToTheFileThatHasItsPath`.
+**Test.** `TestAMarkTellsAFailingDiskFromOneThatIsMountedAgain`.
 
-**Cost.** None: this write takes the place of the other.
+**Cost.** One restart.
+
+**Failed attempt.** Moving the descriptor to the new file gave [D65](bug-D65-late-mount-lost-its-marks.md).

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // A node whose disk hangs still answers pings, and whoever waits for it would wait for good. So it ends, and counts as down.
@@ -34,7 +35,12 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 	}
 	if n.mark != nil {
 		var stateFault atomic.Pointer[error]
-		pulses[n.stateDir()] = func() { stateFault.Store(new(n.mark.Rewrite())) }
+		pulses[n.stateDir()] = func() {
+			err := n.mark.Check()
+			if stateFault.Store(&err); errors.Is(err, highwater.ErrReplaced) {
+				n.abandon(err) // all that is kept there must be read afresh
+			}
+		}
 		n.reporters = append(n.reporters, func(report *api.NodeReport) {
 			if err := *stateFault.Load(); err != nil {
 				report.Problems = append(report.Problems, "It cannot write its state folder, so it confirms no erasure: "+err.Error())

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io/fs"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/tools/disktest"
@@ -120,19 +122,37 @@ func TestR16_NoReleaseTakesALaterOnesMarkForARottenOne(t *testing.T) {
 	require.ErrorContains(t, err, "not known to this release")
 }
 
-func TestAMarkMovesToTheFileThatHasItsPath(t *testing.T) {
-	disk := vfs.NewMem()
-	mark, err := Open(disk, "state")
-	require.NoError(t, err)
-	require.NoError(t, mark.Raise(Level{Committed: 9}))
-	require.NoError(t, disk.RemoveAll("state"))
-	require.Error(t, mark.Rewrite(), "the disk is not mounted")
-	require.NoError(t, disk.MkdirAll("state", 0o700))
-	require.NoError(t, mark.Rewrite())
-	require.NoError(t, mark.Raise(Level{Removed: 2}))
-	require.NoError(t, mark.Close())
+// mountable is a disk that can be exchanged under its open files.
+type mountable struct{ vfs.FS }
 
-	mark, err = Open(disk, "state")
-	require.NoError(t, err)
-	require.Equal(t, Level{Committed: 9, Removed: 2}, mark.Value())
+func TestR16_AMarkTellsOfAnotherAtItsPathAndLeavesThatAlone(t *testing.T) {
+	late := disktest.New()
+	require.NoError(t, open(t, late).Raise(Level{Removed: 7}))
+	disk := &mountable{disktest.New()}
+	m := open(t, disk)
+	require.NoError(t, m.Check())
+
+	disk.FS = disktest.New()
+	require.ErrorIs(t, m.Check(), fs.ErrNotExist)
+	disk.FS = late
+	require.ErrorIs(t, m.Check(), ErrReplaced)
+	require.Equal(t, Level{Removed: 7}, open(t, late).Value())
+}
+
+func TestAMarkTellsAFailingDiskFromOneThatIsMountedAgain(t *testing.T) {
+	stored, failures := disktest.New(), 0
+	disk := &mountable{errorfs.Wrap(stored, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && failures > 0 {
+			failures--
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))}
+	m := open(t, disk)
+	failures = 1
+	require.NoError(t, m.Check(), "a failure that passes")
+	failures = 100
+	require.ErrorIs(t, m.Check(), errorfs.ErrInjected)
+	disk.FS = stored
+	require.ErrorIs(t, m.Check(), ErrReplaced)
 }
