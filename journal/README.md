@@ -169,7 +169,12 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D56 | [A passing error at a start let repair destroy a node's pieces of a missing chunk](bug-D56-repair-beside-an-unread-file.md) | Fixed |
 | D57 | [Packs that a cell had copied raised no mark, so a replacement dropped their last copies](bug-D57-copied-packs-raised-no-mark.md) | Fixed |
 | D58 | [A restarted node that had missed a lock's marking let a rival life pass for current](bug-D58-unmarked-node-trusted-a-rival.md) | Fixed |
-| D59 | [After a rebuild on emptied machines, a cell's older disks pass for whole](bug-D59-older-disks-outcount-new-marks.md) | Partly fixed |
+| D59 | [After a rebuild on emptied machines, a cell's older disks pass for whole](bug-D59-older-disks-outcount-new-marks.md) | Fixed |
+| D60 | [A node that had stopped for good started again](bug-D60-retired-node-started-again.md) | Fixed |
+| D61 | [Read errors that passed added up to rot, and a compaction destroyed sound shards](bug-D61-passing-errors-added-up.md) | Fixed |
+| D62 | [Data disks of an abandoned history pass the marks, and hide a lock](bug-D62-abandoned-data-passes-the-marks.md) | Open |
+| D63 | [A config from an abandoned history undid `node replace`](bug-D63-config-undid-a-replacement.md) | Fixed |
+| D65 | [A state disk that was mounted under a running node lost its marks](bug-D65-late-mount-lost-its-marks.md) | Fixed |
 
 ### Two whole copies, and space
 
@@ -212,7 +217,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S35 | [A source far under its quota could not back up while a cell of packs was down](bug-S35-quota-needed-every-cell.md) | Fixed |
 | S36 | [With very small chunks, a source could pass its quota](bug-S36-bound-missed-tree-nodes.md) | Fixed |
 | S37 | [`reinstate` could exit 0 while one site lacked the backup's key](bug-S37-reinstated-key-dropped.md) | Fixed |
-| S38 | [With small chunks, a source far under its quota still needs a cell that is down](bug-S38-loose-bound-needs-the-cell.md) | Open |
+| S38 | [With small chunks, a source far under its quota still needs a cell that is down](bug-S38-loose-bound-needs-the-cell.md) | Partly fixed |
+| S39 | [One failed `stat` had all of a file's shards rebuilt](bug-S39-one-failed-stat.md) | Fixed |
+| S40 | [A full cluster never took its dead space back by itself](bug-S40-full-cell-kept-dead-space.md) | Fixed |
+| S43 | [One host's outage left a cell full for good, with a quarter of its space free](bug-S43-outage-left-cell-full.md) | Fixed |
 
 ### Locks, refusals, erasure, retention and listings
 
@@ -264,8 +272,16 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L44 | [After both sites went back, a client listed policies and quotas from its cache](bug-L44-client-listed-a-lost-map.md) | Fixed |
 | L45 | [A repeated hold that exited 5 undid a later release](bug-L45-repeated-hold-undid-a-release.md) | Fixed |
 | L46 | [A case that two histories had closed could never be exported](bug-L46-case-closed-twice-had-no-export.md) | Fixed |
-| L47 | [A site on old images hides a hold on a source from a client that reaches a few nodes of the twin](bug-L47-old-images-hide-a-sources-hold.md) | Open |
-| L48 | [Images of a parted history hide a lock that the client can see at the twin](bug-L48-parted-history-hides-a-lock.md) | Open |
+| L47 | [A site on old images hides a hold on a source from a client that reaches a few nodes of the twin](bug-L47-old-images-hide-a-sources-hold.md) | Fixed |
+| L48 | [Images of a parted history hide a lock that the client can see at the twin](bug-L48-parted-history-hides-a-lock.md) | Fixed |
+| L49 | [Closing a case wiped nothing, so the chunks of its expired backups stayed on the disks](bug-L49-closing-wiped-nothing.md) | Fixed |
+| L50 | [After a merge had left over 64 policies, none could be set again](bug-L50-too-many-policies-after-a-merge.md) | Fixed |
+| L51 | [A late copy of `accept-old` covered a loss that had shown since](bug-L51-late-accept-old.md) | Fixed |
+| L52 | [`case redact` said that nothing had changed, after it had redacted backups](bug-L52-case-redact-said-nothing-changed.md) | Fixed |
+| L53 | [`case open` exited 5 for a case that was open](bug-L53-open-case-said-not-open.md) | Fixed |
+| L54 | [With several catalog cells, a backup that is dated ahead puts `list` out of order](bug-L54-row-dated-ahead.md) | Open |
+| L55 | [An erasure that was under way at the upgrade exited 1, though the backup was erased](bug-L55-old-client-told-nothing-changed.md) | Fixed |
+| L56 | [`gc --wait` could exit 0 while the twin still listed an expired backup](bug-L56-gc-left-an-expired-row.md) | Fixed |
 
 ### The user's files
 
@@ -324,11 +340,11 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C51 | [An incremental backup parted two hard links](bug-C51-older-link-comes-later.md) | Fixed |
 | C52 | [A pattern with `[!...]` left out files that it did not name](bug-C52-class-matches-slash.md) | Fixed |
 | C53 | [`find --json` printed none of its matches after a failure](bug-C53-json-rows-lost-on-failure.md) | Fixed |
-| C54 | [Every later backup saved another file's bytes](bug-C54-twin-taken-as-unchanged.md) | Fixed |
-| C55 | [A file that moved on an overlay or between bind mounts was missed](bug-C55-move-copies-on-one-device.md) | Fixed |
+| C54 | [Every later backup saved another file's bytes](bug-C54-twin-taken-as-unchanged.md) | Partly fixed |
+| C55 | [A file that moved on an overlay or between bind mounts was missed](bug-C55-move-copies-on-one-device.md) | Partly fixed |
 | C56 | [A new plan restored the backup that another plan had chosen days before](bug-C56-recovery-takes-another-plans-choice.md) | Fixed |
 | C57 | [A killed `restore --tar` left an archive that tar took for whole](bug-C57-killed-tar-reads-as-whole.md) | Fixed |
-| C58 | [The Go package went on reading a stream after `Backup` had returned](bug-C58-read-outlives-backup.md) | Fixed |
+| C58 | [The Go package went on reading a stream after `Backup` had returned](bug-C58-read-outlives-backup.md) | Partly fixed |
 | C59 | [`find '{/a,/b}'` matched nothing](bug-C59-find-choice-with-a-slash.md) | Fixed |
 | C60 | [An absolute path could name another file](bug-C60-absolute-path-taken-as-relative.md) | Fixed |
 | C61 | [`--delete` into a folder that the backup had left out wiped it](bug-C61-delete-into-a-left-out-folder.md) | Fixed |
@@ -343,9 +359,26 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C70 | [A lost terminal committed a cut-off stream from a command after `--`](bug-C70-trapped-hang-up-cuts-dump.md) | Fixed |
 | C71 | [`timeout` did not stop a command's programs](bug-C71-timeout-misses-a-commands-programs.md) | Fixed |
 | C72 | [A plain logout failed a whole dump](bug-C72-logout-fails-a-whole-dump.md) | Fixed |
-| C73 | [A resume left a read-only folder writable](bug-C73-resume-left-folder-unlocked.md) | Fixed |
+| C73 | [A resume left a read-only folder writable](bug-C73-resume-left-folder-unlocked.md) | Partly fixed |
 | C74 | [A resume changed the mode of a placed hard link that had been renamed](bug-C74-resume-changed-renamed-link.md) | Fixed |
 | C75 | [A stopped restore dropped a folder that it could not rehouse](bug-C75-failed-rehousing-dropped-folder.md) | Fixed |
+| C76 | [After a power cut on the source, a write was never backed up](bug-C76-crash-loses-a-writes-times.md) | Fixed |
+| C77 | [Root's backups lacked the attributes that an earlier backup could not see](bug-C77-root-inherits-missing-attributes.md) | Fixed |
+| C78 | [A restore to XFS gave default ACLs to the wrong account](bug-C78-xfs-copy-replaces-acl.md) | Fixed |
+| C79 | [A rollback emptied an encrypted folder that the backup could not read](bug-C79-rollback-wipes-folder-without-key.md) | Fixed |
+| C80 | [A file that was renamed twice was missed with exit 0](bug-C80-file-eludes-second-look.md) | Partly fixed |
+| C81 | [A restore parted hard links inside a quota project](bug-C81-links-parted-in-quota-project.md) | Partly fixed |
+| C82 | [A resume left hidden folders inside a quota project](bug-C82-resume-leaves-hidden-folders.md) | Fixed |
+| C83 | [A blank ext4 disk passed the check for an empty source](bug-C83-lost-and-found-hides-empty-disk.md) | Fixed |
+| C84 | [A rollback emptied a folder that a mount had hidden from the backup](bug-C84-rollback-wipes-hidden-folder.md) | Fixed |
+| C85 | [A folder that was restored into an overlay got the present time](bug-C85-overlay-resets-folder-time.md) | Fixed |
+| C86 | [A restore into an overlay exited 0 though its writes had failed](bug-C86-overlay-hides-failed-writes.md) | Fixed |
+| C87 | [Backups of block snapshots kept one night's half-written file](bug-C87-snapshots-keep-half-written-file.md) | Fixed |
+| C88 | [An archive gave ACLs to the wrong account](bug-C88-tar-acls-by-number.md) | Fixed |
+| C89 | [A missing mount of one file went unnoticed](bug-C89-missing-mount-of-one-file.md) | Fixed |
+| C90 | [A file that an `FS` listed and then denied was dropped without an error](bug-C90-fs-denies-a-listed-file.md) | Fixed |
+| C91 | [A time that the destination cannot hold was changed in silence](bug-C91-time-out-of-range.md) | Fixed |
+| C92 | [A restore of many folders all but stopped where each is synced singly](bug-C92-synced-folders-fill-the-pool.md) | Fixed |
 
 ### Access, and requests from a faulty client
 
@@ -384,6 +417,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | A31 | [A source's searches still grew the audit trail without limit](bug-A31-searches-escape-the-ration.md) | Fixed |
 | A32 | [A copy of the trail stayed without a seal, and later failed `audit verify`](bug-A32-whole-copy-without-a-seal.md) | Fixed |
 | A33 | [`credential revoke --recovery` exited 5 though it had revoked](bug-A33-recovery-revocation-exits-5.md) | Fixed |
+| A34 | [A spent token enrolled a second machine after both sites' data folders went back](bug-A34-spent-token-enrolled-again.md) | Fixed |
+| A35 | [A config that was used only for rehearsals never renewed, nor learnt of a replaced site](bug-A35-config-never-renewed.md) | Fixed |
+| A36 | [`audit verify --since` reported tampering when only the link was cut](bug-A36-false-alarm-of-tampering.md) | Fixed |
+| A37 | [With `--site`, a config never learnt that the site's cell 0 had been replaced](bug-A37-silent-cell-0-never-renewed.md) | Fixed |
 
 ### Partitions, stalls and real size
 
@@ -408,6 +445,8 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | P17 | [A leader handed over although all disks were equally slow](bug-P17-leader-blamed-when-all-are-slow.md) | Fixed |
 | P18 | [A stray map passed for the current one](bug-P18-stray-map-passed-for-current.md) | Fixed |
 | P19 | [One stale node of a lost site stopped every listing at the other](bug-P19-straggler-stopped-listings.md) | Fixed |
+| P20 | [One node's hung disk made commands hang for good](bug-P20-hung-disk-hung-commands.md) | Fixed |
+| P21 | [A hung disk of keys stalled backups, and its node was never demoted](bug-P21-hung-key-disk.md) | Fixed |
 
 ### Status, reports and tests
 
@@ -436,6 +475,13 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | T21 | [`ErasedBytesOverdue` could not fire while cleanup was stalled](bug-T21-overdue-bytes-uncounted.md) | Fixed |
 | T22 | [`cell add` with read-only secrets could be repeated on the same folders](bug-T22-cell-added-twice-on-the-same-folders.md) | Fixed |
 | T23 | [`status` called data unreadable while three running nodes were leaving](bug-T23-leaving-nodes-called-unreadable.md) | Fixed |
+| T24 | [A cell that waited for a host held up audits, cases and previews](bug-T24-half-added-cell-held-up-audits.md) | Fixed |
+| T25 | [State folders that failed stopped erasures, while `status` said "Healthy"](bug-T25-failing-state-folders.md) | Fixed |
+| T26 | [After `cell add`, a full cluster still refused backups](bug-T26-added-cell-left-cluster-full.md) | Fixed |
+| T27 | [`accept-old` exited 0 and left a cell closed that the client's config lacked](bug-T27-accept-old-missed-an-added-cell.md) | Fixed |
+| T29 | [After a state disk was mounted again, erasures failed while `status` said "Healthy"](bug-T29-remounted-state-disk.md) | Fixed |
+| T30 | [A full state disk made `status` say that erasures would fail](bug-T30-full-state-disk.md) | Fixed |
+| T31 | [A test of exFAT failed now and then](bug-T31-remount-keeps-old-cache.md) | Fixed |
 
 ### Broken promises that may have no fix
 

@@ -5,7 +5,7 @@ No limit that the manual admits excuses a `B` promise. Pages are under `docs/`, 
 "Acknowledged" means exit 0, or 7 for a backup.
 
 The verdicts are those of [the recorded check](recorded-check.md), which names the commits. **Held** means that it was tested and no violation was seen; a note says if only a part was.
-**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 115 held, 17 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
+**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 113 held, 19 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
 
 ## The brief
 
@@ -62,14 +62,14 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M15 | A backup that fails is never listed as `committed`, and not at all once its client is told so. | promises 1 | Match listings against failed requests. | held | held |
 | M16 | What one site lists as `committed`, the other lists too, with no gap but for a redaction under way. | promises 5 | A listing at one site that starts after the other showed the ID has it, unless it may have ended. | broken | held. L32 omits a backup only while its erasure is under way |
 | M17 | No change is accepted while the sites are cut apart. | promises 5, README | No backup, lock, hold, release, erasure or redaction that starts and ends within a cut exits 0. | held | held |
-| M18 | `list` gives backups oldest first, without erased, expired and unfinished ones. | cli.md | Check order and membership of every listing. | held | held. Membership; not the order |
+| M18 | `list` gives backups oldest first, without erased, expired and unfinished ones. | cli.md | Check order and membership of every listing. | held | **broken**. Only L54, in the order after a fast clock with several cells |
 | M19 | An `unconfirmed` backup can be restored. | promises, locks | Restore it at the site that lists it. | not checked | **broken**. L42, which is the cost of L32's fix |
-| M20 | A failed dump commits nothing. | promises, backup | A command that exits non-zero or is killed gives exit 1 and no listing. | held | **broken**. Only what is open of C67 |
+| M20 | A failed dump commits nothing. | promises, backup | A command that exits non-zero or is killed gives exit 1 and no listing. | held | **broken**. Only what is open of C58 and C67 |
 | M21 | A source that has turned empty is refused, unless `--allow-empty` is given. | promises, backup | Empty a folder or stream, also after `cell add`; exit 1. | held | held |
-| M22 | A missing mount, a torn or unreadable file, and files missed because they or their folder moved, give exit 7 and are named. | promises, backup | Unmount, rewrite and rename during and between backups. | not checked | held |
+| M22 | A missing mount, a torn or unreadable file, and files missed because they or their folder moved, give exit 7 and are named. | promises, backup | Unmount, rewrite and rename during and between backups. | not checked | **broken**. Only what is open of C55 and C80 |
 | M23 | A backup never inherits data that is known to be lost. | promises, storage | Destroy a chunk at both sites, `check`, back up again, and restore. | not checked | held |
 | M24 | A backup skips the cluster's own configs, secrets, tokens, key shards and data folders, under any name. | promises, backup | Plant them in a source; `ls` lacks them. | not checked | held |
-| M25 | A file is taken as unchanged only if it is; writes through a memory map are saved. | backup | Change content under the same size and time; restore and compare. | not checked | held |
+| M25 | A file is taken as unchanged only if it is; writes through a memory map are saved. | backup | Change content under the same size and time; restore and compare. | not checked | **broken**. Only what is open of C54 |
 | M26 | Each member of a group of small backups has its own key, and one member's trouble never fails another. | architecture | Commit a crowd with over-quota and killed members; the rest exit 0, and erasing one leaves the others. | held | held |
 | M27 | An interrupted backup leaves nothing listed, and run again within 7 days sends only what had not arrived (and at most its last minute's work), unless a `gc`, an erasure or a commit came between. | backup, cleanup | Kill and repeat; compare `new_bytes`, and restore. | held | held. Not the bytes that the repeat sends |
 | M28 | A backup carries on through other nodes when one fails, and does not fail because nodes are slow or still starting while all but two of its cell run at each site. | backup, CHANGELOG | Kill, pause and restart up to two nodes of a cell under backups; none fails. | held | **broken**. Only what is open of L36, for a client that is frozen or cut off |
@@ -87,8 +87,8 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M35 | Nobody can erase a locked backup, let it expire or shorten its lock, and such a request is refused for good. | promises 2, locks | As B4 and B5. | broken | held |
 | M36 | A lock may end late, never early, whatever the clocks say, and its date never goes back. | promises, locks | Time each lock on a monotonic clock; `locked_until` never falls in any listing. | held | held |
 | M37 | A lock normally ends `max-skew` after its date, and a jump of years in the clocks adds none to it. | locks | Erase just after; lock under a ten-year skew and read the date. | held | held |
-| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only L47 and L48, which testers showed |
-| M39 | A hold on a source covers all its backups, future ones included. | promises, locks | Hold, back up with a short `--keep`, erase, redact and clean up; all stay until the release. | broken | **broken**. Only L47, which a tester showed |
+| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only D62, which a developer showed |
+| M39 | A hold on a source covers all its backups, future ones included. | promises, locks | Hold, back up with a short `--keep`, erase, redact and clean up; all stay until the release. | broken | held |
 | M40 | A lock over `max-lock` exits 2, and a `--lock` over `max-source-lock` needs the compliance role. | locks | Ask for each. | held | held |
 | M41 | A backup never expires before its `--keep`, whatever the clocks say, and with no `--keep` and no policy it stays. | promises, retention | Time each backup's life under skew. | held | held |
 | M42 | A backup whose `--keep` has passed expires by itself unless it is locked or held, and `gc --wait` expires what is due. | locks, cleanup | It is gone from both listings afterwards. | held | held |
@@ -116,7 +116,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | ID | Promise | Where | Check from outside | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- | --- |
 | M56 | Wrong bytes are never served, and a file that cannot be restored is absent and named. | promises, restore, storage | Rot shards; hash every file of every restore, whatever its exit. | held | held |
-| M57 | Bytes, holes, modes, owners, times, attributes, ACLs, links, devices and exact names come back. | restore, backup | Compare metadata of source and copy. | not checked | held |
+| M57 | Bytes, holes, modes, owners, times, attributes, ACLs, links, devices and exact names come back. | restore, backup | Compare metadata of source and copy. | not checked | **broken**. Only what is open of C73 and C81 |
 | M58 | A restore that meets an erasure exits 4 and leaves nothing in its folder, but for what `--overwrite` has put in place already. | promises, restore | Look in the folder. | held | held |
 | M59 | Data under repair, or at a site that is slow or stopped, is unavailable (exit 5), never called lost or damaged. | promises, restore, CHANGELOG | No restore or `check` exits 1, and `status` never says `data-lost`, while one site has the data. | broken | held |
 | M60 | Exit 0 from a restore means that the copy is whole and synced. | promises, restore | Compare; trace the syncs. | held | held |
@@ -159,7 +159,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M87 | A node, cell or site can be replaced, and nodes and cells added or removed, under load with no loss; replacing one that works, or whose twin is an unfinished copy, is refused. | runbook | Do each under load. | held | held |
 | M88 | A replaced or removed node or site is refused from then on. | runbook, credentials | Start the old one. | not checked | held |
 | M89 | `secrets.json`, the plan and one site's disks are enough to list and restore. | install | Rebuild the configs and restore. | not checked | held |
-| M90 | `status` says `healthy` only if every node is up and caught up, each cell reaches its twin, none is full and all data is at full redundancy; it answers while a site is down. | status, cli.md | Right after `--wait-healthy`, kill the other site and two nodes a cell, and restore everything. | broken | **broken**. Only what is open of D59 |
+| M90 | `status` says `healthy` only if every node is up and caught up, each cell reaches its twin, none is full and all data is at full redundancy; it answers while a site is down. | status, cli.md | Right after `--wait-healthy`, kill the other site and two nodes a cell, and restore everything. | broken | held |
 | M91 | `check` exits 1 if and only if a backup is damaged, and names the backups and files. | cli.md, runbook | Run it through faults, and after damage at both sites. | broken | held |
 | M92 | No node crashes and no command hangs, whatever the fault; a client that cannot go on gives up in the documented time. | client, testing | Search the logs for panics; time every command. | held | held |
 | M93 | Data of 0.3.0 opens as it is under 0.4.0, nodes of the two refuse each other, and a 0.3.0 client still works. | CHANGELOG | Upgrade a loaded cluster. | not checked | held |
@@ -173,7 +173,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M96 | A revocation is in force on every running node when the command returns, for open and resumed connections, and for credentials made with `--secrets`. | promises, credentials | Use the credential afterwards, at each site, and after old disks. | broken | held |
 | M97 | A token enrols once, and only within its life. | credentials | Spend it twice. | held | held |
 | M98 | A recovery credential can be had from the surviving site alone; it lists and restores one source and nothing else, for its stated life or until `revoke --recovery`. | credentials | Kill a site, invite, enrol, restore, overreach, revoke. | broken | **broken**. Only what is open of A25 and A4 |
-| M99 | Certificates of clients and nodes renew by themselves, and no wrong clock stops a backup or restore. | promises, credentials | Skew by ten years. | held | held. Wrong clocks; not renewal |
+| M99 | Certificates of clients and nodes renew by themselves, and no wrong clock stops a backup or restore. | promises, credentials | Skew by ten years. | held | held. Wrong clocks, and the renewal of clients at a staged date |
 | M100 | Every connection is mutual TLS 1.3 under the cluster's authorities; a session resumes for 7 days at most, at one site. | credentials | Connect without a credential, and with another cluster's. | not checked | held. Not the life of a session |
 | M101 | Each lock, hold, release, erasure, redaction, expiry and restore, each refusal, and each change of a policy or credential is in a hash-chained trail at both sites, under the credential that asked. | promises, locks | Match `audit list` against the record (a destroyed site may take its last uncopied restores, refusals and expiries). | held | held. X4 is within the exception |
 | M102 | `audit verify` exits 1 on an edit or a gap, and only then; `--since` finds a rewrite at both sites. | locks | Run it through faults, and after tampering. | held | held; a forged entry was tried only in the project's own tests |
