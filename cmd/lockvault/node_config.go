@@ -37,6 +37,11 @@ are those noted in the secrets. A flag changes one, and is noted there in turn.`
 		if secretsPath == "" || out == "" {
 			return vault.Errorf(vault.Invalid, "give --secrets and --out")
 		}
+		unlock, err := a.lockSecrets(command.Context(), secretsPath)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		secrets, err := a.currentSecrets(command.Context(), secretsPath)
 		if err != nil {
 			return err

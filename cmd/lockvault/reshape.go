@@ -73,6 +73,11 @@ func (a *app) reshaping(command *cobra.Command, adds bool, intend func(m *site.M
 	r.yes = yesFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
+		unlock, err := a.lockSecrets(ctx, r.secretsPath)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		if err := r.prepare(adds); err != nil {
 			return err
 		}
@@ -97,7 +102,7 @@ func (a *app) reshaping(command *cobra.Command, adds bool, intend func(m *site.M
 		if err != nil {
 			return err
 		}
-		return r.carryOut(ctx, c, want.change)
+		return r.carryOut(ctx, c, want.change, unlock)
 	}
 	return command
 }
@@ -159,7 +164,7 @@ func (r *reshaper) addNodes(ctx context.Context, m *site.Map, want *intention) (
 	return nil
 }
 
-func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *client.Reshaping) error {
+func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *client.Reshaping, unlockSecrets func()) error {
 	if r.hardware != nil {
 		if err := install.Claim(r.out); err != nil {
 			return err
@@ -173,7 +178,7 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 		return err
 	}
 	nodes, err := r.configure(ctx, m, change.Add)
-	if err != nil {
+	if unlockSecrets(); err != nil {
 		return fmt.Errorf("the cluster has taken the change, but (see lockvault node config): %w", err)
 	}
 	if r.hardware != nil {

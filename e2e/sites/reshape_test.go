@@ -238,6 +238,41 @@ func TestAnInstalledClusterReplacesASiteAndGrows(t *testing.T) {
 	machine.OK("restore", id, filepath.Join(work, "restored"), "--site", "north")
 }
 
+func TestTwoDisksOfOneHostAreAddedAtOnce(t *testing.T) {
+	t.Parallel()
+	e2e.TakeSeat(t)
+	work, port := t.TempDir(), e2e.FreePorts(t, 24)
+	plan, first := filepath.Join(work, "plan.yaml"), filepath.Join(work, "first")
+	secrets, admin := filepath.Join(first, install.SecretsFile), e2e.NewUser(t, filepath.Join(first, install.AdminFile))
+	e2e.WriteFile(t, plan, []byte(e2e.LoopbackPlan(port, work)))
+	var nodes []install.Node
+	admin.JSON(&nodes, "init", plan, "--out", first)
+	e2e.RunNodes(t, first, nodes, "north")
+	e2e.RunNodes(t, first, nodes, "south")
+	admin.WaitHealthy()
+
+	var all sync.WaitGroup
+	var results [3]e2e.Result
+	disk := func(i int) string { return filepath.Join(work, "new", fmt.Sprint(i)) }
+	for i := range results {
+		hardware := filepath.Join(work, fmt.Sprint(i, ".yaml"))
+		e2e.WriteFile(t, hardware, fmt.Appendf(nil, "port: %d\nsites:\n  north:\n    - {host: 127.0.0.1, disks: [%s]}\n", port, disk(i)))
+		all.Go(func() {
+			results[i] = admin.Run("node", "add", "north", "0", "--hardware", hardware, "--secrets", secrets, "--out", hardware+".out", "--json")
+		})
+	}
+	all.Wait()
+	noted, err := config.LoadCluster(secrets)
+	require.NoError(t, err)
+	for i, result := range results {
+		require.Zero(t, result.Code, result.Stderr)
+		var printed struct{ Added []install.Node }
+		require.NoError(t, json.Unmarshal([]byte(result.Stdout), &printed))
+		require.Equal(t, disk(i), noted.Installed[printed.Added[0].Name].DataDir)
+	}
+	require.Len(t, noted.Map.Nodes, len(nodes)+len(results))
+}
+
 func votersAt(c *e2e.Cluster, site string) (names []string) {
 	client, err := config.LoadClient(c.Config)
 	require.NoError(c.T, err)

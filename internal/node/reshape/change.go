@@ -1,6 +1,7 @@
 package reshape
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"slices"
@@ -29,8 +30,8 @@ func checkRequest(m *site.Map, request *api.ReshapeRequest) error {
 		switch {
 		case err != nil || n.Name == "" || n.Site >= vault.Sites || n.Leaving:
 			return invalid("a new node needs a name, a site, and an address with a port")
-		case max(len(n.Name), len(n.Address), len(n.Rack)) > maxNodeText:
-			return invalid("a node's name, address and rack have up to %d bytes each", maxNodeText)
+		case max(len(n.Name), len(n.Address), len(n.Rack), len(n.Disk)) > maxNodeText:
+			return invalid("a node's name, address, rack and disk have up to %d bytes each", maxNodeText)
 		case int(n.Cell) > len(m.Cells) || request.Lost && int(n.Cell) == len(m.Cells):
 			return invalid("there is no cell %d: the cells are 0 to %d", n.Cell, len(m.Cells)-1)
 		case request.Lost && n.Site != request.Add[0].Site:
@@ -42,11 +43,17 @@ func checkRequest(m *site.Map, request *api.ReshapeRequest) error {
 
 // made reports whether the map shows the change.
 func made(m *site.Map, request *api.ReshapeRequest) bool {
-	return !slices.ContainsFunc(request.Add, func(n *site.Node) bool { return m.Node(n.NodeID()).GetAddress() != n.Address }) &&
+	return !slices.ContainsFunc(request.Add, func(n *site.Node) bool { return !sameNode(m.Node(n.NodeID()), n) }) &&
 		!slices.ContainsFunc(request.Drain, func(id uint32) bool {
 			n := m.Node(vault.NodeID(id))
 			return (!n.GetLeaving() || request.AcceptLoss) && (n != nil || vault.NodeID(id) >= m.NextNode())
 		})
+}
+
+// sameNode reports whether a node of the map, which may be nil, is the one that was asked for.
+func sameNode(is, asked *site.Node) bool {
+	return is != nil && is.Name == asked.Name && is.Site == asked.Site && is.Cell == asked.Cell &&
+		is.Address == asked.Address && is.Rack == asked.Rack && bytes.Equal(is.Disk, asked.Disk)
 }
 
 // lostCells returns the cells whose nodes a request replaces.

@@ -469,7 +469,9 @@ type Node struct {
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	Rack    string `protobuf:"bytes,6,opt,name=rack,proto3" json:"rack,omitempty"`
 	// Takes no new shards, and its shards are moved away.
-	Leaving       bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// A short digest of the folder that it was added with, if it was. It tells apart two requests for the same ID and address.
+	Disk          []byte `protobuf:"bytes,8,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +553,13 @@ func (x *Node) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Node) GetDisk() []byte {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
 }
 
 // Durations are in nanoseconds.
@@ -884,7 +893,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\ajoining\x18\x01 \x01(\bR\ajoining\x12\x1f\n" +
 	"\vholds_packs\x18\x02 \x01(\bR\n" +
 	"holdsPacks\x12\x16\n" +
-	"\x06opened\x18\x03 \x01(\rR\x06opened\"\x9a\x01\n" +
+	"\x06opened\x18\x03 \x01(\rR\x06opened\"\xae\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -892,7 +901,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x04cell\x18\x04 \x01(\rR\x04cell\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\"\xd2\x02\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
+	"\x04disk\x18\b \x01(\fR\x04disk\"\xd2\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +

@@ -2,6 +2,7 @@ package install
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"net"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/planfile"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
+
+const diskDigestBytes = 6
 
 // Hardware is hosts and disks for a cluster that exists. Its file is a plan with any number of sites and disks.
 type Hardware struct {
@@ -74,7 +77,8 @@ func (h *Hardware) Nodes(m *site.Map, staying []*site.Node, installed map[string
 			}
 			d.take(taken)
 			h.disks[d.address()] = d
-			nodes = append(nodes, &site.Node{Site: uint32(at), Address: d.address(), Rack: cmp.Or(d.rack, d.host)})
+			digest := sha256.Sum256([]byte(d.dir))
+			nodes = append(nodes, &site.Node{Site: uint32(at), Address: d.address(), Rack: cmp.Or(d.rack, d.host), Disk: digest[:diskDigestBytes]})
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b *site.Node) int {
