@@ -24,6 +24,8 @@ type Cluster struct {
 	sites   []vault.Site // those that it may talk to
 	spread  int          // so that clients start from different nodes
 
+	following atomic.Bool // some job is asking for new nodes
+
 	unheard atomic.Bool
 	closed  atomic.Bool
 	vouched atomic.Bool               // since the last CatchUp, a node has said that the map will do

@@ -97,6 +97,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	}
 	s.chunks.Route, s.chunks.Enter = route.With(remote.RetryPolicy{Patience: patience, NoEffect: true}), s.enter
 	s.chunks.Throttle = fetch.NewThrottle(config.BytesPerSecond)
+	go route.FollowNodes(s.ctx)
 	go s.keep(max(time.Duration(reply.LeaseFor)/renewalsPerLease, shortestRenewal))
 	return s, nil
 }

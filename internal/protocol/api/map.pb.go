@@ -23,7 +23,9 @@ const (
 )
 
 type GetMapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For GetMap: the reply has no map unless that has had a node of this ID or a higher one.
+	NextNode      uint32 `protobuf:"varint,1,opt,name=next_node,json=nextNode,proto3" json:"next_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -56,6 +58,13 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_api_map_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetMapRequest) GetNextNode() uint32 {
+	if x != nil {
+		return x.NextNode
+	}
+	return 0
 }
 
 type GetMapReply struct {
@@ -160,8 +169,9 @@ var File_internal_protocol_api_map_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_map_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/api/map.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\x0f\n" +
-	"\rGetMapRequest\"K\n" +
+	"\x1finternal/protocol/api/map.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\",\n" +
+	"\rGetMapRequest\x12\x1b\n" +
+	"\tnext_node\x18\x01 \x01(\rR\bnextNode\"K\n" +
 	"\vGetMapReply\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x15\n" +
 	"\x05alone\x18\xa0\x01 \x01(\bR\x05alone\"#\n" +

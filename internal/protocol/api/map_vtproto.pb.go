@@ -25,6 +25,7 @@ func (m *GetMapRequest) CloneVT() *GetMapRequest {
 		return (*GetMapRequest)(nil)
 	}
 	r := new(GetMapRequest)
+	r.NextNode = m.NextNode
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -106,6 +107,11 @@ func (m *GetMapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextNode))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -226,6 +232,9 @@ func (m *GetMapRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.NextNode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextNode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -295,6 +304,25 @@ func (m *GetMapRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetMapRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextNode", wireType)
+			}
+			m.NextNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -532,6 +560,25 @@ func (m *GetMapRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: GetMapRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextNode", wireType)
+			}
+			m.NextNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

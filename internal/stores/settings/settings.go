@@ -63,8 +63,11 @@ func New(config Config) (*Service, error) {
 	if s.current.Store(m); m != config.Peers.Map() {
 		config.OnChange(m)
 	}
-	api.GetMap.Handle(config.Server, func(context.Context, *vault.Identity, *api.GetMapRequest) (*api.GetMapReply, error) {
-		return &api.GetMapReply{Map: s.Map()}, nil
+	api.GetMap.Handle(config.Server, func(_ context.Context, _ *vault.Identity, request *api.GetMapRequest) (*api.GetMapReply, error) {
+		if m := s.Map(); m.NextNode() > vault.NodeID(request.NextNode) {
+			return &api.GetMapReply{Map: m}, nil
+		}
+		return new(api.GetMapReply), nil
 	})
 	s.confirmations = batch.New(confirmLimits, s.confirmBatch)
 	s.lease.renewals = batch.New(leaseLimits, s.renewLease)
