@@ -236,7 +236,11 @@ func (n *node) openCatalog() (err error) {
 	n.reporters = append(n.reporters, shaper.Report)
 	n.jobs = append(n.jobs, cleaner.Run)
 	n.start(n.twin.KeepInTouch)
-	n.reporters = append(n.reporters, n.twin.Report, n.twin.ReportRestores, cleaner.Report, status.ServeRehearsals(twinChecked{n}, n.cell, &n.clock))
+	rehearsals := status.NewRehearsals(status.RehearsalConfig{
+		Peers: n.gated, Server: n.server, Clients: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Mark: n.mark,
+	})
+	n.start(rehearsals.Run)
+	n.reporters = append(n.reporters, n.twin.Report, n.twin.ReportRestores, cleaner.Report, rehearsals.Report)
 	return nil
 }
 

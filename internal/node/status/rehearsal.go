@@ -2,12 +2,16 @@ package status
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // The result of the last rehearsal of a recovery is kept in cell 0 of the site that it read.
@@ -23,8 +27,9 @@ const (
 var lastKey = []byte{byte(rsm.Rehearse), 'l'}
 
 // ApplyRehearsal is the rsm.Apply of rehearsals. A command is an api.Rehearsal.
-func ApplyRehearsal(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+func ApplyRehearsal(store rsm.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
 	store.Set(lastKey, append([]byte{rehearsalVersion}, command...))
+	at.Emit(lastKey)
 	return nil, nil
 }
 
@@ -36,22 +41,65 @@ func last(r rsm.Reader) *api.Rehearsal {
 	return result
 }
 
-// ServeRehearsals takes results, and returns the function that adds the last one to a leader's report.
-func ServeRehearsals(server wire.Registrar, log rsm.Log, wall *clock.Wall) func(*api.NodeReport) {
-	api.RecordRehearsal.Handle(server, func(ctx context.Context, from *vault.Identity, result *api.Rehearsal) (*api.Empty, error) {
-		if result.SizeVT() > maxRehearsalBytes {
-			return nil, vault.Errorf(vault.Invalid, "a rehearsal's result has %d bytes at most", maxRehearsalBytes)
-		}
-		result.Finished, result.By = wall.Now().UnixMilli(), from.Name
-		command, err := result.MarshalVT()
-		if err == nil {
-			_, err = log.Propose(ctx, rsm.Rehearse, command)
-		}
-		return new(api.Empty), err
-	})
-	return func(report *api.NodeReport) {
-		if report.Cell != nil {
-			log.View(func(r rsm.Reader) { report.Cell.Rehearsal = last(r) })
-		}
+// RehearsalConfig is what Rehearsals needs.
+type RehearsalConfig struct {
+	Peers site.Peers
+	// Server is for calls from nodes, and Clients for the others.
+	Server, Clients wire.Registrar
+	Log             rsm.Log
+	Clock           *clock.Wall
+	Logger          *slog.Logger
+	// Mark, which may be nil, is in the node's state folder.
+	Mark *highwater.Mark
+}
+
+// Rehearsals takes results, and tells the last.
+type Rehearsals struct {
+	config  RehearsalConfig
+	changed pace.Bell
+
+	mu     pace.Lock
+	copies *api.Rehearsals // replaced, never changed
+}
+
+// NewRehearsals registers the calls.
+func NewRehearsals(config RehearsalConfig) *Rehearsals {
+	r := &Rehearsals{config: config, changed: pace.NewBell()}
+	r.loadCopies()
+	api.RecordRehearsal.Handle(config.Clients, r.serveRecord)
+	swapRehearsals.Handle(config.Server, r.serveSwap)
+	config.Log.Watch(rsm.Rehearse, func([]byte) { r.changed.Ring() })
+	return r
+}
+
+func (r *Rehearsals) serveRecord(ctx context.Context, from *vault.Identity, result *api.Rehearsal) (*api.Empty, error) {
+	if result.SizeVT() > maxRehearsalBytes {
+		return nil, vault.Errorf(vault.Invalid, "a rehearsal's result has %d bytes at most", maxRehearsalBytes)
+	}
+	if err := r.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	result.Finished, result.By = r.config.Clock.Now().UnixMilli(), from.Name
+	result.Number = max(result.Finished, rank(later(r.logged(), r.known().Own))+1)
+	command, err := result.MarshalVT()
+	if err == nil {
+		_, err = r.config.Log.Propose(ctx, rsm.Rehearse, command)
+	}
+	return new(api.Empty), err
+}
+
+func (r *Rehearsals) logged() (result *api.Rehearsal) {
+	r.config.Log.View(func(state rsm.Reader) { result = last(state) })
+	return result
+}
+
+// Report adds the last result to a leader's report. A site that has lost its log has yet to show that it would pass.
+func (r *Rehearsals) Report(report *api.NodeReport) {
+	if report.Cell == nil {
+		return
+	}
+	logged := r.logged()
+	if result := later(logged, r.known().Own); logged != nil || result != nil && !result.Passed() {
+		report.Cell.Rehearsal = result
 	}
 }

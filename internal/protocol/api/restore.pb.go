@@ -431,7 +431,9 @@ type Rehearsal struct {
 	DueTook  int64 `protobuf:"varint,11,opt,name=due_took,json=dueTook,proto3" json:"due_took,omitempty"`
 	Deadline int64 `protobuf:"varint,12,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// What limited the speed, as a sentence for an operator.
-	Limit         string `protobuf:"bytes,13,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit string `protobuf:"bytes,13,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Set by the node that takes it: above that of each earlier result at its site, and at least finished.
+	Number        int64 `protobuf:"varint,220,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,66 @@ func (x *Rehearsal) GetLimit() string {
 	return ""
 }
 
+func (x *Rehearsal) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Rehearsals is what a node of cell 0 knows of the last results of its own site and of the other.
+type Rehearsals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Own           *Rehearsal             `protobuf:"bytes,1,opt,name=own,proto3" json:"own,omitempty"`
+	Twin          *Rehearsal             `protobuf:"bytes,2,opt,name=twin,proto3" json:"twin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rehearsals) Reset() {
+	*x = Rehearsals{}
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rehearsals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rehearsals) ProtoMessage() {}
+
+func (x *Rehearsals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rehearsals.ProtoReflect.Descriptor instead.
+func (*Rehearsals) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Rehearsals) GetOwn() *Rehearsal {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *Rehearsals) GetTwin() *Rehearsal {
+	if x != nil {
+		return x.Twin
+	}
+	return nil
+}
+
 // DetailsRequest asks what the manifests of some backups of the answering node's cell say.
 type DetailsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +623,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +635,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +648,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DetailsRequest) GetBackups() [][]byte {
@@ -606,7 +668,7 @@ type DetailsReply struct {
 
 func (x *DetailsReply) Reset() {
 	*x = DetailsReply{}
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +680,7 @@ func (x *DetailsReply) String() string {
 func (*DetailsReply) ProtoMessage() {}
 
 func (x *DetailsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +693,7 @@ func (x *DetailsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsReply.ProtoReflect.Descriptor instead.
 func (*DetailsReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DetailsReply) GetDetails() []*Details {
@@ -654,7 +716,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +728,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +741,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Details) GetManifest() *Manifest {
@@ -709,7 +771,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +783,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +796,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamRequest) GetSource() string {
@@ -772,7 +834,7 @@ type StreamReply struct {
 
 func (x *StreamReply) Reset() {
 	*x = StreamReply{}
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +846,7 @@ func (x *StreamReply) String() string {
 func (*StreamReply) ProtoMessage() {}
 
 func (x *StreamReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_restore_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +859,7 @@ func (x *StreamReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
 func (*StreamReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamReply) GetBackup() *Backup {
@@ -860,7 +922,7 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"eitherSite\"=\n" +
 	"\tReadReply\x12\x18\n" +
 	"\alengths\x18\x01 \x03(\rR\alengths\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xb3\x02\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xcc\x02\n" +
 	"\tRehearsal\x12\x1a\n" +
 	"\bfinished\x18\x01 \x01(\x03R\bfinished\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
@@ -874,7 +936,12 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	" \x01(\x03R\x04took\x12\x19\n" +
 	"\bdue_took\x18\v \x01(\x03R\adueTook\x12\x1a\n" +
 	"\bdeadline\x18\f \x01(\x03R\bdeadline\x12\x14\n" +
-	"\x05limit\x18\r \x01(\tR\x05limit\"*\n" +
+	"\x05limit\x18\r \x01(\tR\x05limit\x12\x17\n" +
+	"\x06number\x18\xdc\x01 \x01(\x03R\x06number\"f\n" +
+	"\n" +
+	"Rehearsals\x12*\n" +
+	"\x03own\x18\x01 \x01(\v2\x18.lockvault.api.RehearsalR\x03own\x12,\n" +
+	"\x04twin\x18\x02 \x01(\v2\x18.lockvault.api.RehearsalR\x04twin\"*\n" +
 	"\x0eDetailsRequest\x12\x18\n" +
 	"\abackups\x18\x01 \x03(\fR\abackups\"@\n" +
 	"\fDetailsReply\x120\n" +
@@ -905,7 +972,7 @@ func file_internal_protocol_api_restore_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_restore_proto_rawDescData
 }
 
-var file_internal_protocol_api_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_api_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_api_restore_proto_goTypes = []any{
 	(*OpenRequest)(nil),    // 0: lockvault.api.OpenRequest
 	(*OpenReply)(nil),      // 1: lockvault.api.OpenReply
@@ -914,25 +981,28 @@ var file_internal_protocol_api_restore_proto_goTypes = []any{
 	(*ReadRequest)(nil),    // 4: lockvault.api.ReadRequest
 	(*ReadReply)(nil),      // 5: lockvault.api.ReadReply
 	(*Rehearsal)(nil),      // 6: lockvault.api.Rehearsal
-	(*DetailsRequest)(nil), // 7: lockvault.api.DetailsRequest
-	(*DetailsReply)(nil),   // 8: lockvault.api.DetailsReply
-	(*Details)(nil),        // 9: lockvault.api.Details
-	(*StreamRequest)(nil),  // 10: lockvault.api.StreamRequest
-	(*StreamReply)(nil),    // 11: lockvault.api.StreamReply
-	(*Backup)(nil),         // 12: lockvault.api.Backup
-	(*Manifest)(nil),       // 13: lockvault.api.Manifest
+	(*Rehearsals)(nil),     // 7: lockvault.api.Rehearsals
+	(*DetailsRequest)(nil), // 8: lockvault.api.DetailsRequest
+	(*DetailsReply)(nil),   // 9: lockvault.api.DetailsReply
+	(*Details)(nil),        // 10: lockvault.api.Details
+	(*StreamRequest)(nil),  // 11: lockvault.api.StreamRequest
+	(*StreamReply)(nil),    // 12: lockvault.api.StreamReply
+	(*Backup)(nil),         // 13: lockvault.api.Backup
+	(*Manifest)(nil),       // 14: lockvault.api.Manifest
 }
 var file_internal_protocol_api_restore_proto_depIdxs = []int32{
-	12, // 0: lockvault.api.OpenReply.backup:type_name -> lockvault.api.Backup
-	13, // 1: lockvault.api.OpenReply.manifest:type_name -> lockvault.api.Manifest
-	9,  // 2: lockvault.api.DetailsReply.details:type_name -> lockvault.api.Details
-	13, // 3: lockvault.api.Details.manifest:type_name -> lockvault.api.Manifest
-	12, // 4: lockvault.api.StreamReply.backup:type_name -> lockvault.api.Backup
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 0: lockvault.api.OpenReply.backup:type_name -> lockvault.api.Backup
+	14, // 1: lockvault.api.OpenReply.manifest:type_name -> lockvault.api.Manifest
+	6,  // 2: lockvault.api.Rehearsals.own:type_name -> lockvault.api.Rehearsal
+	6,  // 3: lockvault.api.Rehearsals.twin:type_name -> lockvault.api.Rehearsal
+	10, // 4: lockvault.api.DetailsReply.details:type_name -> lockvault.api.Details
+	14, // 5: lockvault.api.Details.manifest:type_name -> lockvault.api.Manifest
+	13, // 6: lockvault.api.StreamReply.backup:type_name -> lockvault.api.Backup
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_restore_proto_init() }
@@ -947,7 +1017,7 @@ func file_internal_protocol_api_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_restore_proto_rawDesc), len(file_internal_protocol_api_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

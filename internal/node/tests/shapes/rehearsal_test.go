@@ -1,0 +1,51 @@
+//go:build unix
+
+package shapes_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestOnlyARehearsalUndoesAFailedOne(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		record := func(failed uint32) {
+			h, done := nodetest.Office{T: t, Cluster: s.Cluster}.ByHand(vault.Identity{Name: "operator", Roles: vault.RoleRestore})
+			defer done()
+			_, err := api.RecordRehearsal.Call(t.Context(), h.Route.At(0), &api.Rehearsal{Site: "east", Sources: 1, Failed: failed})
+			require.NoError(t, err)
+			time.Sleep(time.Minute)
+		}
+		shows := func(met bool) {
+			s.Await("status has the last rehearsal", func() bool {
+				time.Sleep(time.Second)
+				status, err := s.Client("west").Status(t.Context())
+				return err == nil && status.Healthy && status.Rehearsal != nil && status.Rehearsal.Met == met
+			})
+		}
+		east, west := slices.Clone(s.Site(0)), slices.Clone(s.Site(1))
+		record(0)
+		rollBack := s.Snapshot(east)
+		record(1)
+		rollBack()
+		s.BootAndSettle(east)
+		shows(false)
+
+		s.Halt(slices.Concat(east, west))
+		s.BootAndSettle(west)
+		s.BootAndSettle(reshape(s, withNodes(s, &client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes)))
+		shows(false)
+		record(0)
+		shows(true)
+	})
+}
