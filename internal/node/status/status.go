@@ -64,6 +64,7 @@ func New(config Config) (*Service, error) {
 	askCell.Handle(config.Server, func(ctx context.Context, _ *vault.Identity, r *api.StatusRequest) (*api.CellStatus, error) {
 		return s.cell(ctx, r), nil
 	})
+	askReach.Handle(config.Server, s.serveReach)
 	api.Status.Handle(config.Server, s.serveCluster)
 	return s, nil
 }
@@ -168,6 +169,7 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 		}
 	}
 	asking.Wait()
+	s.addUnreached(ctx, reply)
 	for i, when := range arrived {
 		reply.Sites[i/len(m.Cells)].Cells[i%len(m.Cells)].Age(when)
 	}

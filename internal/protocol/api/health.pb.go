@@ -181,7 +181,9 @@ type CellStatus struct {
 	// Whether a call from this cell to its twin was answered.
 	TwinAnswers bool `protobuf:"varint,2,opt,name=twin_answers,json=twinAnswers,proto3" json:"twin_answers,omitempty"`
 	// The cell is new and takes no packs yet, so nothing depends on it.
-	Unused        bool `protobuf:"varint,120,opt,name=unused,proto3" json:"unused,omitempty"`
+	Unused bool `protobuf:"varint,120,opt,name=unused,proto3" json:"unused,omitempty"`
+	// Other cells of its site that did not answer one of its nodes.
+	Unreached     []uint32 `protobuf:"varint,220,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,58 @@ func (x *CellStatus) GetUnused() bool {
 	return false
 }
 
+func (x *CellStatus) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+// Reach asks a node which of some cells of its site do not answer it, and is the reply too.
+type Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         []uint32               `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_internal_protocol_api_health_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_health_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_health_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reach) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -255,7 +309,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_protocol_api_health_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_health_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +321,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_health_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_health_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +334,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_health_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_health_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -335,7 +389,7 @@ type Disks struct {
 
 func (x *Disks) Reset() {
 	*x = Disks{}
-	mi := &file_internal_protocol_api_health_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_health_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +401,7 @@ func (x *Disks) String() string {
 func (*Disks) ProtoMessage() {}
 
 func (x *Disks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_health_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_health_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +414,7 @@ func (x *Disks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disks.ProtoReflect.Descriptor instead.
 func (*Disks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_health_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_health_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Disks) GetByNode() map[uint32]string {
@@ -383,12 +437,15 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
-	"\x05cells\x18\x02 \x03(\v2\x19.lockvault.api.CellStatusR\x05cells\"x\n" +
+	"\x05cells\x18\x02 \x03(\v2\x19.lockvault.api.CellStatusR\x05cells\"\x97\x01\n" +
 	"\n" +
 	"CellStatus\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.lockvault.api.NodeStatusR\x05nodes\x12!\n" +
 	"\ftwin_answers\x18\x02 \x01(\bR\vtwinAnswers\x12\x16\n" +
-	"\x06unused\x18x \x01(\bR\x06unused\"\xa9\x01\n" +
+	"\x06unused\x18x \x01(\bR\x06unused\x12\x1d\n" +
+	"\tunreached\x18\xdc\x01 \x03(\rR\tunreached\"\x1d\n" +
+	"\x05Reach\x12\x14\n" +
+	"\x05cells\x18\x01 \x03(\rR\x05cells\"\xa9\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
@@ -416,23 +473,24 @@ func file_internal_protocol_api_health_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_health_proto_rawDescData
 }
 
-var file_internal_protocol_api_health_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_protocol_api_health_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_api_health_proto_goTypes = []any{
 	(*StatusRequest)(nil), // 0: lockvault.api.StatusRequest
 	(*StatusReply)(nil),   // 1: lockvault.api.StatusReply
 	(*SiteStatus)(nil),    // 2: lockvault.api.SiteStatus
 	(*CellStatus)(nil),    // 3: lockvault.api.CellStatus
-	(*NodeStatus)(nil),    // 4: lockvault.api.NodeStatus
-	(*Disks)(nil),         // 5: lockvault.api.Disks
-	nil,                   // 6: lockvault.api.Disks.ByNodeEntry
-	(*NodeReport)(nil),    // 7: lockvault.api.NodeReport
+	(*Reach)(nil),         // 4: lockvault.api.Reach
+	(*NodeStatus)(nil),    // 5: lockvault.api.NodeStatus
+	(*Disks)(nil),         // 6: lockvault.api.Disks
+	nil,                   // 7: lockvault.api.Disks.ByNodeEntry
+	(*NodeReport)(nil),    // 8: lockvault.api.NodeReport
 }
 var file_internal_protocol_api_health_proto_depIdxs = []int32{
 	2, // 0: lockvault.api.StatusReply.sites:type_name -> lockvault.api.SiteStatus
 	3, // 1: lockvault.api.SiteStatus.cells:type_name -> lockvault.api.CellStatus
-	4, // 2: lockvault.api.CellStatus.nodes:type_name -> lockvault.api.NodeStatus
-	7, // 3: lockvault.api.NodeStatus.report:type_name -> lockvault.api.NodeReport
-	6, // 4: lockvault.api.Disks.by_node:type_name -> lockvault.api.Disks.ByNodeEntry
+	5, // 2: lockvault.api.CellStatus.nodes:type_name -> lockvault.api.NodeStatus
+	8, // 3: lockvault.api.NodeStatus.report:type_name -> lockvault.api.NodeReport
+	7, // 4: lockvault.api.Disks.by_node:type_name -> lockvault.api.Disks.ByNodeEntry
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -452,7 +510,7 @@ func file_internal_protocol_api_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_health_proto_rawDesc), len(file_internal_protocol_api_health_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

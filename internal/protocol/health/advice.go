@@ -137,6 +137,9 @@ func (j *judge) steps() (steps []string) {
 		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)
 	}
 	step(j.cutOff && !j.anySite(func(s Site) bool { return !s.Reachable || len(s.CellsWithoutLeader) > 0 }), "Mend the link between the sites.")
+	for _, name := range j.parted {
+		step(true, "Mend the network between the cells of %s.", name)
+	}
 	for _, s := range j.Sites {
 		step(s.Reachable && len(s.Down) > 0, `Start the nodes that are down at %s. If a disk has failed, mount an empty one in its place first; if a host is gone, run "lockvault node replace".`, s.Name)
 		step(s.Reachable && len(s.CellsWithoutLeader) > 0 && len(s.Down) > 0, `If most of a cell's hosts at %s are gone for good, follow "A cell is lost" in the runbook.`, s.Name)

@@ -31,6 +31,17 @@ type Door interface {
 // Ask gathers the cluster's health through the first of the callers, one for each site that may be used. If that one
 // cannot see most of every cell, it asks the next too, and then nodes that neither has heard, through each Door.
 func Ask(ctx context.Context, request *api.StatusRequest, sites ...wire.Caller) (*Cluster, error) {
+	all, err := gather(ctx, request, sites)
+	if err == nil && anyUnreached(all.StatusReply) && pace.Sleep(ctx, reachPause) {
+		all, err = gather(ctx, request, sites)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Judge(all.StatusReply, all.arrived), nil
+}
+
+func gather(ctx context.Context, request *api.StatusRequest, sites []wire.Caller) (*view, error) {
 	var (
 		all      view
 		failure  error
@@ -52,7 +63,7 @@ func Ask(ctx context.Context, request *api.StatusRequest, sites ...wire.Caller) 
 		return nil, failure
 	}
 	all.widen(ctx, request, unheard(all.StatusReply, answered))
-	return Judge(all.StatusReply, all.arrived), nil
+	return &all, nil
 }
 
 // Widen adds what other nodes see to a reply that has just been gathered.

@@ -133,6 +133,7 @@ func Judge(reply *api.StatusReply, now time.Time) *Cluster {
 	j.Time = time.UnixMilli(j.trueTime).UTC()
 	j.Rehearsal = lastRehearsal(reply)
 	j.explain(now)
+	j.explainUnreached(reply)
 	j.warnOfMissedRehearsals(reply)
 	j.Warnings = append(j.Warnings, nodeWarnings(reply)...)
 	j.Healthy = len(j.Problems) == 0

@@ -30,6 +30,7 @@ type judge struct {
 	unwritable   bool // some node's disk fails its writes
 	erasuresWait bool // some cell with backups has too many nodes down to destroy a key
 	nodeProblems []string
+	parted       []string     // the sites whose cells do not all reach each other
 	roomy        map[int]int  // at how many sites each cell has room
 	readable     map[int]bool // the cells whose data some site can read
 	checked      map[int]bool // those of them which that site knows to have all that backups need
