@@ -61,8 +61,13 @@ func TestStatusNamesWhatIsWrong(t *testing.T) {
 	require.True(t, ask(east).Healthy, "six nodes have room")
 	full[18] = true
 	cluster = ask(east)
+	require.Equal(t, health.Degraded, cluster.Verdict, "the other cell takes the packs")
+	require.Len(t, cluster.Problems, 1)
+	require.Contains(t, cluster.Problems[0], "east has 1 full cell")
+	full[0], full[1], full[2] = true, true, true
+	cluster = ask(east)
 	require.False(t, cluster.Healthy || cluster.Writable)
-	require.Equal(t, []string{"east has 1 full cell, where backups are refused: 1"}, cluster.Problems)
+	require.Equal(t, []string{"east has 2 full cells, where backups are refused: 0, 1"}, cluster.Problems)
 	require.False(t, cluster.Advice.AtRisk)
 	require.Contains(t, cluster.Advice.Steps[0], "gc --wait")
 	clear(full)
