@@ -91,5 +91,6 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestR17_AHangUpNeverCutsADumpShort` | It has more rows that must commit nothing. Those that had to be saved moved to a test of `nohup`, or to C48's known bug. | As strict about cut-off dumps, and **weaker about whole ones**: all five old rows now exit 1, which is what is open of C48. One was saved before any of these fixes. |
 | The tests that look for a key's holders, in `slots_test.go` | The node that they read first applies all that its cell has logged. It could lack the backup that had just been acknowledged, and the test then panicked: 4 of 60 runs. Faults and demands are the same. | Not yet read. |
 | The tests of installed clusters in `e2e/` | Their ports stay reserved until they end. Two could get the same ones. | Not yet read. |
+| `TestR14_ACheckOfTheDataReadsEveryShardOfAKey` | Each holder's file must have the backup's ID, where any byte that is not zero would do. A second test shares those steps. | Not yet read. |
 
 The changes to the recorded check have [a review of their own](recorded-check.md#a-second-authors-review).

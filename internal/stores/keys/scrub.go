@@ -51,7 +51,8 @@ func (s *Service) serveScrub(ctx context.Context, _ *vault.Identity, _ *Blob) (*
 	if _, whole := s.slots.inspect(); whole {
 		return new(Blob), nil
 	}
-	return new(Blob), s.Reconcile(ctx)
+	// A node that lags would not know that it should hold the shard of a new key.
+	return new(Blob), errors.Join(s.Log.Barrier(ctx), s.Reconcile(ctx))
 }
 
 // keepScrubbed does Reconcile's work now and then, without holding up any write.

@@ -3,12 +3,16 @@
 package storage_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,23 +115,40 @@ func TestR14_ACheckOfTheDataReadsEveryShardOfAKey(t *testing.T) {
 		id := s.Save("", "server")
 		for range 8 { // an ordinary read meets a given shard by chance
 			before := keyHolders(s, id, 0)
-			victim := before[rand.N(len(before))]
-			file, err := victim.Disk.OpenReadWrite(slotsPath, vfs.WriteCategoryUnspecified)
-			require.NoError(t, err)
-			_, err = file.WriteAt(make([]byte, 16*keys.SlotSize), 0)
-			require.NoError(t, err)
-			require.NoError(t, file.Close())
-			require.Zero(t, s.Damaged(true))
-			s.Healthy()
-			held := make([]byte, 16*keys.SlotSize)
-			for _, m := range keyHolders(s, id, 0) {
-				file, err := m.Disk.Open(slotsPath)
-				require.NoError(t, err)
-				_, err = file.ReadAt(held, 0)
-				require.NoError(t, err)
-				require.NoError(t, file.Close())
-				require.NotEqual(t, make([]byte, len(held)), held)
-			}
+			requireCheckMends(s, id, before[rand.N(len(before))])
 		}
 	})
+}
+
+// After a long entry, followers rest before they apply the next.
+func TestR14_ACheckOfTheDataMissesNoKeyShardOnANodeThatLags(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		for range 4 { // by chance the victim has a reason to catch up
+			time.Sleep(time.Second)
+			propose(s, s.Machines[0], rsm.Rehearse, make([]byte, 8<<10))
+			synctest.Wait()
+			id := s.Save("east", "server")
+			requireCheckMends(s, id, slices.MaxFunc(keyHolders(s, id, 0), func(a, b *nodetest.Machine) int { return cmp.Compare(a.Config.ID, b.Config.ID) }))
+		}
+	})
+}
+
+// requireCheckMends wipes a holder's first slots. After a check, the cluster must not be healthy until every holder has a shard.
+func requireCheckMends(s *nodetest.Steered, id client.BackupID, victim *nodetest.Machine) {
+	file, err := victim.Disk.OpenReadWrite(slotsPath, vfs.WriteCategoryUnspecified)
+	require.NoError(s.T, err)
+	_, err = file.WriteAt(make([]byte, 16*keys.SlotSize), 0)
+	require.NoError(s.T, err)
+	require.NoError(s.T, file.Close())
+	require.Zero(s.T, s.Damaged(true))
+	s.Healthy()
+	for _, m := range keyHolders(s, id, 0) {
+		file, err := m.Disk.Open(slotsPath)
+		require.NoError(s.T, err)
+		held, err := io.ReadAll(file)
+		require.NoError(s.T, err)
+		require.NoError(s.T, file.Close())
+		require.True(s.T, bytes.Contains(held, id[:]), "%s has no shard", m.Config.Self().Name)
+	}
 }
