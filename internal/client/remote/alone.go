@@ -22,6 +22,9 @@ import (
 // hearsayPatience is how long a node that answers pings is given to look at its own disk.
 const hearsayPatience = 10 * time.Second
 
+// maxCellsHeard bounds the cells whose nodes are asked about the map, beside the twin of the one that answered.
+const maxCellsHeard = 8
+
 // tellPatience is how long a restore waits for the other site to record it.
 const tellPatience = time.Second
 
@@ -42,13 +45,13 @@ type hearsay struct {
 }
 
 // hear asks each node, since one may lag. One that lacks a protection which it is asked about counts neither as compared nor as serving.
-func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, about *api.BackupIDs) *hearsay {
+func (c *Cluster) hear(ctx context.Context, nodes []*site.Node, about *api.BackupIDs) *hearsay {
 	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
 	defer cancel()
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	h := &hearsay{removed: map[string]bool{}}
-	for _, member := range c.Map().Members(s, cell) {
+	for _, member := range nodes {
 		all.Go(func() {
 			node := c.pool.At(member.Address, member.NodeID())
 			reply, err := api.AskNode.Call(ctx, node, about)
@@ -77,10 +80,19 @@ func (c *Cluster) hear(ctx context.Context, s vault.Site, cell vault.CellID, abo
 	return h
 }
 
+// nodesBeside returns the nodes of a site's other cells. They keep the map too, and may be all that is left of the site.
+func (c *Cluster) nodesBeside(s vault.Site, cell vault.CellID) (nodes []*site.Node) {
+	m := c.Map()
+	for i := range min(len(m.Cells)-1, maxCellsHeard) {
+		nodes = append(nodes, m.Members(s, vault.CellID((int(cell)+1+i)%len(m.Cells)))...)
+	}
+	return nodes
+}
+
 // hearOfTwin asks the twin of a node's cell, which has answered alone, and fails if the node has been replaced.
 // Another call may have learnt that first.
 func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, node wire.Caller, cell vault.CellID, ids [][]byte, protections ...*api.Protection) (*hearsay, error) {
-	h := c.hear(ctx, s.Other(), cell, &api.BackupIDs{Ids: ids, Protections: protections})
+	h := c.hear(ctx, c.Map().Members(s.Other(), cell), &api.BackupIDs{Ids: ids, Protections: protections})
 	if h.mapVersion > c.Map().Version {
 		_ = c.getMap(ctx, h.newestMap) // what the nodes have said holds without it
 	}
@@ -187,7 +199,9 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		if own, err = r.askNode(ctx, s, node, method, request, reply, nil); own == nil {
 			return err
 		}
-		if other, err = r.hearAgainst(ctx, s, node, reply, own); err != nil || !other.mayBeAhead(own) {
+		holds := r.holdsBeside(ctx, s.Other(), own)
+		other, err = r.hearAgainst(ctx, s, node, reply, own)
+		if other.protections = append(other.protections, beyond(<-holds, other.protections)...); err != nil || !other.mayBeAhead(own) {
 			return err
 		}
 		// A cell that has not restarted is behind only if a part of it has gone on elsewhere, or its memory has gone back too.
@@ -232,6 +246,21 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 	return context.Cause(ctx)
 }
 
+// holdsBeside asks the other site's other cells for their last changes to the holds on sources, if a restarted cell has answered.
+// It does so in the background, so that a silent site is waited for once.
+func (r Route) holdsBeside(ctx context.Context, other vault.Site, own *api.Hearsay) <-chan []*api.Protection {
+	holds := make(chan []*api.Protection, 1)
+	if own.Compared {
+		close(holds)
+		return holds
+	}
+	go func() {
+		h := r.cluster.hear(ctx, r.cluster.nodesBeside(other, r.cell), new(api.BackupIDs))
+		holds <- slices.DeleteFunc(h.protections, func(p *api.Protection) bool { return p.SourceHolds == nil }) // the rest are of their own trails
+	}()
+	return holds
+}
+
 // hearAgainst asks the twin about an answer. Before it lets that answer in its place, it has it vouch for the protections
 // that any node of a restarted cell knows of, since the one that answered may have missed their marking.
 func (r Route) hearAgainst(ctx context.Context, s vault.Site, node wire.Caller, reply answer, own *api.Hearsay) (*hearsay, error) {
@@ -239,7 +268,7 @@ func (r Route) hearAgainst(ctx context.Context, s vault.Site, node wire.Caller, 
 	if err != nil || own.Compared || !other.serving {
 		return other, err
 	}
-	unasked := beyond(r.cluster.hear(ctx, s, r.cell, new(api.BackupIDs)).protections, own.Protections)
+	unasked := beyond(r.cluster.hear(ctx, r.cluster.Map().Members(s, r.cell), new(api.BackupIDs)).protections, own.Protections)
 	if len(unasked) == 0 {
 		return other, nil
 	}

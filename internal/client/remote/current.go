@@ -21,17 +21,30 @@ func (c *Cluster) Current(ctx context.Context) (*site.Map, error) {
 // It fails if a site that is alone lacks a change which nodes of the other can name, but not send.
 func (c *Cluster) Settings(ctx context.Context, route Route) (*site.Map, error) {
 	m, answered, reply, err := c.currentFrom(ctx, route)
-	if err != nil || !reply.Alone {
-		return m, err
+	if err != nil {
+		return nil, err
+	}
+	if isCopy(m, reply.Map) {
+		m = reply.Map
+	}
+	if !reply.Alone {
+		return m, nil
 	}
 	lacks := func(edit *site.Step) bool { return !m.Lineage.Has(edit) }
 	if slices.ContainsFunc(reply.Map.GetLineage().RatifiedEdits(), lacks) {
 		return nil, c.errBehind(answered.Other())
 	}
-	if slices.ContainsFunc(c.hear(ctx, answered.Other(), 0, new(api.BackupIDs)).mapEdits, lacks) {
+	others := slices.Concat(c.Map().Members(answered.Other(), 0), c.nodesBeside(answered.Other(), 0))
+	if slices.ContainsFunc(c.hear(ctx, others, new(api.BackupIDs)).mapEdits, lacks) {
 		return nil, c.errBehind(answered)
 	}
 	return m, context.Cause(ctx)
+}
+
+// isCopy reports whether a known map is a node's as a config keeps it, and so no rival to it. An earlier release
+// drops the lineage from a config, and a tool such as jq rounds its random numbers.
+func isCopy(known, sent *site.Map) bool {
+	return mayFollow(sent, known) && known.Version == sent.Version && (known.Lineage == nil || float64(known.Change) == float64(sent.Change))
 }
 
 // currentFrom also returns which site has answered, and what.

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -43,6 +45,80 @@ func TestR16_AFewNodesOfTheTwinShowOldImagesToLackAChangeToTheMap(t *testing.T) 
 			require.ErrorIs(t, err, client.Unavailable)
 		}
 		require.NoError(t, s.ReadAt("east", id))
+	})
+}
+
+func TestR16_AnotherCellOfTheTwinShowsOldImagesToLackAChangeToTheMap(t *testing.T) {
+	t.Parallel()
+	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+		ctx, east, west, id := t.Context(), c.Site(0), c.Site(1), c.Save("east", c.Source)
+		old := c.CopyDisks(east)
+		_, err := c.Admin.HoldSources(ctx, c.Source, "court", "an order")
+		require.NoError(t, err)
+		require.NoError(t, c.Admin.SetQuota(ctx, client.Quota{Sources: c.Source, Bytes: 1 << 40}))
+		c.Save("east", c.Source) // the trails of the two cells now differ
+		time.Sleep(nodetest.SettleTime)
+		current := c.CopyDisks(east)
+		c.Halt(west)
+
+		// Of west, two nodes of one cell run. It is never the twin of the cell that answers.
+		for _, images := range []struct {
+			disks []*disktest.Disk
+			want  error
+		}{{old, client.Unavailable}, {current, nil}} {
+			c.PutBack(east, images.disks)
+			c.BootAndSettle(east)
+			runCutOff(c.Steered, slices.Clone(west[8:10]))
+			_, err = c.Client("east").Quotas(ctx)
+			require.ErrorIs(t, err, images.want)
+			_, err = c.Client("east").Policies(ctx)
+			require.ErrorIs(t, err, images.want)
+			c.Halt(west[8:10])
+			runCutOff(c.Steered, slices.Clone(west[:2]))
+			_, err = c.Client("").Describe(ctx, id)
+			require.ErrorIs(t, err, images.want)
+			require.NoError(t, c.ReadAt("east", id))
+			c.Halt(west[:2])
+		}
+	})
+}
+
+func TestR16_ALoneSiteListsQuotasWhateverAConfigHasKeptOfTheLineage(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx := t.Context()
+		require.NoError(t, s.Client("").SetQuota(ctx, client.Quota{Sources: "records", Bytes: 1 << 40}))
+		time.Sleep(nodetest.SettleTime)
+		s.Halt(s.Machines)
+		s.BootAndSettle(s.Site(0))
+		node, err := settings.Cached(s.Machines[0].Disk, "/data/settings", s.Machines[0].Config.Map)
+		require.NoError(t, err)
+		require.NotEmpty(t, node.GetLineage().RatifiedEdits())
+		quotasWith := func(edit func(*site.Map)) ([]client.Quota, error) {
+			cfg, err := s.Secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
+			require.NoError(t, err)
+			cfg.Map = node.CloneVT()
+			edit(cfg.Map)
+			c, err := client.New(cfg, client.Options{Cache: client.NoCache{}, Network: &s.Network})
+			require.NoError(t, err)
+			s.Clients = append(s.Clients, c)
+			return c.Quotas(ctx)
+		}
+		otherLives := func(m *site.Map) {
+			for _, step := range slices.Concat(m.Lineage.Made, m.Lineage.Edits) {
+				step.Life ^= 1
+			}
+		}
+		for name, edit := range map[string]func(*site.Map){
+			"written by 0.4.0": func(m *site.Map) { m.Lineage, m.Change = nil, 0 },
+			"rounded":          func(m *site.Map) { otherLives(m); m.Change = uint64(float64(m.Change)) },
+		} {
+			quotas, err := quotasWith(edit)
+			require.NoError(t, err, name)
+			require.Len(t, quotas, 1, name)
+		}
+		_, err = quotasWith(func(m *site.Map) { otherLives(m); m.Change = ^m.Change })
+		require.ErrorIs(t, err, client.Unavailable, "a map of another history has the same version")
 	})
 }
 
