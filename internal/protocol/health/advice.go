@@ -61,6 +61,11 @@ func (j *judge) conclude() {
 
 func (j *judge) allReadable() bool { return len(j.readable) == j.Sites[0].Cells }
 
+// lacksLink reports whether the sites are cut from each other while neither can read everything.
+func (j *judge) lacksLink() bool {
+	return !j.linked && !j.anySite(func(s Site) bool { return !s.Reachable || s.FailuresTolerated >= 0 })
+}
+
 func (j *judge) allChecked() bool { return len(j.checked) == j.Sites[0].Cells }
 
 func (j *judge) risk() (atRisk bool, text string) {
@@ -103,6 +108,8 @@ func (j *judge) works() string {
 		restores = "Backups that need the lost chunks restore only in part."
 	} else if !j.allReadable() {
 		restores = "Some backups cannot be restored for now."
+	} else if j.lacksLink() {
+		restores = "Backups that need cells at both sites cannot be restored while the link is down."
 	} else if !j.allChecked() {
 		restores = "Restores work, but it is not known yet whether all will."
 	}
@@ -136,7 +143,7 @@ func (j *judge) steps() (steps []string) {
 		step(!s.Reachable, `Restore the power and the link of %s, and start its nodes. If it is destroyed, follow "A site is lost" in the runbook.`, s.Name)
 		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)
 	}
-	step(j.cutOff && !j.anySite(func(s Site) bool { return !s.Reachable || len(s.CellsWithoutLeader) > 0 }), "Mend the link between the sites.")
+	step(j.lacksLink() || j.cutOff && !j.anySite(func(s Site) bool { return !s.Reachable || len(s.CellsWithoutLeader) > 0 }), "Mend the link between the sites.")
 	for _, name := range j.parted {
 		step(true, "Mend the network between the cells of %s.", name)
 	}

@@ -38,7 +38,7 @@ func Ask(ctx context.Context, request *api.StatusRequest, sites ...wire.Caller) 
 	if err != nil {
 		return nil, err
 	}
-	return Judge(all.StatusReply, all.arrived), nil
+	return all.judge(), nil
 }
 
 func gather(ctx context.Context, request *api.StatusRequest, sites []wire.Caller) (*view, error) {
@@ -68,7 +68,7 @@ func gather(ctx context.Context, request *api.StatusRequest, sites []wire.Caller
 
 // Widen adds what other nodes see to a reply that has just been gathered.
 func Widen(ctx context.Context, request *api.StatusRequest, reply *api.StatusReply, others ...wire.Caller) *api.StatusReply {
-	all := view{reply, time.Now()}
+	all := view{StatusReply: reply, arrived: time.Now()}
 	all.widen(ctx, request, others)
 	for _, site := range all.Sites {
 		for _, cell := range site.Cells {
@@ -90,10 +90,12 @@ func askOne(ctx context.Context, request *api.StatusRequest, node wire.Caller) (
 type view struct {
 	*api.StatusReply
 	arrived time.Time
+	linked  bool // one of them alone has seen both sites
 }
 
 // add reports whether most of every cell has now been seen.
 func (v *view) add(reply *api.StatusReply) (whole bool) {
+	linked := v.linked || seesBothSites(reply)
 	for i, earlier := range v.GetSites() {
 		if silent(earlier) {
 			continue
@@ -105,7 +107,7 @@ func (v *view) add(reply *api.StatusReply) (whole bool) {
 		}
 		reply.Sites[i] = earlier
 	}
-	*v = view{reply, time.Now()}
+	*v = view{reply, time.Now(), linked}
 	return !slices.ContainsFunc(v.Sites, partlySeen)
 }
 
@@ -159,6 +161,8 @@ func silentMembers(cell *api.CellStatus, sites []wire.Caller) (nodes []wire.Call
 	}
 	return nodes
 }
+
+func seesBothSites(reply *api.StatusReply) bool { return !slices.ContainsFunc(reply.Sites, silent) }
 
 func partlySeen(site *api.SiteStatus) bool {
 	return silent(site) || slices.ContainsFunc(site.Cells, (*api.CellStatus).Split)

@@ -120,12 +120,17 @@ func seconds(nanos int64) Seconds { return Seconds(time.Duration(nanos).Seconds(
 
 // Judge sums up a reply that arrived when this machine's clock said now.
 func Judge(reply *api.StatusReply, now time.Time) *Cluster {
+	return (&view{reply, now, seesBothSites(reply)}).judge()
+}
+
+func (v *view) judge() *Cluster {
+	reply, now := v.StatusReply, v.arrived
 	j := &judge{
 		Cluster:  Cluster{Writable: true, Problems: []string{}, Warnings: []string{}},
 		readable: map[int]bool{}, checked: map[int]bool{},
 		trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
 	}
-	j.roomy = map[int]int{}
+	j.roomy, j.linked = map[int]int{}, v.linked
 	for _, site := range reply.Sites {
 		j.Sites = append(j.Sites, j.site(site))
 	}

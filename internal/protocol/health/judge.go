@@ -27,6 +27,7 @@ type judge struct {
 	trueTime     int64 // Unix milliseconds
 	clockSlack   time.Duration
 	cutOff       bool // some cell does not reach its twin
+	linked       bool // some node reaches the other site
 	unwritable   bool // some node's disk fails its writes
 	erasuresWait bool // some cell with backups has too many nodes down to destroy a key
 	nodeProblems []string

@@ -30,6 +30,29 @@ func TestABackupRestoresFromDifferentCellsThatRestartAtEachSite(t *testing.T) {
 	})
 }
 
+func TestStatusSaysThatDifferentCellsAtEachSiteNeedTheLink(t *testing.T) {
+	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+		n := &nodetest.Nightly{Steered: s, Folder: nodetest.Archive{Files: 0, FileBytes: 600 << 10}}
+		n.Spread("server")
+		id := n.MustBackUp("server").ID
+		east, west := s.Site(0)[:config.MinCellNodes], s.Site(1)[config.MinCellNodes:]
+		nodetest.Split(s.Site(0), s.Site(1))
+		s.Halt(slices.Concat(s.Site(0)[config.MinCellNodes:], s.Site(1)[:config.MinCellNodes]))
+		time.Sleep(time.Minute)
+		advice := status(s).Advice
+		require.Contains(t, advice.Works, "cannot be restored while the link is down")
+		require.Contains(t, advice.Steps, "Mend the link between the sites.")
+		require.ErrorIs(t, s.ReadAt("", id), client.Unavailable)
+
+		nodetest.Join(east, west)
+		time.Sleep(time.Minute)
+		advice = status(s).Advice
+		require.Contains(t, advice.Works, "Every backup can be restored.")
+		require.NotContains(t, advice.Steps, "Mend the link between the sites.")
+		require.NoError(t, s.ReadAt("", id))
+	})
+}
+
 func TestABackupRestoresWithItsKeyAtOneSiteAndItsChunksAtTheOther(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		id := s.SaveVictim("first").ID
