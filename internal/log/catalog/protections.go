@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"crypto/sha256"
+	"math"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -52,7 +53,15 @@ func ProtectionFrom(r rsm.Reader, origin vault.Site, number uint64) []byte {
 
 // HasProtection is ProtectsFrom for the one entry that has a digest. Another history may have used its number.
 func HasProtection(r rsm.Reader, origin vault.Site, number uint64, digest []byte) bool {
-	left := furthestMoved
+	return hasProtection(r, origin, number, digest, furthestMoved)
+}
+
+// HasProtectionAnywhere is HasProtection, however far the entry has been moved.
+func HasProtectionAnywhere(r rsm.Reader, origin vault.Site, number uint64, digest []byte) bool {
+	return hasProtection(r, origin, number, digest, math.MaxInt)
+}
+
+func hasProtection(r rsm.Reader, origin vault.Site, number uint64, digest []byte, left int) bool {
 	for entry := range Trail(r, origin, number-1) {
 		if protects(entry) && bytes.Equal(digestOf(entry), digest) {
 			return true

@@ -51,11 +51,10 @@ func (s *Service) mayBeGivenUp(twin *Outline) bool { return twin.GetEra() < view
 // takeOver comes last before a log is called current. Only then does it join the twin's era, for the same reason.
 // A twin that is not current yet will learn of a new one as it compares itself.
 func (s *Service) takeOver(ctx context.Context, theirs *Marks, twin *Outline) error {
-	era, pardon := twin.Era, view(s, pardoned)
-	forgotten := pardon.Beyond(s.levelNow(pardon))
+	era, pardon, members := twin.Era, view(s, pardoned), s.membersMarks(ctx)
+	forgotten := pardon.Beyond(s.levelNowAmong(pardon, members))
 	if forgotten.Packs = 0; !theirs.Current && forgotten != (highwater.Level{}) {
 		era = max(era, pardon.Era+1)
 	}
-	marks, _ := s.membersMarks(ctx)
-	return s.rise(ctx, era, marks.Packs)
+	return s.rise(ctx, era, members.highest().Packs)
 }

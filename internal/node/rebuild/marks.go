@@ -38,7 +38,7 @@ var (
 func (s *Service) registerMarks() {
 	markCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Marks, error) {
 		// Key shards may outlive both the data folder and the state folder.
-		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})), nil
+		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})).withNames(s.Mark.Names()), nil
 	})
 	raiseCall.Handle(s.Server, s.serveRaise)
 	recallCall.Handle(s.Server, s.serveRecall)
@@ -46,7 +46,7 @@ func (s *Service) registerMarks() {
 		if s.Compared() {
 			return &Marks{Current: true}, nil
 		}
-		level, err := s.cellsMarks(ctx)
+		level, _, err := s.cellsMarks(ctx)
 		level.Packs = level.Beyond(view(s, levelOf)).Packs
 		return marksAt(level), err
 	})
@@ -82,10 +82,19 @@ func levelOf(r rsm.Reader) highwater.Level {
 	}
 }
 
-// highest returns the highest of some nodes' answers, and how many gave one.
-func highest[Request any](
+// shown has the marks of each node that answered.
+type shown []*Marks
+
+func (all shown) highest() (level highwater.Level) {
+	for _, marks := range all {
+		level = level.Max(marks.level())
+	}
+	return level
+}
+
+func askMarks[Request any](
 	ctx context.Context, s *Service, nodes []*site.Node, method wire.Method[Request, Marks], request *Request,
-) (level highwater.Level, answers int) {
+) (answers shown) {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessPatience)
 	defer cancel()
 	var mu sync.Mutex
@@ -95,29 +104,30 @@ func highest[Request any](
 			if marks, err := method.Call(ctx, s.Peers.Node(node.NodeID()), request); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				level, answers = level.Max(marks.level()), answers+1
+				answers = append(answers, marks)
 			}
 		})
 	}
 	all.Wait()
-	return level, answers
+	return answers
 }
 
-func (s *Service) membersMarks(ctx context.Context) (level highwater.Level, answers int) {
+func (s *Service) membersMarks(ctx context.Context) shown {
 	alive := slices.DeleteFunc(slices.Clone(s.Peers.Members()), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
-	return highest(ctx, s, alive, markCall, &Nothing{})
+	return askMarks(ctx, s, alive, markCall, &Nothing{})
 }
 
 // cellsMarks returns how far this cell is known to have come, by all that lies outside its log.
-func (s *Service) cellsMarks(ctx context.Context) (highwater.Level, error) {
-	level, answers := s.membersMarks(ctx)
-	if answers <= vault.ParityShards {
-		return level, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", answers)
+func (s *Service) cellsMarks(ctx context.Context) (highwater.Level, shown, error) {
+	members := s.membersMarks(ctx)
+	level := members.highest()
+	if len(members) <= vault.ParityShards {
+		return level, members, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", len(members))
 	}
 	if !level.Founded && !view(s, established) {
 		level.Founded = s.recalled(ctx)
 	}
-	return level, nil
+	return level, members, nil
 }
 
 // recalled reports whether another cell of the site knows that this one has served.
@@ -131,8 +141,7 @@ func (s *Service) recalled(ctx context.Context) bool {
 			asked = append(asked, members[:min(len(members), vault.ParityShards+1)]...)
 		}
 	}
-	level, _ := highest(ctx, s, asked, recallCall, &Recall{Cell: self.Cell})
-	return level.Founded
+	return askMarks(ctx, s, asked, recallCall, &Recall{Cell: self.Cell}).highest().Founded
 }
 
 // serveRecall goes by cleanup. Cell 0 begins each cycle, and none ends without every cell that takes packs (R9).
@@ -145,14 +154,14 @@ func (s *Service) serveRecall(_ context.Context, _ *vault.Identity, request *Rec
 // shortfall returns the highest of this cell's marks and its twin's, which may be nil, and what the log
 // lacks by them that no operator has pardoned.
 func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished bool) (marks, lack highwater.Level, err error) {
-	own, err := s.cellsMarks(ctx)
+	own, members, err := s.cellsMarks(ctx)
 	if err != nil {
 		return marks, lack, err
 	}
 	lacking := func() highwater.Level {
 		state, release := s.Log.Snapshot()
 		defer release()
-		has, pardon := levelBy(state, own.Max(theirs.level())), pardoned(state)
+		has, pardon := levelAmong(state, own.Max(theirs.level()), members), pardoned(state)
 		has.Founded = has.Founded || twinEstablished
 		// The twin counts a change when it decides it. If it has lost that decision, it will be asked again.
 		soon, undecided := has, catalog.CountUndecided(state)

@@ -32,8 +32,10 @@ type Marks struct {
 	// The cell has been found current since it started, so its marks have nothing to add.
 	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
 	// Indexed by site.
-	Protected     []uint64 `protobuf:"varint,6,rep,packed,name=protected,proto3" json:"protected,omitempty"`
-	Era           uint64   `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
+	Protected []uint64 `protobuf:"varint,6,rep,packed,name=protected,proto3" json:"protected,omitempty"`
+	Era       uint64   `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
+	// Indexed by site. Only a single node gives them, and only its own cell heeds them.
+	Names         []*Name `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,74 @@ func (x *Marks) GetEra() uint64 {
 	return 0
 }
 
+func (x *Marks) GetNames() []*Name {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// Name is a highwater.Name.
+type Name struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Era           uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Name) Reset() {
+	*x = Name{}
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Name) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Name) ProtoMessage() {}
+
+func (x *Name) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Name.ProtoReflect.Descriptor instead.
+func (*Name) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Name) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Name) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Name) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // Recall asks a node of another cell whether it knows that a cell has served.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -127,7 +197,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +209,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +222,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Recall) GetCell() uint32 {
@@ -166,7 +236,7 @@ var File_internal_node_rebuild_marks_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xb9\x01\n" +
+	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xe8\x01\n" +
 	"\x05Marks\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\x04R\aremoved\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -174,7 +244,12 @@ const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\x05packs\x18\x05 \x01(\x04R\x05packs\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1c\n" +
 	"\tprotected\x18\x06 \x03(\x04R\tprotected\x12\x10\n" +
-	"\x03era\x18\a \x01(\x04R\x03era\"\x1c\n" +
+	"\x03era\x18\a \x01(\x04R\x03era\x12-\n" +
+	"\x05names\x18\b \x03(\v2\x17.lockvault.rebuild.NameR\x05names\"H\n" +
+	"\x04Name\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cellB6Z4github.com/lockvault/lockvault/internal/node/rebuildb\x06proto3"
 
@@ -190,17 +265,19 @@ func file_internal_node_rebuild_marks_proto_rawDescGZIP() []byte {
 	return file_internal_node_rebuild_marks_proto_rawDescData
 }
 
-var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_node_rebuild_marks_proto_goTypes = []any{
 	(*Marks)(nil),  // 0: lockvault.rebuild.Marks
-	(*Recall)(nil), // 1: lockvault.rebuild.Recall
+	(*Name)(nil),   // 1: lockvault.rebuild.Name
+	(*Recall)(nil), // 2: lockvault.rebuild.Recall
 }
 var file_internal_node_rebuild_marks_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: lockvault.rebuild.Marks.names:type_name -> lockvault.rebuild.Name
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_marks_proto_init() }
@@ -214,7 +291,7 @@ func file_internal_node_rebuild_marks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_marks_proto_rawDesc), len(file_internal_node_rebuild_marks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

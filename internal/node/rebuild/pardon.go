@@ -90,10 +90,11 @@ func checkSeen(marks highwater.Level, raw []byte) error {
 func (s *Service) endPardon(ctx context.Context, _ uint64) {
 	for view(s, func(r rsm.Reader) bool { return r.Get(pardonKey) != nil }) {
 		self := s.Peers.Self()
-		own, err := s.cellsMarks(ctx)
-		theirs, answers := highest(ctx, s, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), markCall, &Nothing{})
+		own, members, err := s.cellsMarks(ctx)
+		twins := askMarks(ctx, s, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), markCall, &Nothing{})
+		theirs := twins.highest()
 		theirs.Packs = 0
-		if marks := own.Max(theirs); err == nil && answers > vault.ParityShards && marks.Beyond(s.levelNow(marks)) == (highwater.Level{}) {
+		if marks := own.Max(theirs); err == nil && len(twins) > vault.ParityShards && marks.Beyond(s.levelNowAmong(marks, members)) == (highwater.Level{}) {
 			if _, err := s.Log.Propose(ctx, rsm.Rebuild, []byte{endPardonCommand}); err == nil {
 				return
 			}

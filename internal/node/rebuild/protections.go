@@ -67,11 +67,12 @@ func (s *Service) sharedProtections() (level highwater.Level) {
 }
 
 func (s *Service) markProtections() error {
-	level := s.sharedProtections()
-	if level.Beyond(s.Mark.Value()) == (highwater.Level{}) {
-		return nil
+	if level := s.sharedProtections(); level.Beyond(s.Mark.Value()) != (highwater.Level{}) {
+		if err := s.Mark.Raise(level); err != nil {
+			return err
+		}
 	}
-	return s.Mark.Raise(level)
+	return s.nameProtections()
 }
 
 // RaiseMarks has all but two nodes at each site mark the protections among those entries of this site's trail that the twin has copied.
@@ -125,11 +126,16 @@ func (s *Service) raiseAt(ctx context.Context, nodes []*site.Node, marks *Marks)
 	return len(nodes)-missing > vault.Voters/2
 }
 
-func (s *Service) serveRaise(_ context.Context, _ *vault.Identity, marks *Marks) (*Nothing, error) {
+func (s *Service) serveRaise(ctx context.Context, _ *vault.Identity, marks *Marks) (*Nothing, error) {
 	if s.Stage() < Stage_OPEN {
 		return nil, vault.Errorf(vault.Unavailable, "%s is catching up", s.Peers.Self().Name)
 	}
-	return new(Nothing), s.Mark.Raise(highwater.Level{Protected: marks.level().Protected})
+	level := highwater.Level{Protected: marks.level().Protected}
+	if err := s.Mark.Raise(level); err != nil {
+		return nil, err
+	}
+	s.nameRaised(ctx, level)
+	return new(Nothing), nil
 }
 
 func (s *Service) levelNow(marks highwater.Level) highwater.Level {

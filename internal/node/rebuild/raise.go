@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -32,7 +33,7 @@ func (s *Service) resetMark() error {
 	level, _ := s.confirmed()
 	level.Protected = s.levelNow(s.Mark.Value()).Max(s.sharedProtections()).Protected
 	defer s.grew.Ring()
-	return s.Mark.Reset(level)
+	return errors.Join(s.Mark.Reset(level), s.nameProtections())
 }
 
 // KeepMark has the node's mark follow the cell's commits, packs and protections, until ctx ends. Removals raise it as they destroy keys.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -85,20 +84,5 @@ func TestKnownBug_X4_ASiteThatRestoredWhileCutOffIsDestroyed(t *testing.T) {
 		s.BootAndSettle(s.Site(1))
 		recorded := slices.ContainsFunc(nodetest.Collect(t, s.Client("west").Audit(t.Context())), func(e *client.AuditEvent) bool { return e.Action == "restore" })
 		knowntest.Expect(t, recorded, "each restore is in the audit trail at both sites")
-	})
-}
-
-func TestKnownBug_D62_DataDisksOfAnAbandonedHistoryPassTheMarks(t *testing.T) {
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		east, id := s.Site(0), s.Save("east", "records")
-		abandoned := &nodetest.ErasedSince{Cluster: s.Cluster, Images: map[*nodetest.Machine]*disktest.Disk{}}
-		for i, disk := range partHistories(s, id) {
-			abandoned.Images[east[i]] = disk
-		}
-		s.Halt(s.Machines)
-		abandoned.PutBack(east)
-		s.BootAndSettle(east)
-		listing, err := s.Client("east").Describe(t.Context(), id)
-		knowntest.Expect(t, err != nil || !listing.LockedUntil.IsZero(), "a site whose marks count a lock does not list its backup as unlocked")
 	})
 }

@@ -1,0 +1,45 @@
+package highwater
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
+)
+
+func TestR16_ANameCountsOnlyWhileTheMarkCoversIt(t *testing.T) {
+	disk := disktest.New()
+	restart := func() *Mark {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		return open(t, disk)
+	}
+	m, named := open(t, disk), Names{{Number: 7, Era: 1, Digest: [32]byte{9}}}
+	require.NoError(t, m.Raise(Level{Protected: [2]uint64{7}}))
+	require.Zero(t, m.Names())
+	require.NoError(t, m.Rename(func(vault.Site, uint64) Name { return named[0] }))
+
+	m = restart()
+	require.NoError(t, m.Raise(Level{Protected: [2]uint64{8}}))
+	require.NoError(t, m.Rename(func(vault.Site, uint64) Name { return Name{} }))
+	m = restart()
+	require.Equal(t, named, m.Names(), "the earlier entry is still needed")
+
+	require.NoError(t, m.Reset(Level{Protected: [2]uint64{6}}))
+	require.Zero(t, restart().Names(), "the power failed between the two writes")
+}
+
+func TestR16_NamesThatCannotBeReadProveNothing(t *testing.T) {
+	disk := disktest.New()
+	m := open(t, disk)
+	require.NoError(t, m.Raise(Level{Protected: [2]uint64{7}}))
+	require.NoError(t, m.Rename(func(_ vault.Site, number uint64) Name { return Name{Number: number} }))
+	raw, err := m.Annex(namesAnnex)
+	require.NoError(t, err)
+	for _, content := range [][]byte{nil, raw[:9:9], append([]byte{namesVersion + 1}, raw[1:]...)} {
+		require.NoError(t, m.SetAnnex(namesAnnex, content))
+		require.Zero(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{})).Names())
+	}
+}
