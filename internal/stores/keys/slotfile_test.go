@@ -46,3 +46,16 @@ func TestR14_SlotsAreOnDiskAsTheyAreReadAfterAFailedSync(t *testing.T) {
 		require.Equal(t, f.backups(), openSlots(t, disk.Medium, "/keys").backups())
 	}
 }
+
+func TestAReadThatOutlivesTheSlotsIsSilenceAndNoFaultOfTheDisk(t *testing.T) {
+	f, err := openSlotFile(disktest.New(), "/keys", &bar{log: emptyLog{}})
+	require.NoError(t, err)
+	name := secretName{vault.BackupID{1}, 1}
+	_, err = f.store([]Slot{{Backup: name.backup, Secret: name.secret}})
+	require.NoError(t, err)
+	require.NoError(t, f.close())
+	_, found, err := f.read(nil, name)
+	require.False(t, found)
+	require.ErrorIs(t, err, vault.Unavailable)
+	require.NoError(t, f.failing.cause())
+}
