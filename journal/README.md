@@ -172,7 +172,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D59 | [After a rebuild on emptied machines, a cell's older disks pass for whole](bug-D59-older-disks-outcount-new-marks.md) | Fixed |
 | D60 | [A node that had stopped for good started again](bug-D60-retired-node-started-again.md) | Fixed |
 | D61 | [Read errors that passed added up to rot, and a compaction destroyed sound shards](bug-D61-passing-errors-added-up.md) | Fixed |
-| D62 | [Data disks of an abandoned history pass the marks, and hide a lock](bug-D62-abandoned-data-passes-the-marks.md) | Open |
+| D62 | [Data disks of an abandoned history pass the marks, and hide a lock](bug-D62-abandoned-data-passes-the-marks.md) | Fixed |
 | D63 | [A config from an abandoned history undid `node replace`](bug-D63-config-undid-a-replacement.md) | Fixed |
 | D65 | [A state disk that was mounted under a running node lost its marks](bug-D65-late-mount-lost-its-marks.md) | Fixed |
 
@@ -221,6 +221,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S39 | [One failed `stat` had all of a file's shards rebuilt](bug-S39-one-failed-stat.md) | Fixed |
 | S40 | [A full cluster never took its dead space back by itself](bug-S40-full-cell-kept-dead-space.md) | Fixed |
 | S43 | [One host's outage left a cell full for good, with a quarter of its space free](bug-S43-outage-left-cell-full.md) | Fixed |
+| S44 | [`check --read-data` misses a lost key shard on a node that lags](bug-S44-check-misses-shard-on-lagging-node.md) | Fixed |
 
 ### Locks, refusals, erasure, retention and listings
 
@@ -282,6 +283,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L54 | [With several catalog cells, a backup that is dated ahead puts `list` out of order](bug-L54-row-dated-ahead.md) | Open |
 | L55 | [An erasure that was under way at the upgrade exited 1, though the backup was erased](bug-L55-old-client-told-nothing-changed.md) | Fixed |
 | L56 | [`gc --wait` could exit 0 while the twin still listed an expired backup](bug-L56-gc-left-an-expired-row.md) | Fixed |
+| L57 | [A config without the map's lineage stopped `policy list` and `quota list` at a lone site](bug-L57-config-without-lineage-stopped-listings.md) | Fixed |
+| L58 | [A site on old images hid a hold on a source that the other site's other cell had](bug-L58-twins-other-cells-were-not-asked.md) | Fixed |
+| L59 | [Two maps near their limits merge into one that cannot be logged](bug-L59-merged-map-too-large.md) | Open |
+| L60 | [A read of key slots could use their file after it was closed](bug-L60-slots-read-after-close.md) | Fixed |
 
 ### The user's files
 
@@ -479,9 +484,14 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | T25 | [State folders that failed stopped erasures, while `status` said "Healthy"](bug-T25-failing-state-folders.md) | Fixed |
 | T26 | [After `cell add`, a full cluster still refused backups](bug-T26-added-cell-left-cluster-full.md) | Fixed |
 | T27 | [`accept-old` exited 0 and left a cell closed that the client's config lacked](bug-T27-accept-old-missed-an-added-cell.md) | Fixed |
+| T28 | [Two `node add` at once both exited 0 and added one node](bug-T28-two-node-adds-at-once.md) | Fixed |
 | T29 | [After a state disk was mounted again, erasures failed while `status` said "Healthy"](bug-T29-remounted-state-disk.md) | Fixed |
 | T30 | [A full state disk made `status` say that erasures would fail](bug-T30-full-state-disk.md) | Fixed |
 | T31 | [A test of exFAT failed now and then](bug-T31-remount-keeps-old-cache.md) | Fixed |
+| T32 | [A running backup or restore never learnt of new nodes](bug-T32-running-job-missed-new-nodes.md) | Fixed |
+| T33 | [A site that lost its cell 0 forgot a failed rehearsal](bug-T33-failed-rehearsal-forgotten.md) | Fixed |
+| T34 | [`status` said healthy while two cells of one site could not reach each other](bug-T34-cells-cut-off-from-each-other.md) | Fixed |
+| T36 | [`status` said that every backup could be restored, while restores needed a link that was down](bug-T36-status-overlooked-the-link.md) | Fixed |
 
 ### Broken promises that may have no fix
 

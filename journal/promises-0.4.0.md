@@ -5,7 +5,7 @@ No limit that the manual admits excuses a `B` promise. Pages are under `docs/`, 
 "Acknowledged" means exit 0, or 7 for a backup.
 
 The verdicts are those of [the recorded check](recorded-check.md), which names the commits. **Held** means that it was tested and no violation was seen; a note says if only a part was.
-**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 113 held, 19 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
+**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 114 held, 18 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
 
 ## The brief
 
@@ -87,7 +87,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M35 | Nobody can erase a locked backup, let it expire or shorten its lock, and such a request is refused for good. | promises 2, locks | As B4 and B5. | broken | held |
 | M36 | A lock may end late, never early, whatever the clocks say, and its date never goes back. | promises, locks | Time each lock on a monotonic clock; `locked_until` never falls in any listing. | held | held |
 | M37 | A lock normally ends `max-skew` after its date, and a jump of years in the clocks adds none to it. | locks | Erase just after; lock under a ten-year skew and read the date. | held | held |
-| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only D62, which a developer showed |
+| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | held |
 | M39 | A hold on a source covers all its backups, future ones included. | promises, locks | Hold, back up with a short `--keep`, erase, redact and clean up; all stay until the release. | broken | held |
 | M40 | A lock over `max-lock` exits 2, and a `--lock` over `max-source-lock` needs the compliance role. | locks | Ask for each. | held | held |
 | M41 | A backup never expires before its `--keep`, whatever the clocks say, and with no `--keep` and no policy it stays. | promises, retention | Time each backup's life under skew. | held | held |
