@@ -10,9 +10,10 @@ That loses a chunk if they are among its last four pieces at the last site.
 **Cause.** Only an hour without any failure ended a run of failures.
 
 **Fix.** A run remembers where it last failed, and a read of that place with no error ends it (`shard/unread.go`).
+The store reads that place itself every five minutes. A tester saw that the first fix left this to chance: nothing reads a shard again once it has been rebuilt, so errors on different shards still added up.
 
 **What would not do.** Ending it at any good read of the file. One bad sector would then keep its file, and the erased bytes in it, for ever.
 
-**Tests.** `TestErrorsThatPassDoNotAddUpToRot` fails without the fix. `TestGoodReadsBesideABadSectorDoNotPutOffItsRot` shows that a lasting error still is rot.
+**Tests.** `TestErrorsThatPassDoNotAddUpToRot` and `TestPassingErrorsOnShardsThatAreNotReadAgainDoNotAddUpToRot` fail without the fix. `TestGoodReadsBesideABadSectorDoNotPutOffItsRot` shows that a lasting error still is rot.
 
-**Cost.** None.
+**Cost.** A bad sector is read every five minutes, until an hour after its last failure.

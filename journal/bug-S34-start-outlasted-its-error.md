@@ -11,7 +11,8 @@ Fixed. A file that does not open stops the start again, and one that fails its r
 **Fix.** That part of S28's fix is undone. The package's unit starts the node again after two seconds.
 
 A file that opened, and failed its reads just then, also waited for a compaction. It is now tried again after a second, and then after half the time that it has been failing.
+A tester saw that such a try forgot the shards that were listed already, so a worse error just then hid them until the next. A load that meets an error now keeps the listed shards that it did not find.
 
-**Tests.** `TestAStoreDoesNotOpenWithoutAFileWhoseErrorMayPass` and `TestAFileThatFailedAtTheStartIsReadSoonAfterItRecovers`. Each fails without its part of the fix.
+**Tests.** `TestAStoreDoesNotOpenWithoutAFileWhoseErrorMayPass`, `TestAWorseErrorDuringARetryHidesNoShard` and `TestAFileThatFailedAtTheStartIsReadSoonAfterItRecovers`. Each fails without its part of the fix.
 
 **Cost.** That of [D56](bug-D56-repair-beside-an-unread-file.md). A file with a bad sector is read about 20 more times in its hour.

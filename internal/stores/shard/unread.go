@@ -20,6 +20,8 @@ import (
 
 const (
 	failurePatience = time.Hour
+	// probeEvery is how often the sectors that last failed are tried.
+	probeEvery = failurePatience / 12
 	// sectorBytes is the most that one bad sector takes with it.
 	sectorBytes = 4 << 10
 )
@@ -117,7 +119,31 @@ func (s *Store) noteFailure(number uint64, read *salvage) bool {
 	f.last, f.total = now, !read.gave && !exhausted(read.failed)
 	f.bad, f.over = read.bad, false
 	s.failures[number], s.lastFailure = f, now
+	if !s.probing {
+		s.probing = true
+		go s.probe()
+	}
 	return f.mayPass()
+}
+
+// probe reads the sectors that last failed, since nothing else does once their shards have been rebuilt.
+func (s *Store) probe() {
+	for more := true; more && pace.Sleep(s.life, probeEvery); {
+		s.mu.Lock()
+		runs := maps.Clone(s.failures)
+		maps.DeleteFunc(runs, func(_ uint64, f failure) bool { return f.over || time.Since(f.last) > failurePatience })
+		more = len(runs) > 0
+		s.probing = more
+		s.mu.Unlock()
+		for number := range runs {
+			if file, err := s.FS.Open(s.path(number)); err == nil {
+				read := s.salvageOf(number, file)
+				_, _ = read.ReadAt(make([]byte, sectorBytes-read.bad%sectorBytes), read.bad) // read has noted any failure
+				closeQuietly(file)
+				s.noteRecovery(number, read)
+			}
+		}
+	}
 }
 
 // failureOf returns the zero failure for a segment that has had none.

@@ -103,7 +103,7 @@ func TestErrorsThatPassDoNotAddUpToRot(t *testing.T) {
 // badSector is a disk on which every read fails that touches one byte of the first segment.
 type badSector struct {
 	vfs.FS
-	at int64
+	at atomic.Int64
 }
 
 type badSectorFile struct {
@@ -113,8 +113,17 @@ type badSectorFile struct {
 
 func (d *badSector) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.FS.Open(name, options...)
+	return d.spoil(name, file, err)
+}
+
+func (d *badSector) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	return d.spoil(name, file, err)
+}
+
+func (d *badSector) spoil(name string, file vfs.File, err error) (vfs.File, error) {
 	if err == nil && strings.HasSuffix(name, segmentName(0)) {
-		file = badSectorFile{file, d.at}
+		file = badSectorFile{file, d.at.Load()}
 	}
 	return file, err
 }
@@ -128,11 +137,12 @@ func (f badSectorFile) ReadAt(into []byte, offset int64) (int, error) {
 
 func TestGoodReadsBesideABadSectorDoNotPutOffItsRot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := &badSector{FS: vfs.NewMem(), at: -1}
+		disk := &badSector{FS: vfs.NewMem()}
+		disk.at.Store(-1)
 		s := open(t, disk, testDir)
 		bad, _ := mustPut(t, s, 0, 5*sectorBytes)
 		good, raw := mustPut(t, s, 1, 1000)
-		disk.at = 2 * sectorBytes
+		disk.at.Store(2 * sectorBytes)
 		for began := time.Now(); ; time.Sleep(failurePatience / 6) {
 			_, err := s.NewReader().Read(bad, everySlot, false)
 			if time.Since(began) >= failurePatience {
@@ -332,4 +342,44 @@ func TestARepairTakesNoSlotFromACopyThatCouldNotBeListed(t *testing.T) {
 	_, err := s.Compact(t.Context(), nil, Squeeze)
 	require.NoError(t, err)
 	require.Equal(t, raw, read(t, s, key, everySlot))
+}
+
+func TestPassingErrorsOnShardsThatAreNotReadAgainDoNotAddUpToRot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &badSector{FS: vfs.NewMem()}
+		disk.at.Store(-1)
+		s := open(t, disk, testDir)
+		for number := range 4 {
+			mustPut(t, s, number, 5*sectorBytes)
+		}
+		for _, held := range s.List() {
+			disk.at.Store(int64(held.at.offset) + 2*sectorBytes)
+			_, err := s.NewReader().Read(held.Key, everySlot, false)
+			require.ErrorIs(t, err, errUnread)
+			disk.at.Store(-1)
+			time.Sleep(failurePatience * 2 / 3)
+		}
+	})
+}
+
+func TestAWorseErrorDuringARetryHidesNoShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, failing := open(t, vfs.NewMem(), testDir), new(atomic.Bool)
+		mustPut(t, s, 0, 5*sectorBytes)
+		key, raw := mustPut(t, s, 1, 1000)
+		disk := &badSector{FS: errorfs.Wrap(diskWith(t, contents(t, s.FS, s.path(0))), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, segmentName(0)) {
+				return syscall.EIO
+			}
+			return nil
+		}))}
+		disk.at.Store(2 * sectorBytes)
+		s = open(t, disk, testDir)
+		require.NotEmpty(t, s.unlisted())
+		require.Equal(t, raw, read(t, s, key, everySlot))
+		failing.Store(true)
+		time.Sleep(time.Minute)
+		failing.Store(false)
+		require.Equal(t, raw, read(t, s, key, everySlot))
+	})
 }
