@@ -18,14 +18,41 @@ func (s *Service) serveCount(ctx context.Context, _ *vault.Identity, _ *api.Empt
 }
 
 // count tells all who wait whether all but two nodes answer, in this cell and in its twin. Any such are enough to vote and to store.
+// If this cell is full, another must be running too.
 func (s *Service) count(waiting []struct{}) ([]bool, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), site.ElectionPatience)
 	defer cancel()
+	return slices.Repeat([]bool{s.Running(ctx, s.Peers.Self().CellID()) && s.roomIsRunning(ctx)}, len(waiting)), nil
+}
+
+// roomIsRunning is false if this node's cell has lately been found full, and none of those that may have room is running.
+func (s *Service) roomIsRunning(ctx context.Context) bool {
+	health, cells := s.Peers.Health(), s.Peers.Map().Cells
+	if !health.Has(s.Peers.Self().CellID(), site.Full) {
+		return true
+	}
+	answers, asked := make(chan bool, len(cells)), 0
+	for i, cell := range cells {
+		if cell.TakesPacks() && !health.Has(vault.CellID(i), site.Full) {
+			asked++
+			go func() { answers <- s.Running(ctx, vault.CellID(i)) }()
+		}
+	}
+	for range asked {
+		if <-answers {
+			return true
+		}
+	}
+	return asked == 0 // the next try then ends as full
+}
+
+// Running reports whether all but two of a cell's nodes answer at each site.
+func (s *Service) Running(ctx context.Context, cell vault.CellID) bool {
 	sites, ctx := errgroup.WithContext(ctx)
 	for at := range vault.Site(vault.Sites) {
-		sites.Go(func() error { return s.awaitEnough(ctx, s.Peers.Map().Members(at, s.Peers.Self().CellID())) })
+		sites.Go(func() error { return s.awaitEnough(ctx, s.Peers.Map().Members(at, cell)) })
 	}
-	return slices.Repeat([]bool{sites.Wait() == nil}, len(waiting)), nil
+	return sites.Wait() == nil
 }
 
 func (s *Service) awaitEnough(ctx context.Context, nodes []*site.Node) error {

@@ -48,6 +48,8 @@ type Config struct {
 	Stop func(error)
 	// Whole reports whether the directory is known to list every pack of the twin's. Nil means always.
 	Whole func() bool
+	// Running, if set, reports whether enough of a cell's nodes answer at both sites.
+	Running func(context.Context, vault.CellID) bool
 	// Reindex, if set, is given the chunks of each pack that is copied from the twin.
 	Reindex func(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error
 }

@@ -62,6 +62,7 @@ type spread struct {
 	cell     *Cell
 	shards   *[vault.TotalShards][]byte
 	begun    uint64
+	copied   bool
 	spares   []*site.Node
 	outcomes chan putOutcome
 	latest   [vault.TotalShards]vault.NodeID
@@ -73,12 +74,21 @@ type spread struct {
 // lags is replaced by a spare; a copy that loses the race is an orphan. sum is
 // pack.Sum of the chunks, from when they were known to be right.
 func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64) ([]uint32, error) {
+	return c.write(ctx, &spread{begun: begun}, id, slots, chunks, sum)
+}
+
+// WriteCopy is Write for a pack that the site has lost. As a repair, it may use some of the headroom.
+func (c *Cell) WriteCopy(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64) ([]uint32, error) {
+	return c.write(ctx, &spread{begun: begun, copied: true}, id, slots, chunks, sum)
+}
+
+func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32) ([]uint32, error) {
 	buffer := pack.NewBuffer()
 	shards := pack.Split(buffer, id, slots, chunks)
 	if pack.Sum(0, chunks) != sum {
 		return nil, vault.Errorf(vault.Failed, "the chunks of pack %s changed in memory after they were checked, and were not stored", id)
 	}
-	w := &spread{cell: c, shards: &shards, begun: begun, spares: site.Placement(c.peers, c.freeOn)}
+	w.cell, w.shards, w.spares = c, &shards, site.Placement(c.peers, c.freeOn)
 	if len(w.spares) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
 	}
@@ -152,7 +162,7 @@ func (w *spread) send(ctx context.Context, index int) bool {
 	w.running[index]++
 	w.sent++
 	go func() {
-		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), &PutRequest{Shard: w.shards[index], Begun: w.begun})
+		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), &PutRequest{Shard: w.shards[index], Begun: w.begun, Copied: w.copied})
 		if err == nil {
 			w.cell.mu.Lock()
 			w.cell.free[node] = max(reply.FreeBytes, 1)

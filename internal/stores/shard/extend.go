@@ -11,15 +11,18 @@ import (
 // Put stores a shard durably. Of an earlier copy it keeps the sound pieces that the new one lacks, since they may be
 // the last. begun is the log index that its writer had applied. A repair and an urgent pack may use some of the headroom.
 func (s *Store) Put(ctx context.Context, raw []byte, begun uint64, repair bool) error {
-	return s.extend(ctx, raw, everySlot, begun, repair)
+	return s.extend(ctx, raw, everySlot, begun, purpose{repair: repair})
 }
 
 // Repair is Put for a caller that knows which slots are still needed. It keeps no others of an earlier copy.
 func (s *Store) Repair(ctx context.Context, raw []byte, needed refset.Slots, begun uint64) error {
-	return s.extend(ctx, raw, needed, begun, true)
+	return s.extend(ctx, raw, needed, begun, purpose{repair: true})
 }
 
-func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, begun uint64, repair bool) error {
+// purpose says why a shard is put, if it is not a new pack's.
+type purpose struct{ repair, copied bool }
+
+func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, begun uint64, why purpose) error {
 	parsed, err := pack.Parse(raw)
 	if err != nil {
 		return err
@@ -30,7 +33,7 @@ func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, beg
 		return err
 	}
 	defer done()
-	earlier, err := s.earlier(key, refset.Slots(nil).Or(needed).AndNot(parsed.Slots), repair)
+	earlier, err := s.earlier(key, refset.Slots(nil).Or(needed).AndNot(parsed.Slots), why.repair)
 	if err != nil {
 		return err
 	}
@@ -38,7 +41,7 @@ func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, beg
 	if earlier != nil {
 		raw, slots = earlier.With(parsed), slots+earlier.Slots.Len()
 	}
-	return s.append(ctx, put{key, begun, uint16(slots), raw, nil}, repair)
+	return s.append(ctx, put{key, begun, uint16(slots), raw, nil}, why)
 }
 
 // earlier returns the stored copy's sound pieces of some slots, or nil if it has none. For a repair it fails

@@ -25,7 +25,9 @@ type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard []byte                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The log index that the writer had applied.
-	Begun         uint64 `protobuf:"varint,2,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun uint64 `protobuf:"varint,2,opt,name=begun,proto3" json:"begun,omitempty"`
+	// The other site has the pack already, so the shard may use some of the headroom.
+	Copied        bool `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *PutRequest) GetBegun() uint64 {
 		return x.Begun
 	}
 	return 0
+}
+
+func (x *PutRequest) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 type PutReply struct {
@@ -457,11 +466,12 @@ var File_internal_stores_shard_shard_proto protoreflect.FileDescriptor
 
 const file_internal_stores_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/shard/shard.proto\x12\x0flockvault.shard\"8\n" +
+	"!internal/stores/shard/shard.proto\x12\x0flockvault.shard\"P\n" +
 	"\n" +
 	"PutRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x14\n" +
-	"\x05begun\x18\x02 \x01(\x04R\x05begun\")\n" +
+	"\x05begun\x18\x02 \x01(\x04R\x05begun\x12\x16\n" +
+	"\x06copied\x18\x03 \x01(\bR\x06copied\")\n" +
 	"\bPutReply\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"R\n" +
