@@ -8,7 +8,7 @@ Fixed. A node that finds another mark at its path leaves it alone, and starts ag
 
 **Cause.** The node wrote the mark that it had in memory over whatever file had the path.
 
-**Fix.** `Mark.Check` writes through the old descriptor, and compares. The restart reads everything in the folder afresh, the mark of recovery credentials too, which the first fix had missed.
+**Fix.** `Mark.Check` writes through the old descriptor, and sees whether the path still leads to it ([D66](bug-D66-mount-with-an-equal-mark.md)). The restart reads everything in the folder afresh, the mark of recovery credentials too, which the first fix had missed.
 
 **Test.** `TestR16_AMarkTellsOfAnotherAtItsPathAndLeavesThatAlone`.
 

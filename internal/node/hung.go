@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // A node whose disk hangs still answers pings, and whoever waits for it would wait for good. So it ends, and counts as down.
@@ -37,7 +37,7 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 		var stateFault atomic.Pointer[error]
 		pulses[n.stateDir()] = func() {
 			err := n.mark.Check()
-			if stateFault.Store(&err); errors.Is(err, highwater.ErrReplaced) {
+			if stateFault.Store(&err); errors.Is(err, folder.ErrDisplaced) {
 				n.abandon(err) // all that is kept there must be read afresh
 			}
 		}

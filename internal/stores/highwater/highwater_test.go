@@ -1,17 +1,19 @@
 package highwater
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io/fs"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
@@ -122,22 +124,31 @@ func TestR16_NoReleaseTakesALaterOnesMarkForARottenOne(t *testing.T) {
 	require.ErrorContains(t, err, "not known to this release")
 }
 
+func TestR16_AMarkTellsOfAnotherAtItsPathAndLeavesThatAlone(t *testing.T) {
+	for name, mounted := range map[string]*Level{"higher": {Removed: 7}, "equal": {}, "none": nil} {
+		dir, late := t.TempDir()+"/state", t.TempDir()
+		if mounted != nil {
+			other, err := Open(vfs.Default, late)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(other.Raise(*mounted), other.Close()))
+		}
+		m, err := Open(vfs.Default, dir)
+		require.NoError(t, err)
+		require.NoError(t, m.Check())
+		require.NoError(t, errors.Join(os.Rename(dir, dir+".hidden"), os.Rename(late, dir)))
+
+		require.ErrorIs(t, m.Check(), folder.ErrDisplaced, name)
+		require.ErrorIs(t, m.Raise(Level{Removed: 1}), folder.ErrDisplaced, name)
+		require.NoError(t, m.Close())
+		m, err = Open(vfs.Default, dir)
+		require.NoError(t, err)
+		require.Equal(t, *cmp.Or(mounted, new(Level)), m.Value(), name)
+		require.NoError(t, m.Close())
+	}
+}
+
 // mountable is a disk that can be exchanged under its open files.
 type mountable struct{ vfs.FS }
-
-func TestR16_AMarkTellsOfAnotherAtItsPathAndLeavesThatAlone(t *testing.T) {
-	late := disktest.New()
-	require.NoError(t, open(t, late).Raise(Level{Removed: 7}))
-	disk := &mountable{disktest.New()}
-	m := open(t, disk)
-	require.NoError(t, m.Check())
-
-	disk.FS = disktest.New()
-	require.ErrorIs(t, m.Check(), fs.ErrNotExist)
-	disk.FS = late
-	require.ErrorIs(t, m.Check(), ErrReplaced)
-	require.Equal(t, Level{Removed: 7}, open(t, late).Value())
-}
 
 func TestAMarkTellsAFailingDiskFromOneThatIsMountedAgain(t *testing.T) {
 	stored, failures := disktest.New(), 0
@@ -153,6 +164,7 @@ func TestAMarkTellsAFailingDiskFromOneThatIsMountedAgain(t *testing.T) {
 	require.NoError(t, m.Check(), "a failure that passes")
 	failures = 100
 	require.ErrorIs(t, m.Check(), errorfs.ErrInjected)
+	require.NotErrorIs(t, m.Check(), folder.ErrDisplaced)
 	disk.FS = stored
-	require.ErrorIs(t, m.Check(), ErrReplaced)
+	require.ErrorIs(t, m.Check(), folder.ErrDisplaced)
 }
