@@ -175,6 +175,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D62 | [Data disks of an abandoned history pass the marks, and hide a lock](bug-D62-abandoned-data-passes-the-marks.md) | Fixed |
 | D63 | [A config from an abandoned history undid `node replace`](bug-D63-config-undid-a-replacement.md) | Fixed |
 | D65 | [A state disk that was mounted under a running node lost its marks](bug-D65-late-mount-lost-its-marks.md) | Fixed |
+| D66 | [A state disk that was mounted under a running node went unnoticed if its mark was equal, or it had none](bug-D66-mount-with-an-equal-mark.md) | Fixed |
 
 ### Two whole copies, and space
 
@@ -220,6 +221,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S38 | [With small chunks, a source far under its quota still needs a cell that is down](bug-S38-loose-bound-needs-the-cell.md) | Partly fixed |
 | S39 | [One failed `stat` had all of a file's shards rebuilt](bug-S39-one-failed-stat.md) | Fixed |
 | S40 | [A full cluster never took its dead space back by itself](bug-S40-full-cell-kept-dead-space.md) | Fixed |
+| S42 | [A site that lost its disks while the cluster was full never finished its copy](bug-S42-full-site-never-rebuilt.md) | Fixed |
 | S43 | [One host's outage left a cell full for good, with a quarter of its space free](bug-S43-outage-left-cell-full.md) | Fixed |
 | S44 | [`check --read-data` misses a lost key shard on a node that lags](bug-S44-check-misses-shard-on-lagging-node.md) | Fixed |
 
@@ -491,6 +493,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | T32 | [A running backup or restore never learnt of new nodes](bug-T32-running-job-missed-new-nodes.md) | Fixed |
 | T33 | [A site that lost its cell 0 forgot a failed rehearsal](bug-T33-failed-rehearsal-forgotten.md) | Fixed |
 | T34 | [`status` said healthy while two cells of one site could not reach each other](bug-T34-cells-cut-off-from-each-other.md) | Fixed |
+| T35 | [With one cell full and the other down, a backup waited for minutes](bug-T35-full-cell-and-cell-down.md) | Fixed |
 | T36 | [`status` said that every backup could be restored, while restores needed a link that was down](bug-T36-status-overlooked-the-link.md) | Fixed |
 
 ### Broken promises that may have no fix
