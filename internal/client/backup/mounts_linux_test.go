@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -310,4 +311,31 @@ func TestR17_AMissingMountOfOneFileIsNamed(t *testing.T) {
 	}
 	require.Empty(t, g.paths(source.Filter{}, func(job *Job, _ *source.Disk) { job.AllowEmpty = true }, dir+"/app"))
 	require.Empty(t, g.paths(source.Filter{}, nil, dir+"/app"))
+}
+
+func TestAnEmptyMountOverANamedFolderOrAFileIsMarked(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	mountMemory(t, dir+"/home")
+	mountMemory(t, dir+"/data")
+	writeFiles(t, dir, map[string]string{"blank": "", "named": "real", "etc/key": "real", "etc/empty": "", "data/f": "1"})
+	for _, path := range []string{"named", "etc/key"} {
+		require.NoError(t, unix.Mount(dir+"/blank", dir+"/"+path, "", unix.MS_BIND, ""))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(dir+"/"+path, unix.MNT_DETACH)) })
+	}
+	marked := func(paths ...string) (found []string) {
+		require.Empty(t, g.paths(source.Filter{}, accept, paths...))
+		for path, e := range g.entries() {
+			if e.ChangeTime.Equal(tree.MountPoint) {
+				found = append(found, path)
+			}
+		}
+		return found
+	}
+	for range 2 {
+		require.ElementsMatch(t, []string{"etc/key", "home", "named"}, marked(dir+"/data", dir+"/etc", dir+"/home", dir+"/named"))
+	}
+	require.Equal(t, []string{""}, marked(dir+"/home"))
 }

@@ -86,6 +86,8 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 func (r *run) record(n *source.Node) error {
 	saved := *n
 	switch {
+	case n.MayMask():
+		saved.ChangeTime = tree.MountPoint
 	case n.Kind == tree.File && n.XattrErr != nil:
 		saved.ChangeTime = tree.LacksAttributes
 	case n.Kind == tree.File && n.Unstamped:

@@ -164,7 +164,11 @@ func (g *gateways) client(siteName string) *client.Client {
 
 // save stores a backup whose home is east. It adds the top folder.
 func (g *gateways) save(entries ...tree.Entry) vault.BackupID {
-	root, err := g.store.Build(append(entries, folder("", 0o751)))
+	return g.saveUnder(folder("", 0o751), entries...)
+}
+
+func (g *gateways) saveUnder(top tree.Entry, entries ...tree.Entry) vault.BackupID {
+	root, err := g.store.Build(append(entries, top))
 	require.NoError(g.t, err)
 	id := vault.NewBackupID(0, east, 1, rand.Uint64())
 	g.backups.Store(id, root)

@@ -76,12 +76,17 @@ func (r *reach) spares(path string, isFolder bool) bool {
 	return r.scope != nil && (r.scope.Spares(path, isFolder) || r.folding && r.folded.Spares(Fold(path), isFolder))
 }
 
+// wasCovered reports whether an entry is that of a mount, which hid what had its path, and was not chosen by name.
+func (j *job) wasCovered(e *tree.Entry) bool {
+	above, _ := tree.Split(e.Path)
+	return e.ChangeTime.Equal(tree.MountPoint) && j.selection.Contains(above)
+}
+
 // sparesFolder reports whether a folder that stands at an entry's path keeps its own metadata. A backup has an entry, without
 // attributes, for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
 // Where a mount hid the folder, it has that mount's top.
 func (j *job) sparesFolder(e *tree.Entry, found status, self *target) (bool, error) {
-	above, _ := tree.Split(e.Path)
-	hidden := e.ChangeTime.Equal(tree.MountPoint) && !found.mounted && e.Path != "" && j.selection.Contains(above)
+	hidden := j.wasCovered(e) && (!found.mounted || e.Path == "")
 	if !j.Overwrite || !hidden && !j.reach.spares(e.Path, true) {
 		return false, nil
 	}
@@ -137,6 +142,7 @@ func (r *reach) doubts(path string, isFolder bool) bool {
 
 var (
 	errFollowed  = errors.New("a link stands here, and the backup may hold what it leads to: remove the link, or restore to another folder and copy from there")
+	errMasked    = errors.New("an empty mount hid this from the backup: to replace it all the same, name it with --path")
 	errOnlyLeads = errors.New("something else stands here, and the backup's folder only leads to other paths: move that away first")
 )
 

@@ -91,6 +91,36 @@ func TestDeleteSparesAFolderThatAMountHidFromTheBackup(t *testing.T) {
 	require.Equal(t, []string{"delete log/app/old"}, told)
 }
 
+func TestDeleteSparesATopThatAMountHidFromTheBackup(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.madeOf("/home")
+	mask := folder("", 0o500)
+	mask.ChangeTime = tree.MountPoint
+	write(t, dest, map[string]string{"ana/thesis": ""})
+	mode := statOf(t, dest).Mode
+	told, err := g.rollBack(t, g.saveUnder(mask), dest, client.RestoreOptions{Delete: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"spare "}, told)
+	require.Equal(t, mode, statOf(t, dest).Mode)
+}
+
+func TestAFileThatAMountHidFromTheBackupIsReplacedOnlyByName(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.madeOf("/etc")
+	mask := g.file("key", nil)
+	mask.ChangeTime = tree.MountPoint
+	id := g.save(mask)
+	write(t, dest, map[string]string{"key": "real"})
+	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Overwrite: true})
+	require.ErrorContains(t, err, "an empty mount hid")
+	require.Equal(t, []string{"miss key"}, told)
+	require.Equal(t, map[string]string{"key": "real"}, contents(t, dest))
+
+	_, err = g.rollBack(t, id, dest, client.RestoreOptions{Overwrite: true, ReadOptions: client.ReadOptions{Paths: []string{"key"}}})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"key": ""}, contents(t, dest))
+}
+
 func TestDeleteGoesByWhatARedactedCopyStillRecords(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
 	// The top is among the paths only to say where it is: the root's entry is implied.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -114,6 +115,10 @@ func (j *job) survey() error {
 
 func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 	exact, err := s.checkSpelling(e, t)
+	if e.Kind != tree.Dir && t.size > 0 && s.wasCovered(e) {
+		s.clashes[strings.Clone(e.Path)] = errMasked
+		return err
+	}
 	if err != nil || e.Kind != tree.File || t.kind != tree.File {
 		return err
 	}

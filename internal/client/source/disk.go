@@ -133,6 +133,9 @@ func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
 		above, _ := tree.Split(point)
 		d.mountParents[above] = true
 	}
+	for _, p := range d.places {
+		p.node.mounted = p.node.Kind == tree.File && d.mounts[p.realPath] != nil
+	}
 	return d, nil
 }
 

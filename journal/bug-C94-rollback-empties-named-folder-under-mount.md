@@ -1,0 +1,15 @@
+# C94: A rollback emptied a named folder that a mount had hidden
+
+Fixed. A backup marks an empty mount over a named folder or over a file, and a rollback leaves what it hid.
+
+**How it showed.** Found by a tester of the fix of C84. `backup /etc /home` ran with an empty mount over `/home`. `restore --delete` outside that sandbox removed all in `home`, and exited 0. An empty mount over one file had the real file blanked.
+
+**Cause.** Only a folder that the walk crossed into was marked as a mount point.
+
+**Fix.** `Node.MayMask` marks these too. `--delete` spares such a folder, even the top. Such a file is not replaced unless `--path` names it.
+
+**Limits.** A named mount that held anything but other mounts is taken for what the user meant. So is a mounted file that has bytes or several names. Older backups have no marks.
+
+**Tests.** `TestAnEmptyMountOverANamedFolderOrAFileIsMarked`, `TestDeleteSparesATopThatAMountHidFromTheBackup` and `TestAFileThatAMountHidFromTheBackupIsReplacedOnlyByName`.
+
+**Cost.** `--delete` does not empty a volume that was backed up alone while it was empty. A rollback that meets a hidden file exits 1 and deletes nothing. The stand-in change time 2 now occurs on files too.
