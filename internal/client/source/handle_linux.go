@@ -41,12 +41,13 @@ func (h handle) madeByKernel(name string) bool {
 }
 
 // born returns when something in h was made, or zero if that is not recorded.
-func (h handle) born(name string) time.Time {
+func (h handle) born(name string) (time.Time, error) {
 	var st unix.Statx_t
-	if unix.Statx(int(h), name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &st) != nil || st.Mask&unix.STATX_BTIME == 0 {
-		return time.Time{}
+	err := check(func() error { return unix.Statx(int(h), name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &st) })
+	if err != nil || st.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}, err
 	}
-	return time.Unix(st.Btime.Sec, int64(st.Btime.Nsec))
+	return time.Unix(st.Btime.Sec, int64(st.Btime.Nsec)), nil
 }
 
 // The kernel's BTRFS_IOC_GET_SUBVOL_INFO, the size of its answer, and where that has the time of making.

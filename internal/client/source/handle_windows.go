@@ -57,12 +57,12 @@ func (h handle) lstat(name string, n *Node) error {
 func (handle) subvolumeMade(string) time.Time { return time.Time{} }
 func (handle) refusesRenames() bool           { return false }
 
-func (h handle) born(name string) time.Time {
+func (h handle) born(name string) (time.Time, error) {
 	info, err := os.Lstat(h.path(name))
 	if err != nil {
-		return time.Time{}
+		return time.Time{}, lost(err)
 	}
-	return time.Unix(0, info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds())
+	return time.Unix(0, info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()), nil
 }
 
 func (n *Node) fill(info fs.FileInfo, err error) error {

@@ -288,9 +288,13 @@ func (l *walkLog) lacksFile(d *Disk, in handle, n *Node, taken time.Time) bool {
 // wasThere reports whether a node was there, unmet, when the walk began: itself, or as the original that a move has copied.
 // Such a copy may have been given the inode of one that was met and deleted.
 func (l *walkLog) wasThere(d *Disk, in handle, n *Node, taken time.Time, inodeMet bool) bool {
-	// A move sets the change time. Where no birth is recorded, a copy that keeps its modification time looks moved too.
 	_, name := tree.Split(n.Path)
-	switch born := cmp.Or(in.born(name), slices.MinFunc([]time.Time{n.ModTime, n.ChangeTime}, time.Time.Compare)); {
+	birth, err := in.born(name)
+	if errors.Is(err, ErrVanished) { // if it was renamed, its folder has changed, and is searched again
+		return false
+	}
+	// A move sets the change time. Where no birth is recorded, a copy that keeps its modification time looks moved too.
+	switch born := cmp.Or(birth, slices.MinFunc([]time.Time{n.ModTime, n.ChangeTime}, time.Time.Compare)); {
 	case born.Before(taken):
 		return false
 	case l.predates(born):

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
@@ -57,4 +58,17 @@ func TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed(t *testing.T) {
 func TestKnownBug_C80_AFileIsRenamedAtEveryLook(t *testing.T) {
 	missed, _ := missedAfter(t, 200)
 	knowntest.Expect(t, len(missed) > 0, "a file that is renamed during a backup is saved or named")
+}
+
+func TestACopyThatIsDeletedAsItIsExaminedIsNotTakenForAMovedFile(t *testing.T) {
+	dir, walked, old := t.TempDir(), newWalkLog(false), time.Now().AddDate(-1, 0, 0)
+	require.NoError(t, os.WriteFile(dir+"/copy", nil, 0o644))
+	require.NoError(t, os.Chtimes(dir+"/copy", old, old))
+	d, err := OpenDisk([]string{dir}, Filter{})
+	require.NoError(t, err)
+	defer d.Close()
+	in, n := d.places[""].handle, Node{Entry: tree.Entry{Path: "copy"}}
+	require.NoError(t, in.lstat("copy", &n))
+	require.NoError(t, os.Remove(dir+"/copy"))
+	require.False(t, walked.wasMissed(t.Context(), d, in, &n, time.Time{}))
 }
