@@ -19,3 +19,17 @@ func TestAFolderThatWasHeldOpenLeavesThePool(t *testing.T) {
 	require.NoError(t, folder.close())
 	require.Zero(t, top.pool.open.Len())
 }
+
+func TestFewerFilesWaitForTheirSyncUnderALowLimit(t *testing.T) {
+	top, _, err := openPath(t.TempDir())
+	require.NoError(t, err)
+	defer top.closeTop()
+	j := &job{fileLimit: 256}
+	for range syncGroup {
+		file, err := top.createFile("f", true)
+		require.NoError(t, err)
+		require.NoError(t, j.finishWith(file))
+		require.Less(t, len(j.unsynced)*(maxSyncs+1), j.fileLimit/4)
+	}
+	require.NoError(t, j.awaitSyncs())
+}

@@ -57,6 +57,29 @@ func TestHardLinksInAQuotaProjectStayJoined(t *testing.T) {
 	require.Equal(t, statOf(t, dest+"/ana/a/f").Ino, statOf(t, dest+"/ana/b/f").Ino)
 }
 
+// limitFiles lowers the limit on open files until the test ends.
+func limitFiles(t *testing.T, most uint64) {
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: most, Max: limit.Max}))
+	t.Cleanup(func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) })
+}
+
+func TestAQuotaProjectMayHaveMoreChangedFoldersThanTheLimitOnOpenFiles(t *testing.T) {
+	g, dest := newGateways(t), mounted(t, mountXFS+makeProject+`; cd disk/ana; rmdir a b; mkdir $(seq 1100)`)+"/disk"
+	entries, want := []tree.Entry{folder("ana", 0o755)}, map[string]string{"ana": "/"}
+	for i := range 1100 {
+		path := fmt.Sprint("ana/", i+1)
+		entries = append(entries, folder(path, 0o755), g.file(path+"/f", nil))
+		want[path], want[path+"/f"] = "/", ""
+	}
+	id := g.save(entries...)
+	limitFiles(t, 1024)
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	require.Equal(t, want, contents(t, dest))
+}
+
 // XFS lets a project's file have a name outside all projects, but not the other way round.
 func TestKnownBug_C81_AHardLinkLeadsOutOfAQuotaProject(t *testing.T) {
 	g, dest := newGateways(t), mounted(t, mountXFS+makeProject)+"/disk"
