@@ -52,10 +52,22 @@ func TestR17_AFolderWithoutItsKeyIsNamedAndSpared(t *testing.T) {
 	e2e.WriteFile(t, home+"/ana/docs/thesis", []byte("thesis"))
 	e2e.WriteFile(t, home+"/bob/notes", []byte("notes"))
 	require.NoError(t, os.MkdirAll(hashed, 0o755))
+	require.NoError(t, os.Symlink("docs/thesis", home+"/ana/link"))
+	require.NoError(t, os.Symlink(strings.Repeat("f", 32), home+"/ana/hashed"))
 	c, want := e2e.StartCluster(t), e2e.DescribeTree(t, home)
 	c.Backup(home, "with")
 	require.Contains(t, c.OK("ls", "latest", "ana/cache", "--source", "with"), "ffff")
-	c.Backup(home, "excluding", "--exclude", "docs", "--exclude", "cache")
+	c.Backup(home, "excluding", "--exclude", "docs", "--exclude", "cache", "--exclude", "link", "--exclude", "hashed")
+
+	// A folder that is open as the key goes keeps its plain names, but its links do not keep their targets.
+	inUse := must(os.Open(home + "/ana"))
+	ioctlAt(t, home, unix.FS_IOC_REMOVE_ENCRYPTION_KEY, unsafe.Pointer(&unix.FscryptRemoveKeyArg{Key_spec: key.Key_spec}))
+	busy := c.Run("backup", home, "--source", "busy")
+	require.NoError(t, inUse.Close())
+	require.Contains(t, []int{0, 7}, busy.Code, busy.Stderr) // what the kernel could not yet forget is still readable
+	logIn()
+	c.OK("restore", "latest", home, "--source", "busy", "--delete")
+	require.Equal(t, "docs/thesis", must(os.Readlink(home+"/ana/link")))
 
 	logOut()
 	names := func(code int, args ...string) {

@@ -208,16 +208,22 @@ func (h handle) Stat(n *Node) (err error) {
 	return err
 }
 
+func (h handle) target(name string) (string, error) {
+	buffer := scratch.Get().(*[scratchBytes]byte)
+	defer scratch.Put(buffer)
+	length, err := uninterrupted(func() (int, error) { return unix.Readlinkat(int(h), name, buffer[:]) })
+	if err != nil {
+		return "", err
+	}
+	return string(buffer[:length]), nil
+}
+
 // describe completes the node of something in h that is never opened.
 func (h handle) describe(name, osPath string, n *Node) (err error) {
 	if n.Kind == tree.Symlink {
-		buffer := scratch.Get().(*[scratchBytes]byte)
-		defer scratch.Put(buffer)
-		length, err := uninterrupted(func() (int, error) { return unix.Readlinkat(int(h), name, buffer[:]) })
-		if err != nil {
+		if n.Target, err = h.plainTarget(name); err != nil {
 			return err
 		}
-		n.Target = string(buffer[:length])
 	}
 	if len(osPath) > maxDirectPath {
 		osPath = h.shortPath(name, osPath)

@@ -1,0 +1,3 @@
+package source
+
+func (h handle) plainTarget(name string) (string, error) { return h.target(name) }
