@@ -386,6 +386,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C90 | [A file that an `FS` listed and then denied was dropped without an error](bug-C90-fs-denies-a-listed-file.md) | Fixed |
 | C91 | [A time that the destination cannot hold was changed in silence](bug-C91-time-out-of-range.md) | Fixed |
 | C92 | [A restore of many folders all but stopped where each is synced singly](bug-C92-synced-folders-fill-the-pool.md) | Fixed |
+| C93 | [A copy that was deleted at once was taken for a moved file](bug-C93-deleted-copy-taken-for-moved.md) | Fixed |
+| C94 | [A rollback emptied a named folder that a mount had hidden](bug-C94-rollback-empties-named-folder-under-mount.md) | Fixed |
+| C95 | [Restores into quota projects and overlays ran out of descriptors](bug-C95-restores-run-out-of-descriptors.md) | Fixed |
+| C96 | [Scrambled link targets were saved as good](bug-C96-scrambled-link-targets-saved.md) | Fixed |
 
 ### Access, and requests from a faulty client
 

@@ -87,14 +87,18 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestEveryPromiseHoldsInAShortHistoryOfFaults` | See [its limit](wider-simulation.md#the-short-historys-limit). | The first replacement was less strict. CI now keeps the old limit, with the test run by itself. |
 | `withForged` and `strayMap` | They take parameters. | As strict. |
 | The simulation's `untidy` | A shard may also stay if only a lost log opened its secret's group. | Accepted, by reading. It has no test of its own, and also counts an opening that the old disk kept. |
-| The history check's rule for a row that returns | It was made stricter after L32's fix. | It was not strict enough, in three ways. A row may now return only after a loss that had not ended when it was last omitted or, if it is given alone, when it was last omitted by a twin in touch. It may not outlast a `gc` that began after any listing omitted it. `TestARowReturnsOrStaysAtTheTwinOnlyForAReason` has 18 scripts that the earlier rule passed. With no `gc` in a record, only the run's last demand bounds such a row, since no verdict depends on time. |
+| The history check's rule for a row that returns | It was made stricter after L32's fix. | It was not strict enough, in three ways. A row may now return only after a loss that had not ended when it was last omitted or, if it is given alone, when it was last omitted by a twin in touch. It may not outlast a `gc` that began after any listing omitted it. `TestARowReturnsOrStaysAtTheTwinOnlyForAReason` has 18 scripts that the earlier rule passed. With no `gc` in a record, only the run's last demand bounds such a row, since no verdict depends on time. A second reader accepted it: it is stricter than its parent, and laxer than e88158f's only in passing the `unconfirmed` row that L32 requires. |
 | `TestR17_AHangUpNeverCutsADumpShort` | It has more rows that must commit nothing. Those that had to be saved moved to a test of `nohup`, or to C48's known bug. | As strict about cut-off dumps, and **weaker about whole ones**: all five old rows now exit 1, which is what is open of C48. One was saved before any of these fixes. |
 | The tests that look for a key's holders, in `slots_test.go` | The node that they read first applies all that its cell has logged. It could lack the backup that had just been acknowledged, and the test then panicked: 4 of 60 runs. Faults and demands are the same. | As strict. |
 | The tests of installed clusters in `e2e/` | Their ports stay reserved until they end. Two could get the same ones. | As strict. |
-| `TestR14_ACheckOfTheDataReadsEveryShardOfAKey` | Each holder's file must have the backup's ID, where any byte that is not zero would do. A second test shares those steps. | Not yet read. |
+| `TestR14_ACheckOfTheDataReadsEveryShardOfAKey` | Each holder's file must have the backup's ID, where any byte that is not zero would do. A second test shares those steps. | As strict. Both fail with the scrub turned off. |
 | `TestR17_FilesOnAShareAreDoubted...` | A folder that turns from a share into another volume is now read again, so the steps are in another order. | As strict, with two more demands. |
 | `TestR17_LossesAreNamedAndMarked` | It asserted C90. Its deleted file now leaves the listing. | As strict. The old input has a test of its own. |
 | `mountExFAT` | It reads a copy of the device (T31). | At least as strict. |
 | The known bugs L47, L48, D59 and S38 | They became ordinary tests. A new one shows what is left of S38. | Stricter, and for S38 as strict. That commit overwrote the file of D48's test, which the reader noticed. It is back, in `longer_log_test.go`. |
+| The known bug D62 | It became `abandoned_test.go`. | Stricter: it demands the refusal and its reason. |
+| `TestStatusNamesWhatIsWrong` | One full cell of two no longer stops backups (T26). The old demands now apply with both full. | As strict. |
+| `TestR15_NoRestoreSucceedsAfterAnErasure` | It stops the restore before it kills it. It failed once with nothing to reuse: a file has a size as soon as a write begins, and a kill cuts that write short. | Not yet read. |
+| `seekingCell`, in the tests of shards | It waits for reads of parity that outlast the test, which made it panic once. | Not yet read. |
 
 The changes to the recorded check have [a review of their own](recorded-check.md#a-second-authors-review).

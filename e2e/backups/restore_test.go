@@ -89,6 +89,11 @@ func TestR15_NoRestoreSucceedsAfterAnErasure(t *testing.T) {
 		id := c.Backup(source, "resumed").ID
 		for _, signal := range []os.Signal{os.Interrupt, os.Kill} {
 			command, dest, stderr := slowRestore(c, id)
+			if signal == os.Kill { // which would cut the first chunk's write short, where a stop waits for it
+				require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+				_, err := syscall.Wait4(command.Process.Pid, nil, syscall.WUNTRACED, nil)
+				require.NoError(t, err)
+			}
 			require.NoError(t, command.Process.Signal(signal))
 			if signal == os.Kill {
 				require.Error(t, command.Wait())
@@ -100,7 +105,7 @@ func TestR15_NoRestoreSucceedsAfterAnErasure(t *testing.T) {
 				Reused int `json:"reused_bytes"`
 			}
 			c.JSON(&result, "restore", id, dest)
-			require.Positive(t, result.Reused)
+			require.Positive(t, result.Reused, signal)
 			require.Equal(t, e2e.DescribeTree(t, source), e2e.DescribeTree(t, dest))
 		}
 	})

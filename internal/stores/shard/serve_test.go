@@ -37,6 +37,7 @@ func seekingCell(t *testing.T, seek func(node int) time.Duration) (fetch func(co
 		s.Serve(net.Nodes[i])
 		nodes = append(nodes, net.Nodes[i].Self().Id)
 	}
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // a read of parity may outlast its fetch
 	cell := NewCell(net.Nodes[7])
 	return func(ctx context.Context) time.Duration {
 		began, w := time.Now(), &Want{Pack: id, Nodes: nodes, Slots: firstSlot}
