@@ -146,10 +146,17 @@ func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
 			return err
 		}
 	}
+	if err := st.noteUnbacked(ctx, nil, from.Outline); err != nil {
+		return err
+	}
 	if unbegun != nil {
 		return errors.Join(unbegun, st.refreshMap(ctx, from), st.copyRecords(ctx, from))
 	}
-	return errors.Join(st.refreshMap(ctx, from), st.copyHolds(ctx, from), st.copyTrails(ctx, from), st.copyRecords(ctx, from), st.copyRegistries(ctx, from))
+	earlier := errors.Join(st.refreshMap(ctx, from), st.copyHolds(ctx, from), st.copyTrails(ctx, from))
+	if err := errors.Join(st.copyRecords(ctx, from), st.copyRegistries(ctx, from)); err != nil {
+		return errors.Join(earlier, err)
+	}
+	return errors.Join(earlier, st.noteBacked(ctx, from))
 }
 
 // givesUpOn counts a failure against a node of the twin, unless this cell or the link may be to blame.

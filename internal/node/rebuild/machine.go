@@ -20,6 +20,7 @@ const (
 	// endPardonCommand says that the marks have been lowered, so that the pardon covers no later loss.
 	endPardonCommand = 4
 	// seekCommand is followed by a digest of the records for which a life is being ended, and by the token of its tickets.
+	// One that begins with unbackedPrefix says instead which records a copy has yet to bring.
 	seekCommand = 5
 	// endSeekCommand says that the twin is no longer ahead.
 	endSeekCommand = 6

@@ -58,8 +58,9 @@ func (m *Marks) name(origin vault.Site) (name highwater.Name) {
 
 // levelAmong is levelBy, less the protections of a trail in which the log lacks what more than two of its cell's nodes name.
 // Two may have been away while a history was given up, and all the others have named a change that was acknowledged.
+// Nor does an entry count that is unbacked.
 func levelAmong(r rsm.Reader, marks highwater.Level, members shown) highwater.Level {
-	level := levelBy(r, marks)
+	level, from := levelBy(r, marks), unbacked(r)
 	for origin := range vault.Site(vault.Sites) {
 		namers, missing := map[highwater.Name]int{}, 0
 		for _, member := range members {
@@ -73,7 +74,7 @@ func levelAmong(r rsm.Reader, marks highwater.Level, members shown) highwater.Le
 				missing += nodes
 			}
 		}
-		if missing > vault.ParityShards {
+		if missing > vault.ParityShards || from[origin] > 0 && from[origin] <= marks.Protected[origin] {
 			level.Protected[origin] = 0
 		}
 	}

@@ -301,8 +301,10 @@ type Outline struct {
 	TrailSeal *audit.Seal          `protobuf:"bytes,170,opt,name=trail_seal,json=trailSeal,proto3" json:"trail_seal,omitempty"`
 	Holds     *catalog.SourceHolds `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`
 	// As in highwater.Level.
-	Era           uint64 `protobuf:"varint,190,opt,name=era,proto3" json:"era,omitempty"`
-	Calendar      int64  `protobuf:"varint,200,opt,name=calendar,proto3" json:"calendar,omitempty"`
+	Era      uint64 `protobuf:"varint,190,opt,name=era,proto3" json:"era,omitempty"`
+	Calendar int64  `protobuf:"varint,200,opt,name=calendar,proto3" json:"calendar,omitempty"`
+	// For each trail, the number from which it may have entries of protections without their records, or 0.
+	Unbacked      []uint64 `protobuf:"varint,210,rep,packed,name=unbacked,proto3" json:"unbacked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *Outline) GetCalendar() int64 {
 		return x.Calendar
 	}
 	return 0
+}
+
+func (x *Outline) GetUnbacked() []uint64 {
+	if x != nil {
+		return x.Unbacked
+	}
+	return nil
 }
 
 // Page is a part of a list of items of one size. A request holds the last ID seen, if any.
@@ -924,7 +933,7 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05heard\x18\x06 \x01(\x04R\x05heard\x12\x17\n" +
 	"\x06counts\x18\xbe\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x05doubt\x18\xc8\x01 \x01(\tR\x05doubt\"\xcd\x02\n" +
+	"\x05doubt\x18\xc8\x01 \x01(\tR\x05doubt\"\xea\x02\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +
@@ -935,7 +944,8 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"trail_seal\x18\xaa\x01 \x01(\v2\x15.lockvault.audit.SealR\ttrailSeal\x125\n" +
 	"\x05holds\x18\xb4\x01 \x01(\v2\x1e.lockvault.catalog.SourceHoldsR\x05holds\x12\x11\n" +
 	"\x03era\x18\xbe\x01 \x01(\x04R\x03era\x12\x1b\n" +
-	"\bcalendar\x18\xc8\x01 \x01(\x03R\bcalendar\"\x1c\n" +
+	"\bcalendar\x18\xc8\x01 \x01(\x03R\bcalendar\x12\x1b\n" +
+	"\bunbacked\x18\xd2\x01 \x03(\x04R\bunbacked\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"3\n" +
 	"\vCopyRequest\x12\x10\n" +
