@@ -52,7 +52,7 @@ func (s *Service) mayBeGivenUp(twin *Outline) bool { return twin.GetEra() < view
 // A twin that is not current yet will learn of a new one as it compares itself.
 func (s *Service) takeOver(ctx context.Context, theirs *Marks, twin *Outline) error {
 	era, pardon, members := twin.Era, view(s, pardoned), s.membersMarks(ctx)
-	forgotten := pardon.Beyond(s.levelNowAmong(pardon, members))
+	forgotten := pardon.Beyond(s.levelNowAmong(pardon, members.withTwin(theirs)))
 	if forgotten.Packs = 0; !theirs.Current && forgotten != (highwater.Level{}) {
 		era = max(era, pardon.Era+1)
 	}

@@ -46,9 +46,9 @@ func (s *Service) registerMarks() {
 		if s.Compared() {
 			return &Marks{Current: true}, nil
 		}
-		level, _, err := s.cellsMarks(ctx)
+		level, members, err := s.cellsMarks(ctx)
 		level.Packs = level.Beyond(view(s, levelOf)).Packs
-		return marksAt(level), err
+		return marksAt(level).withNames(s.wantedNames(members)), err
 	})
 	s.Log.Watch(rsm.Catalog, func(event []byte) {
 		if _, isNew := catalog.NewBackupIn(event); isNew || event == nil {
@@ -161,7 +161,7 @@ func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished 
 	lacking := func() highwater.Level {
 		state, release := s.Log.Snapshot()
 		defer release()
-		has, pardon := levelAmong(state, own.Max(theirs.level()), members), pardoned(state)
+		has, pardon := levelAmong(state, own.Max(theirs.level()), members.withTwin(theirs)), pardoned(state)
 		has.Founded = has.Founded || twinEstablished
 		// The twin counts a change when it decides it. If it has lost that decision, it will be asked again.
 		soon, undecided := has, catalog.CountUndecided(state)

@@ -34,7 +34,7 @@ type Marks struct {
 	// Indexed by site.
 	Protected []uint64 `protobuf:"varint,6,rep,packed,name=protected,proto3" json:"protected,omitempty"`
 	Era       uint64   `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
-	// Indexed by site. Only a single node gives them, and only its own cell heeds them.
+	// Indexed by site. A node gives its own. A cell gives its twin those that it is short of.
 	Names         []*Name `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -62,15 +63,9 @@ func (m *Marks) name(origin vault.Site) (name highwater.Name) {
 func levelAmong(r rsm.Reader, marks highwater.Level, members shown) highwater.Level {
 	level, from := levelBy(r, marks), unbacked(r)
 	for origin := range vault.Site(vault.Sites) {
-		namers, missing := map[highwater.Name]int{}, 0
-		for _, member := range members {
-			// An operator may have given up an entry of an earlier era.
-			if name := member.name(origin); name.Number > 0 && name.Era >= level.Era {
-				namers[name]++
-			}
-		}
-		for name, nodes := range namers {
-			if !catalog.HasProtectionAnywhere(r, origin, name.Number, name.Digest[:]) {
+		missing := 0
+		for name, nodes := range members.namers(origin, level.Era) {
+			if !hasNamed(r, origin, name) {
 				missing += nodes
 			}
 		}
@@ -79,6 +74,42 @@ func levelAmong(r rsm.Reader, marks highwater.Level, members shown) highwater.Le
 		}
 	}
 	return level
+}
+
+// namers counts the nodes that give each name. An operator may have given up an entry of an earlier era.
+func (all shown) namers(origin vault.Site, era uint64) map[highwater.Name]int {
+	namers := map[highwater.Name]int{}
+	for _, member := range all {
+		if name := member.name(origin); name.Number > 0 && name.Era >= era {
+			namers[name]++
+		}
+	}
+	return namers
+}
+
+func hasNamed(r rsm.Reader, origin vault.Site, name highwater.Name) bool {
+	return catalog.HasProtectionAnywhere(r, origin, name.Number, name.Digest[:])
+}
+
+// wantedNames returns what the twin must have, or it would pass by number and then open this cell.
+// For a trail in which the log is short, that is the name which most nodes give, if more than two do.
+func (s *Service) wantedNames(members shown) (names highwater.Names) {
+	state, release := s.Log.Snapshot()
+	defer release()
+	for origin := range vault.Site(vault.Sites) {
+		most, from := vault.ParityShards, unbacked(state)[origin]
+		for name, nodes := range members.namers(origin, numberAt(state, eraKey)) {
+			if nodes > most && (from > 0 || !hasNamed(state, origin, name)) {
+				names[origin], most = name, nodes
+			}
+		}
+	}
+	return names
+}
+
+// withTwin adds the names that a twin wants, if any. Each stands for the three nodes that gave it.
+func (all shown) withTwin(theirs *Marks) shown {
+	return slices.Concat(all, slices.Repeat(shown{{Names: theirs.GetNames()}}, vault.ParityShards+1))
 }
 
 func (s *Service) levelNowAmong(marks highwater.Level, members shown) highwater.Level {

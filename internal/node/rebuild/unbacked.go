@@ -49,7 +49,7 @@ func (s *Service) noteUnbacked(ctx context.Context, theirs *Marks, twin *Outline
 	own, from := members.highest(), view(s, unbacked)
 	for _, marks := range []*Marks{marksAt(own), theirs} {
 		level := marks.level()
-		has := s.levelNowAmong(level, members)
+		has := s.levelNowAmong(level, members.withTwin(marks))
 		for origin, number := range level.Protected {
 			mayCome := len(twin.GetTrailLengths()) != vault.Sites || twin.TrailLengths[origin] >= number
 			if from[origin] == 0 && has.Protected[origin] < number && mayCome {
