@@ -17,6 +17,7 @@ import (
 const (
 	scrubEvery    = time.Hour
 	scrubPatience = time.Minute
+	returnPoll    = time.Second
 	// A scrub gives way to backups after each scrubStep of them, which count as leastStepTime.
 	scrubStep = 1 << 14
 )
@@ -34,17 +35,40 @@ func (s *Service) Reconcile(ctx context.Context) error {
 var scrubCall = wire.NewMethod[Blob, Blob]("keys.scrub", vault.RoleNode, wire.Ordinary)
 
 // ScrubCell has each node of the cell read all of its slots. What they lack is in their reports when it returns.
+// One that is silent is asked once it is back.
 func (s *Service) ScrubCell(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, scrubPatience)
-	defer cancel()
 	var all sync.WaitGroup
 	for _, node := range s.Peers.Members() {
-		if s.Peers.Alive(node.NodeID()) {
-			// One that fails is silent, or reports its disk.
-			all.Go(func() { _, _ = scrubCall.Call(ctx, s.Peers.Node(node.NodeID()), new(Blob)) })
-		}
+		all.Go(func() {
+			if !s.Peers.Alive(node.NodeID()) || s.askScrub(ctx, node.NodeID()) != nil {
+				s.unscrubbed.Store(node.NodeID(), time.Now())
+			}
+		})
 	}
 	all.Wait()
+}
+
+func (s *Service) askScrub(ctx context.Context, node vault.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, scrubPatience)
+	defer cancel()
+	_, err := scrubCall.Call(ctx, s.Peers.Node(node), new(Blob))
+	return err
+}
+
+// scrubReturned asks the nodes that ScrubCell did not hear. One that was only frozen has no other cause to read its slots.
+func (s *Service) scrubReturned(ctx context.Context) {
+	for pace.Sleep(ctx, returnPoll) {
+		for key, missed := range s.unscrubbed.Range {
+			node := key.(vault.NodeID)
+			if !s.Peers.Alive(node) {
+				continue
+			}
+			// One that stays alive and keeps failing reports its disk.
+			if pace.Retry(ctx, callTimeout, func() error { return s.askScrub(ctx, node) }) == nil || s.Peers.Alive(node) {
+				s.unscrubbed.CompareAndDelete(node, missed)
+			}
+		}
+	}
 }
 
 func (s *Service) serveScrub(ctx context.Context, _ *vault.Identity, _ *Blob) (*Blob, error) {

@@ -134,14 +134,38 @@ func TestR14_ACheckOfTheDataMissesNoKeyShardOnANodeThatLags(t *testing.T) {
 	})
 }
 
+func TestR14_ACheckOfTheDataReachesTheKeyShardsOfAFrozenNodeWhenItWakes(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.Save("east", "server")
+		time.Sleep(nodetest.SettleTime)
+		victim := slices.MaxFunc(keyHolders(s, id, 0), func(a, b *nodetest.Machine) int { return cmp.Compare(a.Config.ID, b.Config.ID) })
+		wipeSlots(s, victim)
+		resume := victim.Process.Mute()
+		time.Sleep(4 * time.Second)
+		require.Zero(t, s.Damaged(true))
+		resume()
+		time.Sleep(nodetest.SettleTime)
+		requireHealthyWithEveryShard(s, id)
+	})
+}
+
 // requireCheckMends wipes a holder's first slots. After a check, the cluster must not be healthy until every holder has a shard.
 func requireCheckMends(s *nodetest.Steered, id client.BackupID, victim *nodetest.Machine) {
+	wipeSlots(s, victim)
+	require.Zero(s.T, s.Damaged(true))
+	requireHealthyWithEveryShard(s, id)
+}
+
+func wipeSlots(s *nodetest.Steered, victim *nodetest.Machine) {
 	file, err := victim.Disk.OpenReadWrite(slotsPath, vfs.WriteCategoryUnspecified)
 	require.NoError(s.T, err)
 	_, err = file.WriteAt(make([]byte, 16*keys.SlotSize), 0)
 	require.NoError(s.T, err)
 	require.NoError(s.T, file.Close())
-	require.Zero(s.T, s.Damaged(true))
+}
+
+func requireHealthyWithEveryShard(s *nodetest.Steered, id client.BackupID) {
 	s.Healthy()
 	for _, m := range keyHolders(s, id, 0) {
 		file, err := m.Disk.Open(slotsPath)
