@@ -1,6 +1,6 @@
 # S42: A site that lost its disks while the cluster was full never finished its copy
 
-Fixed. A copy from the twin may use as much of the headroom as a takeover.
+Partly fixed. A copy from the twin may use as much of the headroom as a takeover, but can still stall ([S46](bug-S46-emptied-site-stalls.md)).
 
 **Who found it.** A tester of the core.
 
