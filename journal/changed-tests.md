@@ -98,7 +98,8 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The known bugs L47, L48, D59 and S38 | They became ordinary tests. A new one shows what is left of S38. | Stricter, and for S38 as strict. That commit overwrote the file of D48's test, which the reader noticed. It is back, in `longer_log_test.go`. |
 | The known bug D62 | It became `abandoned_test.go`. | Stricter: it demands the refusal and its reason. |
 | `TestStatusNamesWhatIsWrong` | One full cell of two no longer stops backups (T26). The old demands now apply with both full. | As strict. |
-| `TestR15_NoRestoreSucceedsAfterAnErasure` | It stops the restore before it kills it. It failed once with nothing to reuse: a file has a size as soon as a write begins, and a kill cuts that write short. | Not yet read. |
-| `seekingCell`, in the tests of shards | It waits for reads of parity that outlast the test, which made it panic once. | Not yet read. |
+| `TestR15_NoRestoreSucceedsAfterAnErasure` | It stops the restore before it kills it. It failed once with nothing to reuse: a file has a size as soon as a write begins, and a kill cuts that write short. A script that kills at once showed that 2 times in 25, and never after a stop. | The same demands, but it no longer tears a write. `TestR15_AResumeFetchesAChunkWhoseWriteWasCutShort` was added for that, as the reader asked. |
+| `seekingCell`, in the tests of shards | It waits for reads of parity that outlast the test, which made it panic once. | As strict. |
+| `TestR17_AFolderWithoutItsKeyIsNamedAndSpared` | It gains two links, which its backup with exclusions leaves out (C96). | As strict. The new part does not check that the link is named. |
 
 The changes to the recorded check have [a review of their own](recorded-check.md#a-second-authors-review).

@@ -146,7 +146,11 @@ func interrupt(t *testing.T, g *gateways, id vault.BackupID, dest string) (stagi
 	return names[0]
 }
 
-func TestR15_AResumeFetchesOnlyWhatIsMissingOrWrong(t *testing.T) {
+func TestR15_AResumeFetchesOnlyWhatIsMissingOrWrong(t *testing.T) { resumeFrom(t, 4<<20) }
+
+func TestR15_AResumeFetchesAChunkWhoseWriteWasCutShort(t *testing.T) { resumeFrom(t, 4<<20+100) }
+
+func resumeFrom(t *testing.T, staged int) {
 	g := newGateways(t)
 	big := random(2, 5<<20)
 	linked := g.file("d/one", []byte("linked"))
@@ -157,7 +161,7 @@ func TestR15_AResumeFetchesOnlyWhatIsMissingOrWrong(t *testing.T) {
 	dest := t.TempDir()
 	staging := interrupt(t, g, id, dest)
 
-	spoiled := slices.Clone(big[:4<<20])
+	spoiled := slices.Clone(big[:staged])
 	spoiled[12345]++
 	require.NoError(t, os.WriteFile(filepath.Join(staging, "big"), spoiled, 0o600))
 	g.served.Store(0)
