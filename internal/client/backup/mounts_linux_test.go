@@ -338,4 +338,6 @@ func TestAnEmptyMountOverANamedFolderOrAFileIsMarked(t *testing.T) {
 		require.ElementsMatch(t, []string{"etc/key", "home", "named"}, marked(dir+"/data", dir+"/etc", dir+"/home", dir+"/named"))
 	}
 	require.Equal(t, []string{""}, marked(dir+"/home"))
+	require.NoError(t, os.Mkdir(dir+"/home/"+source.LostAndFound, 0o700))
+	require.Equal(t, []string{""}, marked(dir+"/home"))
 }

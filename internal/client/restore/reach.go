@@ -78,6 +78,9 @@ func (r *reach) spares(path string, isFolder bool) bool {
 
 // wasCovered reports whether an entry is that of a mount, which hid what had its path, and was not chosen by name.
 func (j *job) wasCovered(e *tree.Entry) bool {
+	if e.Path == "" && len(j.Paths) > 0 {
+		return false
+	}
 	above, _ := tree.Split(e.Path)
 	return e.ChangeTime.Equal(tree.MountPoint) && j.selection.Contains(above)
 }
@@ -86,6 +89,9 @@ func (j *job) wasCovered(e *tree.Entry) bool {
 // attributes, for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
 // Where a mount hid the folder, it has that mount's top.
 func (j *job) sparesFolder(e *tree.Entry, found status, self *target) (bool, error) {
+	if j.Overwrite && j.wasCovered(e) && e.Mode&0o777 == 0 { // only a mask shuts everybody out
+		return true, nil
+	}
 	hidden := j.wasCovered(e) && (!found.mounted || e.Path == "")
 	if !j.Overwrite || !hidden && !j.reach.spares(e.Path, true) {
 		return false, nil

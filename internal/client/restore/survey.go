@@ -115,7 +115,7 @@ func (j *job) survey() error {
 
 func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 	exact, err := s.checkSpelling(e, t)
-	if e.Kind != tree.Dir && t.size > 0 && s.wasCovered(e) {
+	if e.Kind != tree.Dir && (t.size > 0 || t.kind != 0 && t.kind != e.Kind) && s.wasCovered(e) {
 		s.clashes[strings.Clone(e.Path)] = errMasked
 		return err
 	}

@@ -2,6 +2,7 @@ package source
 
 import (
 	"errors"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -42,6 +43,9 @@ func (h handle) namesAgain() ([]string, error) {
 	return again.names()
 }
 
+// scrambledTargetPrefix is the folder hash, always zero for a link, with which Linux has begun scrambled targets since 5.6.
+const scrambledTargetPrefix = "AAAAAAAAAA"
+
 // plainTarget is target, or ErrNoKey. A folder that was open when its key was removed lists plain names, but its links are scrambled.
 func (h handle) plainTarget(name string) (string, error) {
 	target, err := h.target(name)
@@ -52,6 +56,8 @@ func (h handle) plainTarget(name string) (string, error) {
 	case status == unix.FSCRYPT_KEY_STATUS_PRESENT: // perhaps only since the reading
 		return h.target(name)
 	case status == unix.FSCRYPT_KEY_STATUS_INCOMPLETELY_REMOVED: // a file that is still in use would open, and prove nothing
+		return "", ErrNoKey
+	case encrypted && strings.HasPrefix(target, scrambledTargetPrefix): // keys are cached by inode, so another file proves nothing
 		return "", ErrNoKey
 	case encrypted:
 		if names, _ := h.namesAgain(); !h.opensAFile(names) {

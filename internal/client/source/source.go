@@ -52,7 +52,7 @@ type Node struct {
 	mount           uint32 // the identity of the mount that starts at this folder, if any
 	anyInode        bool   // its inode number says nothing
 	mounted         bool   // something was mounted on it when the backup began
-	hollow          bool   // it is a named folder, and a mount that holds nothing but other mounts
+	hollow          bool   // it is a named folder, and a mount that holds nothing but other mounts, or is Formatted
 	// displaced marks a file that may be a twin of the last backup's; adrift, one of which the next could not tell that. See grounds.
 	displaced, adrift bool
 	links             uint64 // how many names it has

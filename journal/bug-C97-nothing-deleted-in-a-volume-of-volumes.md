@@ -1,0 +1,15 @@
+# C97: A rollback deleted nothing in a volume that held only volumes
+
+Fixed. `--delete` works in such a volume while it is still mounted with those volumes, and wherever `--path` names it.
+
+**How it showed.** Found by a tester of the fix of C94, which caused it. `/tank` held only mounts at its backup. `restore --delete` left all that was new in it and exited 0, even with `--path /tank`.
+
+**Cause.** The backup marks such a top as a possible mask, and the restore spared every marked top.
+
+**Fix.** `isSamePool` in `restore/prune.go` takes the top for the real thing if it is a mount with the saved inode number, and all that the backup has in it are mounts now. `wasCovered` lets `--path` choose the top.
+
+**Limits.** If one of those volumes is gone, the top is spared, with a note. A mask is taken for the real volume if both have the same inode number and mounts at the same names.
+
+**Tests.** `TestDeleteWorksInAVolumeThatHeldOnlyVolumes`, which needs root, and `TestDeleteWorksInAHiddenTopThatIsChosenByName`.
+
+**Cost.** None.
