@@ -1,6 +1,6 @@
 # D68: A copied trail passes the marks before its records have come
 
-Fixed. A log that copies a marked entry notes first that its record may be missing, and the marks count it only once the copy is whole.
+Partly fixed. A log that copies a marked entry notes first that its record may be missing, and the marks count it only once the copy is whole. Two kinds of twin still open such a site: [D69](bug-D69-abandoned-twin-ends-the-note.md) and [D70](bug-D70-half-rebuilt-twin-opens-a-site.md).
 
 **Who found it.** A tester of the fix of [D62](bug-D62-abandoned-data-passes-the-marks.md).
 
