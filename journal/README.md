@@ -176,6 +176,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D63 | [A config from an abandoned history undid `node replace`](bug-D63-config-undid-a-replacement.md) | Fixed |
 | D65 | [A state disk that was mounted under a running node lost its marks](bug-D65-late-mount-lost-its-marks.md) | Fixed |
 | D66 | [A state disk that was mounted under a running node went unnoticed if its mark was equal, or it had none](bug-D66-mount-with-an-equal-mark.md) | Fixed |
+| D67 | [A twin that lacks the same lock opens a site that its names have closed](bug-D67-twin-opened-a-named-site.md) | Fixed |
+| D68 | [A copied trail passes the marks before its records have come](bug-D68-trail-passed-the-marks.md) | Partly fixed |
+| D69 | [An abandoned twin opens a site that has a lock's trail entry but not its record](bug-D69-abandoned-twin-ends-the-note.md) | Open |
+| D70 | [A half-rebuilt twin opens a site on old disks](bug-D70-half-rebuilt-twin-opens-a-site.md) | Open |
 
 ### Two whole copies, and space
 
@@ -221,9 +225,11 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S38 | [With small chunks, a source far under its quota still needs a cell that is down](bug-S38-loose-bound-needs-the-cell.md) | Partly fixed |
 | S39 | [One failed `stat` had all of a file's shards rebuilt](bug-S39-one-failed-stat.md) | Fixed |
 | S40 | [A full cluster never took its dead space back by itself](bug-S40-full-cell-kept-dead-space.md) | Fixed |
-| S42 | [A site that lost its disks while the cluster was full never finished its copy](bug-S42-full-site-never-rebuilt.md) | Fixed |
+| S42 | [A site that lost its disks while the cluster was full never finished its copy](bug-S42-full-site-never-rebuilt.md) | Partly fixed |
 | S43 | [One host's outage left a cell full for good, with a quarter of its space free](bug-S43-outage-left-cell-full.md) | Fixed |
 | S44 | [`check --read-data` misses a lost key shard on a node that lags](bug-S44-check-misses-shard-on-lagging-node.md) | Fixed |
+| S45 | [`check --read-data` skips the key shards of a frozen node](bug-S45-check-skips-frozen-node.md) | Fixed |
+| S46 | [An emptied site in a full cluster stalls short of the end of its copy](bug-S46-emptied-site-stalls.md) | Open |
 
 ### Locks, refusals, erasure, retention and listings
 
@@ -390,6 +396,9 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C94 | [A rollback emptied a named folder that a mount had hidden](bug-C94-rollback-empties-named-folder-under-mount.md) | Fixed |
 | C95 | [Restores into quota projects and overlays ran out of descriptors](bug-C95-restores-run-out-of-descriptors.md) | Fixed |
 | C96 | [Scrambled link targets were saved as good](bug-C96-scrambled-link-targets-saved.md) | Fixed |
+| C97 | [A rollback deleted nothing in a volume that held only volumes](bug-C97-nothing-deleted-in-a-volume-of-volumes.md) | Fixed |
+| C98 | [A scrambled link was saved beside a file whose key was cached](bug-C98-scrambled-link-beside-a-cached-file.md) | Fixed |
+| C99 | [A rollback gave the real thing the mode or kind of a mask](bug-C99-real-folder-took-a-masks-mode.md) | Partly fixed |
 
 ### Access, and requests from a faulty client
 

@@ -5,7 +5,7 @@ No limit that the manual admits excuses a `B` promise. Pages are under `docs/`, 
 "Acknowledged" means exit 0, or 7 for a backup.
 
 The verdicts are those of [the recorded check](recorded-check.md), which names the commits. **Held** means that it was tested and no violation was seen; a note says if only a part was.
-**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 114 held, 18 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
+**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 109 held, 23 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
 
 ## The brief
 
@@ -14,10 +14,10 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | B1 | "A backup is saved only once commit is acknowledged, and commit is acknowledged only after the backup's data is durable at both sites." | Promise 1 | At the acknowledgement, cut the power of (or destroy) either site; the other restores it. No backup exits 0 while a site is down or cut off. | broken | held |
 | B2 | "After that, every byte restores identically from any surviving site until its retention ends or it is erased." | Promise 1 | Restore every acknowledged backup from each site with the other dead, at any time and after any fault that a site survives; compare hashes. | broken | held |
 | B3 | "Crashed or uncommitted backups leave no visible trace." | Promise 1 | Kill clients, dumps and nodes midway. Such a backup is in no `list`, `find`, `latest`, report or restore, in any state. | held | **broken**. Only what is open of L11 and L12, which the check did not meet. `list`, `find` and `latest` were judged |
-| B4 | "No request can delete a locked backup or shorten its lock before the lock expires, even after allowing for the worst-case clock skew between nodes." | Promise 2 | Try erase, redact, case redact, policies, `--keep`, `gc` and shorter locks under every role and with wrong clocks; time the lock on a monotonic clock. | held | held |
+| B4 | "No request can delete a locked backup or shorten its lock before the lock expires, even after allowing for the worst-case clock skew between nodes." | Promise 2 | Try erase, redact, case redact, policies, `--keep`, `gc` and shorter locks under every role and with wrong clocks; time the lock on a monotonic clock. | held | **broken**. Only D69 and D70, which a tester showed |
 | B5 | "Such requests are refused, never queued." | Promise 2 | They exit 3, and the backup is still there after the lock ends, also if a copy of the request was held up on its way, or a site went back to old disks. | broken | held |
 | B6 | "Once an erasure is acknowledged, no restore ever returns that backup's data." | Promise 3 | No restore, `cat`, `--tar`, `recover` or `ls`, running, paused, resumed or new, at either site, on any disks, delivers a byte after `erase` exits 0. | broken | **broken**. Only X1 and X2, which the check did not meet |
-| B7 | "Erasing a locked backup is refused until its lock expires." | Promise 3 | `erase` exits 3 during the lock, and succeeds after it. | held | held |
+| B7 | "Erasing a locked backup is refused until its lock expires." | Promise 3 | `erase` exits 3 during the lock, and succeeds after it. | held | **broken**. Only D69 and D70, which a tester showed |
 | B8 | "Reclaiming the disk space may happen later." (It does happen.) | Promise 3 | After an erasure and cleanup, `chunk_bytes` and the bytes on disk fall. | held | held |
 | B9 | "Cleanup never removes a chunk that a committed or in-flight backup references." | Promise 4 | Run cleanup without pause beside backups that reuse dying chunks; every acknowledged backup restores from each site, and `check --read-data` passes. | held | held |
 | B10 | "A backup racing cleanup either commits completely or fails cleanly." | Promise 4 | In that race each backup exits 0 and restores whole, or fails and is never listed. | held | held |
@@ -84,10 +84,10 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 
 | ID | Promise | Where | Check from outside | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- | --- |
-| M35 | Nobody can erase a locked backup, let it expire or shorten its lock, and such a request is refused for good. | promises 2, locks | As B4 and B5. | broken | held |
+| M35 | Nobody can erase a locked backup, let it expire or shorten its lock, and such a request is refused for good. | promises 2, locks | As B4 and B5. | broken | **broken**. Only D69 and D70, which a tester showed |
 | M36 | A lock may end late, never early, whatever the clocks say, and its date never goes back. | promises, locks | Time each lock on a monotonic clock; `locked_until` never falls in any listing. | held | held |
 | M37 | A lock normally ends `max-skew` after its date, and a jump of years in the clocks adds none to it. | locks | Erase just after; lock under a ten-year skew and read the date. | held | held |
-| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | held |
+| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only D69 and D70, which a tester showed |
 | M39 | A hold on a source covers all its backups, future ones included. | promises, locks | Hold, back up with a short `--keep`, erase, redact and clean up; all stay until the release. | broken | held |
 | M40 | A lock over `max-lock` exits 2, and a `--lock` over `max-source-lock` needs the compliance role. | locks | Ask for each. | held | held |
 | M41 | A backup never expires before its `--keep`, whatever the clocks say, and with no `--keep` and no policy it stays. | promises, retention | Time each backup's life under skew. | held | held |
@@ -116,7 +116,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | ID | Promise | Where | Check from outside | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- | --- |
 | M56 | Wrong bytes are never served, and a file that cannot be restored is absent and named. | promises, restore, storage | Rot shards; hash every file of every restore, whatever its exit. | held | held |
-| M57 | Bytes, holes, modes, owners, times, attributes, ACLs, links, devices and exact names come back. | restore, backup | Compare metadata of source and copy. | not checked | **broken**. Only what is open of C73 and C81 |
+| M57 | Bytes, holes, modes, owners, times, attributes, ACLs, links, devices and exact names come back. | restore, backup | Compare metadata of source and copy. | not checked | **broken**. Only what is open of C73, C81 and C99 |
 | M58 | A restore that meets an erasure exits 4 and leaves nothing in its folder, but for what `--overwrite` has put in place already. | promises, restore | Look in the folder. | held | held |
 | M59 | Data under repair, or at a site that is slow or stopped, is unavailable (exit 5), never called lost or damaged. | promises, restore, CHANGELOG | No restore or `check` exits 1, and `status` never says `data-lost`, while one site has the data. | broken | held |
 | M60 | Exit 0 from a restore means that the copy is whole and synced. | promises, restore | Compare; trace the syncs. | held | held |
@@ -152,7 +152,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M80 | Such a death is meant to stall backups for 2 seconds at most. | promises | Time small backups on a machine with spare processors. | broken | held |
 | M81 | A cell of eight reads, and writes at full redundancy, with any two nodes down. | storage, install | Kill two; every request works. | held | held |
 | M82 | A slow node is demoted, and comes back by itself. | promises, cells | Slow a disk or link; read `nodes_slow`. | not checked | held |
-| M83 | The cluster repairs itself after lost, emptied and rotted disks, power failures and cuts. | promises, storage, runbook | `status --wait-healthy` returns 0 with no other command. | broken | held |
+| M83 | The cluster repairs itself after lost, emptied and rotted disks, power failures and cuts. | promises, storage, runbook | `status --wait-healthy` returns 0 with no other command. | broken | **broken**. Only S46, in a full cluster |
 | M84 | A node, cell or site on old or empty disks catches up by itself, even from a twin that was replaced since. | promises, runbook | Roll back or empty it; afterwards it alone restores everything, with every lock and hold. | broken | held |
 | M85 | A cell that has forgotten an erasure serves nothing until it has caught up, or `site accept-old` is run, as long as its high-water marks stand. | promises, runbook | Erase, roll back, keep the twin away; nothing is listed or restored. | held | held |
 | M86 | A cell that is alone on old disks exits 5, not 4, for an ID that it has no record of. | runbook | Ask it for a newer backup. | held | held |
