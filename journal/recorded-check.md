@@ -93,7 +93,8 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 8008 | cc56ac6 | `--nodes 16 --seconds 170 --mounts --only up_to_headroom,kill_two,kill_leader,pause_leader --pace 1.5 --prove 0 --just-saved 0` | 11 | 8,217 | 1 | keys-left-on-disk |
 | 8009 | cc56ac6 | `--nodes 16 --seconds 150 --only storms --wan-rtt 100ms --officers 10 --key-dir --pace 1.5` | 6 | 5,206 | 2 | removal-audited-twice 1, setting-audited-twice 1 |
 | 8100 | 807c0ce | `--nodes 16 --seconds 240 --network --overlap 1 --key-dir` | 18 | 8,869 | 2 | duplicates (S16) |
-| All | | | 723 | 353,465 | 141 | |
+| 8101 | 9eb26dc | `--nodes 32 --catalog-cells 2 --seconds 200 --only empty,roll_back,rebuild,replace --overlap 1 --network` | 12 | 7,207 | 2 | duplicates (S16) |
+| All | | | 735 | 360,672 | 143 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.

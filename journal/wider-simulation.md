@@ -36,7 +36,10 @@ The code changed between the runs, and no row is of all the fixes.
 | 1a3b25b to 4c08985 | 1,800 | 1 |
 | 4924f8b to cabe5f8 | 700 | 0 |
 | db94f1f | 300 | 1 |
-| All | 5,321 | 19 |
+| ee2ff73 | 250 | 0 |
+| f054d94 | 300 | 0 |
+| 5372a7a | 500 | 0 |
+| All | 6,371 | 19 |
 
 ## Seeds that failed
 
