@@ -8,6 +8,6 @@ Fixed. Both now take a share of the limit on open files.
 
 **Fix.** Past a sixteenth of the limit, such stagings go into the pool of open folders. Groups are smaller under a limit below 1,024, and only one waits.
 
-**Tests.** `TestAQuotaProjectMayHaveMoreChangedFoldersThanTheLimitOnOpenFiles`, which needs root, and `TestFewerFilesWaitForTheirSyncUnderALowLimit`.
+**Tests.** `TestAQuotaProjectMayHaveMoreChangedFoldersThanTheLimitOnOpenFiles`, which needs root, and `TestFewerFilesWaitForTheirSyncUnderALowLimit`. Both fail without the fix.
 
 **Cost.** A staging in the pool is not locked. The top's lock still keeps out a second restore to the same destination, but not one of the same backup into that very subfolder.

@@ -10,7 +10,7 @@ Fixed. A node that finds another mark at its path leaves it alone, and starts ag
 
 **Fix.** `Mark.Check` writes through the old descriptor, and sees whether the path still leads to it ([D66](bug-D66-mount-with-an-equal-mark.md)). The restart reads everything in the folder afresh, the mark of recovery credentials too, which the first fix had missed.
 
-**Test.** `TestR16_AMarkTellsOfAnotherAtItsPathAndLeavesThatAlone`.
+**Tests.** `TestR16_AMarkTellsOfAnotherAtItsPathAndLeavesThatAlone` fails if the node writes to the other file, and `TestR16_ANodeStartsAgainWhenItsStateFolderIsAnother` if it runs on.
 
 **Cost.** None.
 

@@ -10,6 +10,6 @@ Fixed. A mark counts as stored only if its path still leads to the open file, an
 
 **Fix.** Each synced write ends with `folder.StillNamed`, as those of keys and logs do.
 
-**Test.** `TestR16_AMarkTellsOfAnotherAtItsPathAndLeavesThatAlone`, now on real files.
+**Test.** `TestR16_AMarkTellsOfAnotherAtItsPathAndLeavesThatAlone` works on real files, and fails if only the values are compared.
 
 **Cost.** Two `stat` calls for each sync of a mark.

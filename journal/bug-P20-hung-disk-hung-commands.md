@@ -10,7 +10,7 @@ Fixed. A node whose disk has not answered for 40 seconds ends, and so counts as 
 
 **Fix.** One rule for all of those waits (`node/hung.go`). The node writes a byte to each of its folders every 5 seconds. If one hangs for 40, the process replaces itself, and the next does not listen until all answer. The seconds are counted one by one, so a pause of the process is not blamed on the disk.
 
-**Test.** `TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow`. The tester's script passes on frozen file systems, for each of the three folders.
+**Test.** `TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow` fails without the fix. The tester's script passes on frozen file systems, for each of the three folders.
 
 **Cost.** One sync for each folder every 5 seconds, and at a start. A call can still wait about 45 seconds for the node to end, and a change of a quota or a revocation exits 6 meanwhile. A disk that all nodes share, and that stalls for that long, restarts them all.
 

@@ -10,6 +10,6 @@ Fixed. `status` names each node that cannot write its state folder as a problem.
 
 **Fix.** The mark is written every 5 seconds, for [P20](bug-P20-hung-disk-hung-commands.md), and that reports its error. The first fix wrote another file, which gave [T29](bug-T29-remounted-state-disk.md) and [T30](bug-T30-full-state-disk.md). The erasure still waits, as it must.
 
-**Test.** `TestStatusNamesAStateFolderThatFails`.
+**Test.** `TestStatusNamesAStateFolderThatFails` fails without the fix.
 
 **Cost.** None beyond P20's.

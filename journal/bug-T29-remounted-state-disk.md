@@ -8,7 +8,7 @@ Fixed. Every 5 seconds a node writes its high-water mark and looks at its path. 
 
 **Cause.** The mark kept its descriptor on the dead mount. `status` went by another file, which was opened afresh.
 
-**Test.** `TestAMarkTellsAFailingDiskFromOneThatIsMountedAgain`.
+**Test.** `TestAMarkTellsAFailingDiskFromOneThatIsMountedAgain` fails without the fix.
 
 **Cost.** One restart.
 

@@ -8,6 +8,6 @@ Fixed. What is tried is the mark itself, which needs no room ([T29](bug-T29-remo
 
 **Cause.** The trial write needed a new file.
 
-**Test.** `TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow` demands that no file is added to the state folder.
+**Test.** `TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow` demands that no file is added to the state folder, and fails without the fix.
 
 **Cost.** None.

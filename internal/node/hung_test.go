@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -62,4 +64,30 @@ func TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestR16_ANodeStartsAgainWhenItsStateFolderIsAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := &config.Node{DataDir: t.TempDir(), StateDir: t.TempDir()}
+		cfg.Map = new(site.Map)
+		n := &node{host: Host{FS: vfs.Default}, config: cfg, identity: new(vault.Identity), ended: make(chan error, 1)}
+		var err error
+		n.mark, err = highwater.Open(vfs.Default, n.stateDir())
+		require.NoError(t, err)
+		defer n.mark.Close()
+		ctx, stop := context.WithCancel(t.Context())
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		defer stop()
+		require.NoError(t, n.watchDisks(ctx, &watching))
+		time.Sleep(3 * pulseEvery / 2)
+		require.Empty(t, n.ended)
+
+		require.NoError(t, os.Rename(n.stateDir(), n.stateDir()+".hidden"))
+		time.Sleep(pulseEvery)
+		require.Len(t, n.ended, 1)
+		err = <-n.ended
+		require.ErrorIs(t, err, ErrRestart)
+		require.ErrorIs(t, err, folder.ErrDisplaced)
+	})
 }
