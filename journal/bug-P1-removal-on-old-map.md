@@ -19,7 +19,7 @@ Fixed. Every removal first gets the current map from cell 0, and a hold, a revoc
 **Cost.** An erasure takes one more round trip between the sites, and up to a second more while one cell 0 is silent. A cell that reaches neither cell 0 removes nothing.
 Revocations and quotas exit 6 while any catalog cell of either site is down. The commands above exit 5 with no cell 0 in reach. Four new calls, and `caller` in a change and a redaction.
 
-**What is left.** A node that was away from its leader during a revocation gets the map within about a second of its return, and may serve a read in that time.
+**What was left.** A node that was away from its leader during a revocation got the map within about a second of its return, and could serve a read in that time: [A5](bug-A5-paused-node-serves-revoked.md) closed that.
 
 **Rejected.** Withholding a policy's locks too until cell 0 confirms it: a cut would then leave new backups unlocked, to spare only the rare lock of a policy that was removed during it.
 

@@ -14,7 +14,7 @@ The slots are also checked for each report and at a stop.
 **What would not do.** Only to restart the node, as first suggested. The open file may be the last copy of its shards, at every node at once, and a restart would drop it. So the node
 first appends it to a file of the right name. If that fails it runs on, serves its shards and stores none.
 
-**Not covered.** The high-water mark's file. A missing mark proves nothing, and the next start makes it again.
+The high-water mark's file got the same check with [D66](bug-D66-mount-with-an-equal-mark.md).
 
 **Tests.** `TestKeysOutliveTheRemovalOfTheirFilesUnderRunningNodes` (`e2e/storage`), `TestSlotsThatLoseTheirNameArePutBackAndStopTheNode` and
 `TestNothingIsAppendedToASegmentThatHasBeenRemoved`. The first fails without the fix; the others test its parts.

@@ -99,6 +99,8 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The known bug D62 | It became `abandoned_test.go`. | Stricter: it demands the refusal and its reason. |
 | `TestStatusNamesWhatIsWrong` | One full cell of two no longer stops backups (T26). The old demands now apply with both full. | As strict. |
 | `TestR15_NoRestoreSucceedsAfterAnErasure` | It stops the restore before it kills it. It failed once with nothing to reuse: a file has a size as soon as a write begins, and a kill cuts that write short. A script that kills at once showed that 2 times in 25, and never after a stop. | The same demands, but it no longer tears a write. `TestR15_AResumeFetchesAChunkWhoseWriteWasCutShort` was added for that, as the reader asked. |
+| `TestAFullClusterTakesBackupsOnceACellIsAdded` | Its first steps moved to `fillAndAddCell`, which a second test shares. | As strict. The sizes, seeds, waits and demands are the same. |
+| `badSector`, in the tests of shards | Its place is atomic, and it also spoils a file that is opened for writing. | As strict. `TestGoodReadsBesideABadSectorDoNotPutOffItsRot` has the same fault, times and demands. |
 | `seekingCell`, in the tests of shards | It waits for reads of parity that outlast the test, which made it panic once. | As strict. |
 | `TestR17_AFolderWithoutItsKeyIsNamedAndSpared` | It gains two links, which its backup with exclusions leaves out (C96). | As strict. The new part does not check that the link is named. |
 
