@@ -12,7 +12,7 @@ Fixed. Each node of cell 0 keeps the spent tokens in its state folder until they
 
 **What was rejected.** A high-water mark for each enrolment. Old disks nearly always lack a backup too, so the operator would give `accept-old`, and the token would be good again.
 
-**Limits.** The copies are written just after the enrolment is acknowledged. They do not help if both sites lose power in that moment and then go back, or go back with their state folders, as in [X1](bug-X1-whole-machines-go-back.md).
+**Limits.** The copies are written just after the enrolment is acknowledged. They do not help if both sites lose power in that moment and then go back, or go back with their state folders, which is [A38](bug-A38-token-enrols-on-old-machines.md).
 
 **Test.** `TestR16_ATokenStaysSpentOnOldDataFolders` fails both ways without the fix.
 

@@ -12,6 +12,6 @@ Fixed. A volume's files are read once more after each restart, and each time tha
 
 **Limits.** A crash of a share's server cannot be seen: that is what is open of C54. Without a restart, a new loading is seen only on Linux, with `/sys`, and not through an overlay or a FUSE program that has no disk of its own.
 
-**Test.** `TestR17_AWriteWhoseTimesACrashHasLostIsSaved`. By hand: cuts on loop devices with ext4, XFS and btrfs.
+**Test.** `TestR17_AWriteWhoseTimesACrashHasLostIsSaved`. Outside the tests: cuts on loop devices with ext4, XFS and btrfs.
 
 **Cost.** The first backup after each restart reads every file, except on NFS, SMB, Ceph and OCFS2. So does each backup of a disk that is mounted only for it. Only chunks that differ are sent. No format changes.

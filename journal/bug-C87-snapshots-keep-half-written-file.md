@@ -8,6 +8,6 @@ Fixed. Each snapshot that is mounted is read in full.
 
 **Fix.** That of [C76](bug-C76-crash-loses-a-writes-times.md): each loading of a volume is a new one.
 
-**Test.** `TestR17_AWriteWhoseTimesACrashHasLostIsSaved`. By hand: unfrozen snapshots of ext4 and XFS.
+**Test.** `TestR17_AWriteWhoseTimesACrashHasLostIsSaved`. Outside the tests: unfrozen snapshots of ext4 and XFS.
 
 **Cost.** See C76.
