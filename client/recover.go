@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -84,8 +83,8 @@ type RecoverOptions struct {
 	Only []string
 	// Journal is the file through which the same call carries on after an interruption. It goes when all is back.
 	Journal string
-	// OtherJournals are those of other recoveries on this machine. A source that one of them has brought back is passed over by all.
-	OtherJournals []string
+	// OtherJournals is the folder with those of other recoveries on this machine, and no other files. A source that one of them has brought back is passed over by all.
+	OtherJournals string
 	// Restart forgets all earlier tries.
 	Restart bool
 	// Confirm is as in RestoreOptions, for a step with Delete.
@@ -121,15 +120,15 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options Recove
 	if err != nil {
 		return nil, err
 	}
-	if options.Restart && options.Journal != "" {
-		if err := os.Remove(options.Journal); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return nil, fmt.Errorf("forget the earlier tries: %w", err)
+	r.journal = recovery.OpenJournal(options.Journal)
+	if options.Restart {
+		if err := r.journal.Forget(); err != nil {
+			return nil, fmt.Errorf("forget the earlier tries: %w", errors.Join(err, r.journal.Close(false)))
 		}
 	}
-	r.journal = recovery.OpenJournal(options.Journal)
 	r.journal.Share(options.OtherJournals, !options.Restart)
 	c.chooseBackups(ctx, r.tasks, r.journal)
-	result, err := r.run(ctx, func(t *task) (Restored, error) { return r.restore(ctx, c, t) })
+	result, err := r.run(ctx, func(t *task) (Restored, error) { return r.restoreUnlessBack(ctx, c, t) })
 	result.Unremembered = r.journal.Close(err == nil)
 	return result, err
 }

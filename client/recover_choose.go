@@ -133,8 +133,8 @@ func (c *Client) chooseBackups(ctx context.Context, tasks []*task, journal *reco
 
 func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
 	var err error
-	if _, known := journal.Get(t.step.PlaceKey(t.Source)); !known { // so that another recovery tells this one if it brings the source back
-		journal.Note(t.step.PlaceKey(t.Source), recovery.Record{Stage: recovery.Dropped})
+	if _, known := journal.Get(t.step.PlaceKey(t.Source)); !known {
+		journal.Want(t.step.PlaceKey(t.Source))
 	}
 	record, known := journal.Own(t.key)
 	if t.earlier = record.Stage; !known {
@@ -154,5 +154,9 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 	if len(t.step.Paths) == 0 {
 		t.Total = t.Backup.LogicalBytes
 	}
-	c.passOverIfBack(ctx, t, journal)
+	if t.Earlier, err = c.isBack(ctx, t, journal); err != nil {
+		t.fail(err)
+	} else if t.Earlier {
+		t.State, t.Done = Recovered, t.Total
+	}
 }

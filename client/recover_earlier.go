@@ -13,11 +13,28 @@ import (
 
 const startAfresh = `to restore it again, give "--restart --only" and its name`
 
-// passOverIfBack ends the task of a source that an earlier try has brought back, as recovered or else as failed.
-func (c *Client) passOverIfBack(ctx context.Context, t *task, journal *recovery.Journal) {
+// restoreUnlessBack looks again when a source's turn has come, since another recovery may have brought it back meanwhile.
+func (r *recoverer) restoreUnlessBack(ctx context.Context, c *Client, t *task) (Restored, error) {
+	release, err := r.journal.Claim(ctx, t.step.PlaceKey(t.Source))
+	if err != nil {
+		return Restored{}, err
+	}
+	defer release()
+	switch back, err := c.isBack(ctx, t, r.journal); {
+	case err != nil:
+		return Restored{}, err
+	case back:
+		r.locked(func() { t.Earlier = true })
+		return Restored{Bytes: t.Total}, nil
+	}
+	return r.restore(ctx, c, t)
+}
+
+// isBack says whether an earlier try has brought a source back as planned. It fails if that source may be in use, and is not as planned.
+func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal) (bool, error) {
 	place, placed := journal.Get(t.step.PlaceKey(t.Source))
 	if placed = placed && place.Stage == recovery.Done; !placed && t.earlier != recovery.Done {
-		return
+		return false, nil
 	}
 	same, known := journal.Get(t.step.PathsKey(t.Source))
 	asPlanned := t.earlier == recovery.Done && (!placed || place.Backup == t.Backup.ID) ||
@@ -30,21 +47,21 @@ func (c *Client) passOverIfBack(ctx context.Context, t *task, journal *recovery.
 	switch {
 	case KindOf(err) == NotFound && asPlanned && restore.IsBlank(t.Dest):
 		journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Dropped})
-		t.fail(fmt.Errorf("%w; the next try chooses another", err))
+		return false, fmt.Errorf("%w; the next try chooses another", err)
 	case err != nil && (KindOf(err) != NotFound || !asPlanned):
-		t.fail(fmt.Errorf("it was restored earlier, but whether it is still there cannot be told: %w", err))
+		return false, fmt.Errorf("it was restored earlier, but whether it is still there cannot be told: %w", err)
 	case found.Blank && (found.Lacking != "" || !asPlanned):
 		t.earlier = recovery.Chosen
 		journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
 		journal.Note(t.step.PlaceKey(t.Source), recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
+		return false, nil
 	case !asPlanned:
-		t.fail(fmt.Errorf("it was restored earlier, from backup %s, and may be in use, but the plan now asks for another backup or other paths: %s", place.Backup, startAfresh))
+		return false, fmt.Errorf("it was restored earlier, from backup %s, and may be in use, but the plan now asks for another backup or other paths: %s", place.Backup, startAfresh)
 	case found.Lacking != "":
-		t.fail(fmt.Errorf("it was restored earlier, but %s has none of its files now: %s", found.Lacking, startAfresh))
-	default:
-		t.State, t.Earlier, t.Done = Recovered, true, t.Total
-		t.noteDone(journal)
+		return false, fmt.Errorf("it was restored earlier, but %s has none of its files now: %s", found.Lacking, startAfresh)
 	}
+	t.noteDone(journal)
+	return true, nil
 }
 
 func (t *task) noteDone(journal *recovery.Journal) {

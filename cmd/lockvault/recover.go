@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -91,26 +88,19 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 	return command
 }
 
-// journalsOf returns where a recovery of these sources' part of a plan is remembered, and all the journals that there are.
+// journalsOf returns where a recovery of these sources' part of a plan is remembered, and the folder of all journals.
 // A run that finishes removes its journal, so those with other parts, by flag or by credential, must not have the same.
-func journalsOf(plan string, only []string) (own string, all []string, err error) {
+func journalsOf(plan string, only []string) (own, folder string, err error) {
 	if plan, err = filepath.Abs(plan); err != nil {
-		return "", nil, err
+		return "", "", err
 	}
 	state, err := stateFolder()
 	if err != nil {
-		return "", nil, err
+		return "", "", err
 	}
-	folder := filepath.Join(state, "recoveries")
-	entries, err := os.ReadDir(folder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", nil, err
-	}
-	for _, entry := range entries {
-		all = append(all, filepath.Join(folder, entry.Name()))
-	}
+	folder = filepath.Join(state, "recoveries")
 	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", plan, slices.Sorted(slices.Values(only))))
-	return filepath.Join(folder, fmt.Sprintf("%x", name[:16])), all, nil
+	return filepath.Join(folder, fmt.Sprintf("%x", name[:16])), folder, nil
 }
 
 func (a *app) recover(ctx context.Context, c *client.Client, plan *client.RecoveryPlan, options client.RecoverOptions) error {

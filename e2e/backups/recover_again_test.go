@@ -3,6 +3,7 @@
 package backups
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -56,6 +58,32 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		e2e.WriteFile(t, out+"/db/a/admissions", nil)
 		require.Contains(t, run("sources: db, delete: true"), "restored earlier")
 		require.FileExists(t, out+"/db/a/admissions")
+	})
+
+	t.Run("a running recovery passes over what another has brought back meanwhile", func(t *testing.T) {
+		direct := must(client.Open(c.Config, client.Options{Cache: client.NoCache{}}))
+		defer direct.Close()
+		for name, other := range map[string]client.RecoverOptions{
+			"its part": {Journal: "part", Only: []string{"web1"}}, "the same call": {Journal: "all"}, "a fresh start": {Journal: "all", Restart: true},
+		} {
+			out, journals := t.TempDir(), t.TempDir()
+			plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{
+				{Sources: []string{"db"}, To: out + "/db", Critical: true, Delete: true}, {Sources: []string{"web1"}, To: out + "/web1", Delete: true},
+			}}
+			other.Journal, other.OtherJournals = filepath.Join(journals, other.Journal), journals
+			result, err := direct.Recover(t.Context(), plan, client.RecoverOptions{
+				Journal: filepath.Join(journals, "all"), OtherJournals: journals, Ended: func(s client.RecoveredSource) {
+					if s.Source == "db" {
+						_, err := direct.Recover(t.Context(), plan, other)
+						assert.NoError(t, errors.Join(err, os.WriteFile(out+"/web1/orders", nil, 0o600)), name)
+					}
+				},
+			})
+			require.NoError(t, errors.Join(err, result.Unremembered), name)
+			require.FileExists(t, out+"/web1/orders", name)
+			require.True(t, result.Sources[1].Earlier, name)
+			require.Empty(t, must(os.ReadDir(journals)), name)
+		}
 	})
 
 	t.Run("each try counts as one", func(t *testing.T) {

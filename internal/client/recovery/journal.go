@@ -1,11 +1,15 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +35,7 @@ const (
 	Begun   Stage = "begun" // its destination was found fit
 	Done    Stage = "done"
 	Dropped Stage = "dropped" // its backup is gone, so the next try chooses again
+	wanted  Stage = "wanted"  // other recoveries are to tell this one when it is back; it replaces no other stage
 )
 
 // Record is what a journal knows of one source.
@@ -39,14 +44,17 @@ type Record struct {
 	Stage  Stage
 }
 
+type records map[string]Record
+
 // Journal remembers which backups a recovery chose, and which are in place. It is safe for
 // concurrent use. If it cannot be written, the recovery goes on, and Close says so.
 type Journal struct {
 	mu      sync.Mutex
 	file    *os.File
-	records map[string]Record            // as they were at the start
-	learnt  map[string]Record            // from the others
-	others  map[string]map[string]Record // likewise, by path
+	read    int64   // how much of the file is in records
+	records records // as they were at the start, or at the last Claim
+	learnt  records // from the others, at the start
+	folder  string  // of the others
 	err     error
 }
 
@@ -68,11 +76,11 @@ func (s *Step) PathsKey(source string) string {
 
 // OpenJournal reads the journal at path, or starts one. With no path it remembers nothing.
 func OpenJournal(path string) *Journal {
-	j := &Journal{records: map[string]Record{}}
+	j := &Journal{records: records{}}
 	if path == "" {
 		return j
 	}
-	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	flags := os.O_RDWR | os.O_CREATE | os.O_APPEND
 	if isStale(path) {
 		flags |= os.O_TRUNC
 	}
@@ -82,9 +90,8 @@ func OpenJournal(path string) *Journal {
 	if j.err != nil {
 		return j
 	}
-	if j.records, j.err = readJournal(path); j.err == nil {
-		j.err = os.Chtimes(path, time.Time{}, time.Now()) // a try with no news counts too
-	}
+	j.readOn()
+	j.keep(os.Chtimes(path, time.Time{}, time.Now())) // a try with no news counts too
 	return j
 }
 
@@ -93,51 +100,56 @@ func isStale(path string) bool {
 	return err == nil && time.Since(info.ModTime()) > journalLife
 }
 
-func readJournal(path string) (map[string]Record, error) {
-	records := map[string]Record{}
-	raw, err := os.ReadFile(path)
-	for line := range strings.Lines(string(raw)) {
+// readOn takes in the lines that have been added, by this process or another.
+func (j *Journal) readOn() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	raw, err := io.ReadAll(io.NewSectionReader(j.file, j.read, math.MaxInt64))
+	j.err = cmp.Or(j.err, err)
+	j.records.add(raw)
+	j.read += int64(max(bytes.LastIndexByte(raw, '\n'), 0)) // the last line may still be growing
+}
+
+func (all records) add(lines []byte) {
+	for line := range strings.Lines(string(lines)) {
 		// A line that a crash has cut short lacks its last word.
 		if words := strings.Fields(line); len(words) == 4 && words[0] == journalVersion {
+			key, stage := words[1], Stage(words[2])
+			if _, has := all[key]; has && stage == wanted {
+				continue
+			}
 			if id, err := vault.ParseBackupID(words[3]); err == nil {
-				records[words[1]] = Record{id, Stage(words[2])}
-			}
-		}
-	}
-	return records, err
-}
-
-// Share links it with the journals of other recoveries that are unfinished, such as other parts of the plan.
-// They hear of each of their sources that comes back. If it is to learn, it also takes over those that they know to be back.
-func (j *Journal) Share(paths []string, learn bool) {
-	j.others, j.learnt = map[string]map[string]Record{}, map[string]Record{}
-	for _, path := range paths {
-		if j.file != nil && path == j.file.Name() || isStale(path) {
-			continue
-		}
-		records, err := readJournal(path)
-		if !errors.Is(err, fs.ErrNotExist) {
-			j.others[path], j.err = records, cmp.Or(j.err, err)
-		}
-		for key, r := range records {
-			if learn && r.Stage == Done {
-				j.learnt[key] = r
+				all[key] = Record{id, stage}
 			}
 		}
 	}
 }
 
-// Get returns what earlier tries noted, or else what another recovery has brought back.
+// Forget drops every record. The file stays, since a try that is still running hears through it of what comes back.
+func (j *Journal) Forget() error {
+	if j.file == nil {
+		return nil
+	}
+	err := write(j.file, Record{Stage: Dropped}, slices.Collect(maps.Keys(j.records))...)
+	j.readOn()
+	return err
+}
+
+// Get returns what this recovery noted or was told, or else what another had brought back when it began.
 func (j *Journal) Get(key string) (Record, bool) {
-	if _, own := j.records[key]; own {
-		return j.Own(key)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	r, found := j.records[key]
+	if !found {
+		r, found = j.learnt[key]
 	}
-	r, found := j.learnt[key]
-	return r, found
+	return r, found && r.Stage != Dropped
 }
 
 // Own returns only what this recovery noted or was told. Another's choice of a backup may be days old, and does not bind it.
 func (j *Journal) Own(key string) (Record, bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
 	r, found := j.records[key]
 	return r, found && r.Stage != Dropped
 }
@@ -150,30 +162,14 @@ func (j *Journal) Note(key string, r Record) {
 	j.keep(write(j.file, r, key))
 }
 
-// NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source.
-func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) {
-	r, keys := Record{backup, Done}, append(keys, place)
-	if j.file != nil {
-		j.keep(write(j.file, r, keys...))
-	}
-	for path, records := range j.others {
-		if known, has := records[place]; !has || known == r {
-			continue
-		}
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-		if err == nil {
-			err = errors.Join(write(file, r, keys...), file.Close())
-		}
-		if !errors.Is(err, fs.ErrNotExist) { // it may have finished
-			j.keep(err)
-		}
-	}
+func appendLine(lines []byte, key string, r Record) []byte {
+	return fmt.Appendf(lines, "\n%s %s %s %s", journalVersion, key, r.Stage, r.Backup)
 }
 
 func write(file *os.File, r Record, keys ...string) error {
 	var lines []byte
 	for _, key := range keys {
-		lines = fmt.Appendf(lines, "\n%s %s %s %s", journalVersion, key, r.Stage, r.Backup)
+		lines = appendLine(lines, key, r)
 	}
 	_, err := file.Write(lines)
 	if err == nil && r.Stage == Done {
@@ -195,7 +191,10 @@ func (j *Journal) Close(finished bool) error {
 	}
 	err := j.file.Close()
 	if finished {
-		return os.Remove(j.file.Name())
+		if err = os.Remove(j.file.Name()); errors.Is(err, fs.ErrNotExist) { // the same command ran beside this one
+			return nil
+		}
+		return err
 	}
 	return errors.Join(j.err, err)
 }

@@ -85,7 +85,7 @@ func TestAJournalOutlivesACrashButNotALongRest(t *testing.T) {
 	require.NoError(t, os.Truncate(path, info.Size()-5))
 
 	j = OpenJournal(path)
-	require.Equal(t, map[string]Record{"a": {id, Done}, "b": {id, Begun}}, j.records)
+	require.Equal(t, records{"a": {id, Done}, "b": {id, Begun}}, j.records)
 	require.NoError(t, j.Close(false))
 	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-journalLife-time.Hour)))
 	j = OpenJournal(path)

@@ -1,0 +1,114 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+const (
+	claimSuffix = ".lock"
+	claimPoll   = 50 * time.Millisecond
+)
+
+// Share links it with the journals in a folder: those of other recoveries that are unfinished, such as other parts of the plan.
+// They hear of each of their sources that comes back. If it is to learn, it also takes over those that they know to be back.
+func (j *Journal) Share(folder string, learn bool) {
+	j.folder, j.learnt = folder, records{}
+	if !learn {
+		return
+	}
+	j.eachOther(func(_ string, lines []byte) error {
+		theirs := records{}
+		theirs.add(lines)
+		for key, r := range theirs {
+			if r.Stage == Done {
+				j.learnt[key] = r
+			}
+		}
+		return nil
+	})
+}
+
+// eachOther reads the shared journals as they are now. Any may finish meanwhile.
+func (j *Journal) eachOther(do func(path string, lines []byte) error) {
+	if j.folder == "" {
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	keep := func(err error) {
+		if !errors.Is(err, fs.ErrNotExist) {
+			j.err = cmp.Or(j.err, err)
+		}
+	}
+	entries, err := os.ReadDir(j.folder)
+	keep(err)
+	for _, entry := range entries {
+		path := filepath.Join(j.folder, entry.Name())
+		if j.file != nil && path == filepath.Clean(j.file.Name()) || filepath.Ext(path) == claimSuffix || isStale(path) {
+			continue
+		}
+		lines, err := os.ReadFile(path)
+		if err == nil {
+			err = do(path, lines)
+		}
+		keep(err)
+	}
+}
+
+// Want has other recoveries tell this one if they bring a source back. It takes a PlaceKey.
+func (j *Journal) Want(place string) { j.Note(place, Record{Stage: wanted}) }
+
+// NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source.
+func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) {
+	r, keys := Record{backup, Done}, append(keys, place)
+	if j.file != nil {
+		j.keep(write(j.file, r, keys...))
+	}
+	j.eachOther(func(path string, lines []byte) error {
+		at := bytes.LastIndex(lines, []byte("\n"+journalVersion+" "+place))
+		if at < 0 || bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
+			return nil
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(write(file, r, keys...), file.Close())
+	})
+}
+
+// Claim waits until no other recovery is at work on a PlaceKey, and then reads what this one has been told.
+// So a source that Get does not give as back cannot come back by another's hand before release.
+func (j *Journal) Claim(ctx context.Context, place string) (release func(), _ error) {
+	if j.file == nil {
+		return func() {}, nil
+	}
+	defer j.readOn()
+	path := filepath.Join(cmp.Or(j.folder, filepath.Dir(j.file.Name())), place+claimSuffix)
+	for {
+		lock := flock.New(path)
+		if _, err := lock.TryLockContext(ctx, claimPoll); err != nil {
+			if ctx.Err() == nil {
+				j.keep(err)
+			}
+			return func() {}, ctx.Err()
+		}
+		// Whoever held it has removed the file.
+		held, err := lock.Stat()
+		if named, gone := os.Stat(path); err != nil || gone == nil && os.SameFile(held, named) {
+			return func() { _ = errors.Join(os.Remove(path), lock.Unlock()) }, nil
+		}
+		j.keep(lock.Unlock())
+	}
+}
