@@ -3,14 +3,11 @@ package catalog
 import (
 	"bytes"
 	"crypto/sha256"
-	"math"
+	"iter"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
-
-// furthestMoved bounds the search for an entry that a client names.
-const furthestMoved = 1 << 16
 
 // protects reports whether a trail's entry records a change to a backup's lock or holds, or to a case.
 // The map has all other protections, and each node keeps a copy of that beside its mark.
@@ -36,41 +33,29 @@ func LastProtection(r rsm.Reader, origin vault.Site, after, upTo uint64) uint64 
 	return 0
 }
 
-// ProtectsFrom reports whether a trail has such an entry at a number or, since entries may be moved to the end, after it.
-func ProtectsFrom(r rsm.Reader, origin vault.Site, number uint64) bool {
-	return ProtectionFrom(r, origin, number) != nil
-}
-
-// ProtectionFrom returns the digest of the first of those entries, or nil.
-func ProtectionFrom(r rsm.Reader, origin vault.Site, number uint64) []byte {
-	for entry := range Trail(r, origin, number-1) {
-		if protects(entry) {
-			return digestOf(entry)
+// Protections yields the number and the digest of each such entry from one number up to another.
+func Protections(r rsm.Reader, origin vault.Site, from, upTo uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		number := from
+		for entry := range Trail(r, origin, from-1) {
+			if number > upTo || protects(entry) && !yield(number, digestOf(entry)) {
+				return
+			}
+			number++
 		}
 	}
-	return nil
 }
 
-// HasProtection is ProtectsFrom for the one entry that has a digest. Another history may have used its number.
-func HasProtection(r rsm.Reader, origin vault.Site, number uint64, digest []byte) bool {
-	return hasProtection(r, origin, number, digest, furthestMoved)
-}
-
-// HasProtectionAnywhere is HasProtection, however far the entry has been moved.
-func HasProtectionAnywhere(r rsm.Reader, origin vault.Site, number uint64, digest []byte) bool {
-	return hasProtection(r, origin, number, digest, math.MaxInt)
-}
-
-func hasProtection(r rsm.Reader, origin vault.Site, number uint64, digest []byte, left int) bool {
-	for entry := range Trail(r, origin, number-1) {
-		if protects(entry) && bytes.Equal(digestOf(entry), digest) {
-			return true
-		}
-		if left--; left == 0 {
-			break
+// Unmoved returns how many entries of a site's own trail keep their places if it takes these from its twin's copy.
+func Unmoved(r rsm.Reader, own vault.Site, entries [][]byte) uint64 {
+	unmoved, _ := TrailEnd(r, own)
+	for _, entry := range entries {
+		event := new(Event)
+		if event.UnmarshalVTUnsafe(entry) == nil && event.Number > 0 && event.Number <= unmoved && !bytes.Equal(TrailEntry(r, own, event.Number), entry) {
+			unmoved = event.Number - 1
 		}
 	}
-	return false
+	return unmoved
 }
 
 // digestOf leaves out what changes when an entry is moved.

@@ -47,6 +47,7 @@ func (s *Service) watchTwin(ctx context.Context, _ uint64) {
 	var searched signs
 	var due time.Time
 	for pace.Sleep(ctx, watchGap) {
+		_ = s.endBacking(ctx) // a deposed leader may have begun a copy after this one's ended. The next round tries again.
 		now, err := s.readSigns(ctx)
 		if err != nil || now == searched && time.Now().Before(due) {
 			continue

@@ -14,6 +14,9 @@ import (
 // maxProtectionsAsked is more than a cell's nodes can tell of, were each on disks of another history.
 const maxProtectionsAsked = 256
 
+// furthestMoved bounds the search for an entry that a client names.
+const furthestMoved = 1 << 16
+
 // serveHearsay answers a client that is checking an answer which one of the two sites gave alone (R16).
 func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api.BackupIDs) (*api.Hearsay, error) {
 	level, open := levelOf(state), catalog.CountUndecided(state)
@@ -55,7 +58,7 @@ func (s *Service) lastProtections(state rsm.Reader, compared bool) (all []*api.P
 	}
 	for origin, number := range known.Protected {
 		if number > 0 {
-			digest := catalog.ProtectionFrom(state, vault.Site(origin), number)
+			digest := provenFrom(state, vault.Site(origin), number)
 			all = append(all, &api.Protection{Origin: uint32(origin), Number: number, Digest: digest, Era: numberAt(state, eraKey)})
 		}
 	}
@@ -73,8 +76,8 @@ func (s *Service) lacksProtection(state rsm.Reader, compared bool, p *api.Protec
 	case p.GetNumber() == 0:
 		return false
 	case len(p.Digest) == 0 || p.Era < numberAt(state, eraKey): // an operator may have given up that very entry
-		return !catalog.ProtectsFrom(state, origin, p.Number)
+		return provenFrom(state, origin, p.Number) == nil
 	default:
-		return !catalog.HasProtection(state, origin, p.Number, p.Digest)
+		return !proves(state, origin, p.Number, p.Number+furthestMoved, p.Digest)
 	}
 }

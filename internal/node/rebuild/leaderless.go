@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ var (
 )
 
 func (s *Service) registerLeaderless() {
+	run := rand.Uint64()
 	appliedCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Standing, error) {
 		applied := s.Log.Applied() // before the counts, which then cover it
 		state, release := s.Log.Snapshot()
@@ -46,7 +48,9 @@ func (s *Service) registerLeaderless() {
 		return &Standing{Applied: applied, Counts: countsOf(state)}, nil
 	})
 	api.AskNode.Handle(s.Server, fromSnapshot(s, s.serveHearsay))
-	leaderlessCalls.outline.Handle(s.Server, fromSnapshot(s, outlineOf))
+	leaderlessCalls.outline.Handle(s.Server, fromSnapshot(s, func(_ context.Context, state rsm.Reader, _ *Nothing) (*Outline, error) {
+		return outlineOf(state, run), nil
+	}))
 	leaderlessCalls.trail.Handle(s.Server, fromSnapshot(s, s.serveTrail))
 	leaderlessCalls.summaries.Handle(s.Server, fromSnapshot(s, serveSummaries))
 	leaderlessCalls.copies.Handle(s.Server, fromSnapshot(s, serveCopy))
@@ -108,14 +112,14 @@ func (st *starter) hearTwinsNodes(ctx context.Context) error {
 	return nil
 }
 
-// counts are a log's commits, its removals, and the lengths of its two trails.
-type counts [2 + vault.Sites]uint64
+// counts are a log's commits, its removals, the lengths of its two trails, and how far each is backed.
+type counts [2 + 2*vault.Sites]uint64
 
 func countsOf(r rsm.Reader) []uint64 {
 	level := levelOf(r)
 	first, _ := catalog.TrailEnd(r, 0)
 	second, _ := catalog.TrailEnd(r, 1)
-	return []uint64{level.Committed, level.Removed, first, second}
+	return []uint64{level.Committed, level.Removed, first, second, backedIn(r, 0).UpTo, backedIn(r, 1).UpTo}
 }
 
 func (c counts) with(other counts) counts {
@@ -146,7 +150,7 @@ func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
 			return err
 		}
 	}
-	if err := st.noteUnbacked(ctx, nil, from.Outline); err != nil {
+	if err := st.beginCopy(ctx); err != nil {
 		return err
 	}
 	if unbegun != nil {
@@ -156,7 +160,11 @@ func (st *starter) hear(ctx context.Context, id vault.NodeID) error {
 	if err := errors.Join(st.copyRecords(ctx, from), st.copyRegistries(ctx, from)); err != nil {
 		return errors.Join(earlier, err)
 	}
-	return errors.Join(earlier, st.noteBacked(ctx, from))
+	now, err := call(ctx, from.outline, from.at, &Nothing{})
+	if err != nil {
+		return errors.Join(earlier, err)
+	}
+	return errors.Join(earlier, st.finishCopy(ctx, from, now.Run))
 }
 
 // givesUpOn counts a failure against a node of the twin, unless this cell or the link may be to blame.

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
-// The first byte of a command. Each is stored whole, as the value of its key, but for the last and those that end another.
+// The first byte of a command. Each is stored whole, as the value of its key, but for riseCommand and those that end another.
 const (
 	// establishCommand says that the cell has caught up with its twin. Until it has once, it is not known to hold anything.
 	establishCommand = 1
@@ -20,12 +20,14 @@ const (
 	// endPardonCommand says that the marks have been lowered, so that the pardon covers no later loss.
 	endPardonCommand = 4
 	// seekCommand is followed by a digest of the records for which a life is being ended, and by the token of its tickets.
-	// One that begins with unbackedPrefix says instead which records a copy has yet to bring.
+	// Builds before 0.5.0 also kept a note here that begins with unbackedPrefix.
 	seekCommand = 5
 	// endSeekCommand says that the twin is no longer ahead.
 	endSeekCommand = 6
 	// riseCommand is followed by the least era, and the least count of packs, that the log is to have.
 	riseCommand = 7
+	// backingCommand is followed by a Backing. It is refused unless its serial is the next.
+	backingCommand = 8
 )
 
 var (
@@ -34,6 +36,7 @@ var (
 	soughtKey      = []byte{byte(rsm.Rebuild), 's'}
 	pardonKey      = []byte{byte(rsm.Rebuild), 'p'}
 	eraKey         = []byte{byte(rsm.Rebuild), 'r'}
+	backingKey     = []byte{byte(rsm.Rebuild), 'b'}
 	// These hold what packCounts adds to the log's totals.
 	ownPacksKey     = []byte{byte(rsm.Rebuild), 'o'}
 	earlierPacksKey = []byte{byte(rsm.Rebuild), 'k'}
@@ -61,6 +64,8 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 		era, packs := binary.BigEndian.Uint64(command[1:]), binary.BigEndian.Uint64(command[9:])
 		raiseNumber(store, eraKey, era)
 		countPacksOn(store, packs)
+	case len(command) > 1 && command[0] == backingCommand:
+		return nil, applyBacking(store, command)
 	default:
 		return nil, vault.Errorf(vault.Invalid, "a rebuild command is not known to this program: %w", rsm.ErrNewerFormat)
 	}

@@ -42,13 +42,15 @@ func (s *Service) registerMarks() {
 	})
 	raiseCall.Handle(s.Server, s.serveRaise)
 	recallCall.Handle(s.Server, s.serveRecall)
-	handle(s, marksCall, func(ctx context.Context, _ rsm.Reader, _ *Nothing) (*Marks, error) {
+	handle(s, marksCall, func(ctx context.Context, state rsm.Reader, _ *Nothing) (*Marks, error) {
 		if s.Compared() {
-			return &Marks{Current: true}, nil
+			return &Marks{Current: true, Fence: catalog.Fence(state)}, nil
 		}
 		level, members, err := s.cellsMarks(ctx)
 		level.Packs = level.Beyond(view(s, levelOf)).Packs
-		return marksAt(level).withNames(s.wantedNames(members)), err
+		marks := marksAt(level).withNames(s.wantedNames(members))
+		marks.Fence = catalog.Fence(state)
+		return marks, err
 	})
 	s.Log.Watch(rsm.Catalog, func(event []byte) {
 		if _, isNew := catalog.NewBackupIn(event); isNew || event == nil {

@@ -35,7 +35,9 @@ type Marks struct {
 	Protected []uint64 `protobuf:"varint,6,rep,packed,name=protected,proto3" json:"protected,omitempty"`
 	Era       uint64   `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
 	// Indexed by site. A node gives its own. A cell gives its twin those that it is short of.
-	Names         []*Name `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
+	Names []*Name `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
+	// From a cell to its twin: the fence that its log has now.
+	Fence         uint64 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *Marks) GetNames() []*Name {
 	return nil
 }
 
+func (x *Marks) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 // Name is a highwater.Name.
 type Name struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -187,6 +196,125 @@ func (x *Name) GetDigest() []byte {
 	return nil
 }
 
+// Backing is a log's note of which entries of its trails prove a protection.
+type Backing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One more than that of the note which it replaces.
+	Serial uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Indexed by site. With none, every entry does.
+	Trails        []*Backed `protobuf:"bytes,2,rep,name=trails,proto3" json:"trails,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backing) Reset() {
+	*x = Backing{}
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backing) ProtoMessage() {}
+
+func (x *Backing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backing.ProtoReflect.Descriptor instead.
+func (*Backing) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Backing) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Backing) GetTrails() []*Backed {
+	if x != nil {
+		return x.Trails
+	}
+	return nil
+}
+
+// Backed has those entries of one trail whose changes the log has, with all that came before them.
+type Backed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All up to this number.
+	UpTo uint64 `protobuf:"varint,1,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// Later ones, with no era, each at the number for which it stands.
+	Moved []*Name `protobuf:"bytes,2,rep,name=moved,proto3" json:"moved,omitempty"`
+	// Only in an outline: of the entry at up_to.
+	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backed) Reset() {
+	*x = Backed{}
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backed) ProtoMessage() {}
+
+func (x *Backed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backed.ProtoReflect.Descriptor instead.
+func (*Backed) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Backed) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *Backed) GetMoved() []*Name {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
+func (x *Backed) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 // Recall asks a node of another cell whether it knows that a cell has served.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -197,7 +325,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +337,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +350,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recall) GetCell() uint32 {
@@ -236,7 +364,7 @@ var File_internal_node_rebuild_marks_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xe8\x01\n" +
+	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xfe\x01\n" +
 	"\x05Marks\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\x04R\aremoved\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -245,11 +373,19 @@ const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1c\n" +
 	"\tprotected\x18\x06 \x03(\x04R\tprotected\x12\x10\n" +
 	"\x03era\x18\a \x01(\x04R\x03era\x12-\n" +
-	"\x05names\x18\b \x03(\v2\x17.lockvault.rebuild.NameR\x05names\"H\n" +
+	"\x05names\x18\b \x03(\v2\x17.lockvault.rebuild.NameR\x05names\x12\x14\n" +
+	"\x05fence\x18\t \x01(\x04R\x05fence\"H\n" +
 	"\x04Name\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x1c\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"T\n" +
+	"\aBacking\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x121\n" +
+	"\x06trails\x18\x02 \x03(\v2\x19.lockvault.rebuild.BackedR\x06trails\"`\n" +
+	"\x06Backed\x12\x13\n" +
+	"\x05up_to\x18\x01 \x01(\x04R\x04upTo\x12-\n" +
+	"\x05moved\x18\x02 \x03(\v2\x17.lockvault.rebuild.NameR\x05moved\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cellB6Z4github.com/lockvault/lockvault/internal/node/rebuildb\x06proto3"
 
@@ -265,19 +401,23 @@ func file_internal_node_rebuild_marks_proto_rawDescGZIP() []byte {
 	return file_internal_node_rebuild_marks_proto_rawDescData
 }
 
-var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_node_rebuild_marks_proto_goTypes = []any{
-	(*Marks)(nil),  // 0: lockvault.rebuild.Marks
-	(*Name)(nil),   // 1: lockvault.rebuild.Name
-	(*Recall)(nil), // 2: lockvault.rebuild.Recall
+	(*Marks)(nil),   // 0: lockvault.rebuild.Marks
+	(*Name)(nil),    // 1: lockvault.rebuild.Name
+	(*Backing)(nil), // 2: lockvault.rebuild.Backing
+	(*Backed)(nil),  // 3: lockvault.rebuild.Backed
+	(*Recall)(nil),  // 4: lockvault.rebuild.Recall
 }
 var file_internal_node_rebuild_marks_proto_depIdxs = []int32{
 	1, // 0: lockvault.rebuild.Marks.names:type_name -> lockvault.rebuild.Name
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: lockvault.rebuild.Backing.trails:type_name -> lockvault.rebuild.Backed
+	1, // 2: lockvault.rebuild.Backed.moved:type_name -> lockvault.rebuild.Name
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_marks_proto_init() }
@@ -291,7 +431,7 @@ func file_internal_node_rebuild_marks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_marks_proto_rawDesc), len(file_internal_node_rebuild_marks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

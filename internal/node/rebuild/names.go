@@ -3,11 +3,11 @@ package rebuild
 import (
 	"context"
 	"crypto/sha256"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
@@ -24,7 +24,7 @@ func (s *Service) nameProtections() error {
 	return s.Mark.Rename(func(origin vault.Site, number uint64) highwater.Name {
 		state, release := s.Log.Snapshot()
 		defer release()
-		digest := catalog.ProtectionFrom(state, origin, number)
+		digest := provenFrom(state, origin, number)
 		if digest == nil {
 			return highwater.Name{}
 		}
@@ -59,9 +59,8 @@ func (m *Marks) name(origin vault.Site) (name highwater.Name) {
 
 // levelAmong is levelBy, less the protections of a trail in which the log lacks what more than two of its cell's nodes name.
 // Two may have been away while a history was given up, and all the others have named a change that was acknowledged.
-// Nor does an entry count that is unbacked.
 func levelAmong(r rsm.Reader, marks highwater.Level, members shown) highwater.Level {
-	level, from := levelBy(r, marks), unbacked(r)
+	level := levelBy(r, marks)
 	for origin := range vault.Site(vault.Sites) {
 		missing := 0
 		for name, nodes := range members.namers(origin, level.Era) {
@@ -69,7 +68,7 @@ func levelAmong(r rsm.Reader, marks highwater.Level, members shown) highwater.Le
 				missing += nodes
 			}
 		}
-		if missing > vault.ParityShards || from[origin] > 0 && from[origin] <= marks.Protected[origin] {
+		if missing > vault.ParityShards {
 			level.Protected[origin] = 0
 		}
 	}
@@ -88,7 +87,7 @@ func (all shown) namers(origin vault.Site, era uint64) map[highwater.Name]int {
 }
 
 func hasNamed(r rsm.Reader, origin vault.Site, name highwater.Name) bool {
-	return catalog.HasProtectionAnywhere(r, origin, name.Number, name.Digest[:])
+	return proves(r, origin, name.Number, math.MaxUint64, name.Digest[:])
 }
 
 // wantedNames returns what the twin must have, or it would pass by number and then open this cell.
@@ -97,9 +96,9 @@ func (s *Service) wantedNames(members shown) (names highwater.Names) {
 	state, release := s.Log.Snapshot()
 	defer release()
 	for origin := range vault.Site(vault.Sites) {
-		most, from := vault.ParityShards, unbacked(state)[origin]
+		most := vault.ParityShards
 		for name, nodes := range members.namers(origin, numberAt(state, eraKey)) {
-			if nodes > most && (from > 0 || !hasNamed(state, origin, name)) {
+			if nodes > most && !hasNamed(state, origin, name) {
 				names[origin], most = name, nodes
 			}
 		}

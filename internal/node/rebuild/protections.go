@@ -148,7 +148,7 @@ func (s *Service) levelNow(marks highwater.Level) highwater.Level {
 func levelBy(r rsm.Reader, marks highwater.Level) highwater.Level {
 	level := levelOf(r)
 	for origin, number := range marks.Protected {
-		if number > 0 && catalog.ProtectsFrom(r, vault.Site(origin), number) {
+		if number > 0 && provenFrom(r, vault.Site(origin), number) != nil {
 			level.Protected[origin] = number
 		}
 	}

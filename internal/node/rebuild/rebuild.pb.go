@@ -303,8 +303,10 @@ type Outline struct {
 	// As in highwater.Level.
 	Era      uint64 `protobuf:"varint,190,opt,name=era,proto3" json:"era,omitempty"`
 	Calendar int64  `protobuf:"varint,200,opt,name=calendar,proto3" json:"calendar,omitempty"`
-	// For each trail, the number from which it may have entries of protections without their records, or 0.
-	Unbacked      []uint64 `protobuf:"varint,210,rep,packed,name=unbacked,proto3" json:"unbacked,omitempty"`
+	// Indexed by site: the entries of each trail whose records it has.
+	Backed []*Backed `protobuf:"bytes,220,rep,name=backed,proto3" json:"backed,omitempty"`
+	// The quorum's fence, or a single node's token for its process. Another one means that other disks may have answered since.
+	Run           uint64 `protobuf:"varint,230,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,11 +404,18 @@ func (x *Outline) GetCalendar() int64 {
 	return 0
 }
 
-func (x *Outline) GetUnbacked() []uint64 {
+func (x *Outline) GetBacked() []*Backed {
 	if x != nil {
-		return x.Unbacked
+		return x.Backed
 	}
 	return nil
+}
+
+func (x *Outline) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 // Page is a part of a list of items of one size. A request holds the last ID seen, if any.
@@ -918,7 +927,7 @@ var File_internal_node_rebuild_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\"internal/formats/audit/event.proto\x1a#internal/log/catalog/commands.proto\x1a\"internal/log/catalog/records.proto\x1a#internal/stores/escrow/escrow.proto\"\t\n" +
+	"#internal/node/rebuild/rebuild.proto\x12\x11lockvault.rebuild\x1a\"internal/formats/audit/event.proto\x1a#internal/log/catalog/commands.proto\x1a\"internal/log/catalog/records.proto\x1a!internal/node/rebuild/marks.proto\x1a#internal/stores/escrow/escrow.proto\"\t\n" +
 	"\aNothing\"\x88\x01\n" +
 	"\x0fStandingRequest\x125\n" +
 	"\x06unless\x18\x01 \x01(\x0e2\x18.lockvault.rebuild.StageH\x00R\x06unless\x88\x01\x01\x12\x16\n" +
@@ -933,7 +942,7 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05heard\x18\x06 \x01(\x04R\x05heard\x12\x17\n" +
 	"\x06counts\x18\xbe\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x05doubt\x18\xc8\x01 \x01(\tR\x05doubt\"\xea\x02\n" +
+	"\x05doubt\x18\xc8\x01 \x01(\tR\x05doubt\"\x9c\x03\n" +
 	"\aOutline\x12 \n" +
 	"\vestablished\x18\x01 \x01(\bR\vestablished\x12\x18\n" +
 	"\auploads\x18\x02 \x03(\fR\auploads\x12 \n" +
@@ -944,8 +953,9 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"trail_seal\x18\xaa\x01 \x01(\v2\x15.lockvault.audit.SealR\ttrailSeal\x125\n" +
 	"\x05holds\x18\xb4\x01 \x01(\v2\x1e.lockvault.catalog.SourceHoldsR\x05holds\x12\x11\n" +
 	"\x03era\x18\xbe\x01 \x01(\x04R\x03era\x12\x1b\n" +
-	"\bcalendar\x18\xc8\x01 \x01(\x03R\bcalendar\x12\x1b\n" +
-	"\bunbacked\x18\xd2\x01 \x03(\x04R\bunbacked\"\x1c\n" +
+	"\bcalendar\x18\xc8\x01 \x01(\x03R\bcalendar\x122\n" +
+	"\x06backed\x18\xdc\x01 \x03(\v2\x19.lockvault.rebuild.BackedR\x06backed\x12\x11\n" +
+	"\x03run\x18\xe6\x01 \x01(\x04R\x03runJ\x06\b\xd2\x01\x10\xd3\x01\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"3\n" +
 	"\vCopyRequest\x12\x10\n" +
@@ -1013,21 +1023,23 @@ var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(*Progress)(nil),            // 14: lockvault.rebuild.Progress
 	(*audit.Seal)(nil),          // 15: lockvault.audit.Seal
 	(*catalog.SourceHolds)(nil), // 16: lockvault.catalog.SourceHolds
-	(*catalog.Command)(nil),     // 17: lockvault.catalog.Command
-	(*escrow.Deposit)(nil),      // 18: lockvault.escrow.Deposit
+	(*Backed)(nil),              // 17: lockvault.rebuild.Backed
+	(*catalog.Command)(nil),     // 18: lockvault.catalog.Command
+	(*escrow.Deposit)(nil),      // 19: lockvault.escrow.Deposit
 }
 var file_internal_node_rebuild_rebuild_proto_depIdxs = []int32{
 	0,  // 0: lockvault.rebuild.StandingRequest.unless:type_name -> lockvault.rebuild.Stage
 	0,  // 1: lockvault.rebuild.Standing.stage:type_name -> lockvault.rebuild.Stage
 	15, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
 	16, // 3: lockvault.rebuild.Outline.holds:type_name -> lockvault.catalog.SourceHolds
-	17, // 4: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
-	18, // 5: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	17, // 4: lockvault.rebuild.Outline.backed:type_name -> lockvault.rebuild.Backed
+	18, // 5: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
+	19, // 6: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_rebuild_proto_init() }
@@ -1035,6 +1047,7 @@ func file_internal_node_rebuild_rebuild_proto_init() {
 	if File_internal_node_rebuild_rebuild_proto != nil {
 		return
 	}
+	file_internal_node_rebuild_marks_proto_init()
 	file_internal_node_rebuild_rebuild_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

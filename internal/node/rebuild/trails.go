@@ -111,6 +111,9 @@ func (s *Service) copyTrail(ctx context.Context, from *twinReader, origin vault.
 		}
 		s.tell("Its cell is copying the audit trail from its twin: %d of %d entries.", page.after, from.TrailLengths[origin])
 		prepare(page)
+		if err := s.noteMoves(ctx, page.GetRecoverTrail().GetEntries()); err != nil {
+			return err
+		}
 		if err := s.adopt(ctx, []*catalog.Command{page.Command}); err != nil {
 			return err
 		}

@@ -13,19 +13,25 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// dieInMidCopy starts east and some of west, which die once east has come to a call that follows the trails.
-func dieInMidCopy(s *nodetest.Steered, west []*nodetest.Machine, call string) {
-	var reached atomic.Bool
+// losing has a site's calls of one name lost, and returns what reports whether it has made one.
+func losing(s *nodetest.Steered, from int, call string) (reached func() bool) {
+	var made atomic.Bool
 	s.Steer(func(h *nodetest.HeldCall) error {
-		if h.FromSite(0) && strings.HasSuffix(h.Method, call) {
-			reached.Store(true)
+		if h.FromSite(vault.Site(from)) && strings.HasSuffix(h.Method, call) {
+			made.Store(true)
 			return vault.Errorf(vault.Unavailable, "lost")
 		}
 		return h.Send()
 	})
+	return made.Load
+}
+
+// dieInMidCopy starts east and some of west, which die once east has come to a call that follows the trails.
+func dieInMidCopy(s *nodetest.Steered, west []*nodetest.Machine, call string) {
+	reached := losing(s, 0, call)
 	s.BootAndSettle(west)
 	s.Boot(s.Site(0))
-	s.Await("east has copied the trails", reached.Load)
+	s.Await("east has copied the trails", reached)
 	s.Halt(west)
 	s.Steer(nil)
 	time.Sleep(nodetest.SettleTime)
