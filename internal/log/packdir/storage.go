@@ -1,6 +1,7 @@
 package packdir
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 
@@ -147,6 +148,20 @@ func (d *directory) trim(c *Trim) (err error) {
 		})
 	}
 	d.at.Emit([]byte{SlotsTrimmed})
+	return nil
+}
+
+// EndWaits makes every trimmed slot due that waits in r, in the packs from one ID and before another. Nil is no bound.
+func EndWaits(ctx context.Context, log rsm.Log, r rsm.Reader, from, to []byte) error {
+	var ids [][]byte
+	for p := range records(r, from, to, func(p *Pack) bool { return p.Place == nil && p.Waiting > 0 }) {
+		ids = append(ids, p.Id)
+	}
+	for some := range slices.Chunk(ids, maxSweepPacks) {
+		if _, err := (&Command{EndWaits: some}).Propose(ctx, log); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

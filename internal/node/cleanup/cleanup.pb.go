@@ -326,8 +326,10 @@ type MarksReply struct {
 	// Zero on the last page.
 	Next uint32 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
 	// The snapshot has no marks on any cell's packs.
-	None          bool `protobuf:"varint,6,opt,name=none,proto3" json:"none,omitempty"`
-	AnyErased     bool `protobuf:"varint,7,opt,name=any_erased,json=anyErased,proto3" json:"any_erased,omitempty"`
+	None      bool `protobuf:"varint,6,opt,name=none,proto3" json:"none,omitempty"`
+	AnyErased bool `protobuf:"varint,7,opt,name=any_erased,json=anyErased,proto3" json:"any_erased,omitempty"`
+	// A backup was lately erased, whichever cell's packs it reached.
+	Erasing       bool `protobuf:"varint,240,opt,name=erasing,proto3" json:"erasing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *MarksReply) GetNone() bool {
 func (x *MarksReply) GetAnyErased() bool {
 	if x != nil {
 		return x.AnyErased
+	}
+	return false
+}
+
+func (x *MarksReply) GetErasing() bool {
+	if x != nil {
+		return x.Erasing
 	}
 	return false
 }
@@ -613,7 +622,7 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\amarking\x18\x03 \x01(\x04R\amarking\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\rR\x04next\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x06 \x01(\fR\x02to\"\xcc\x01\n" +
+	"\x02to\x18\x06 \x01(\fR\x02to\"\xe7\x01\n" +
 	"\n" +
 	"MarksReply\x12\x12\n" +
 	"\x04live\x18\x01 \x03(\fR\x04live\x12\x16\n" +
@@ -624,7 +633,8 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12\x12\n" +
 	"\x04none\x18\x06 \x01(\bR\x04none\x12\x1d\n" +
 	"\n" +
-	"any_erased\x18\a \x01(\bR\tanyErased\"\xda\x01\n" +
+	"any_erased\x18\a \x01(\bR\tanyErased\x12\x19\n" +
+	"\aerasing\x18\xf0\x01 \x01(\bR\aerasing\"\xda\x01\n" +
 	"\x06Survey\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\x04R\achanges\x12\x1c\n" +
 	"\tunsettled\x18\x02 \x01(\bR\tunsettled\x12)\n" +

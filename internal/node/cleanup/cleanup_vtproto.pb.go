@@ -123,6 +123,7 @@ func (m *MarksReply) CloneVT() *MarksReply {
 	r.Next = m.Next
 	r.None = m.None
 	r.AnyErased = m.AnyErased
+	r.Erasing = m.Erasing
 	if rhs := m.Live; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -508,6 +509,18 @@ func (m *MarksReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Erasing {
+		i--
+		if m.Erasing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Spared) > 0 {
 		for iNdEx := len(m.Spared) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Spared[iNdEx])
@@ -865,6 +878,9 @@ func (m *MarksReply) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Erasing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1766,6 +1782,26 @@ func (m *MarksReply) UnmarshalVT(dAtA []byte) error {
 			m.Spared = append(m.Spared, make([]byte, postIndex-iNdEx))
 			copy(m.Spared[len(m.Spared)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erasing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erasing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2921,6 +2957,26 @@ func (m *MarksReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Spared = append(m.Spared, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erasing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erasing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,3 +77,33 @@ func TestOnlyBytesThatMerelyExpiredMayWait(t *testing.T) {
 		})
 	}
 }
+
+// A chunk that has been reclaimed is stored anew, in any cell, so any dead slot may be a copy of what an erased backup reached.
+func TestAnErasureEndsTheWaitOfAllThatHadExpired(t *testing.T) {
+	for name, before := range map[string]func(w *world, ref vault.Ref){
+		"not yet condemned": func(*world, vault.Ref) {},
+		"condemned":         func(w *world, _ vault.Ref) { w.run(1) },
+		"reclaimed":         func(w *world, _ vault.Ref) { w.run(10) },
+		"trimmed":           func(w *world, ref vault.Ref) { w.run(10); require.True(w, w.waits(ref)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 2, nil, func(w *world) {
+				dead := w.write(1, 3)
+				later := vault.Ref{Pack: dead.Pack, Slot: 1}
+				w.begin(1, "keeps the pack").commit(vault.Ref{Pack: dead.Pack, Slot: 2})
+				outlasts := w.begin(1, "b").commit(later)
+				w.begin(1, "a").commit(dead).expire()
+				before(w, dead)
+
+				w.begin(0, "a").commit(w.write(0, 1)).erase()
+				w.run(CyclesToReclaim)
+				require.False(w, w.waits(dead))
+
+				w.run(10)
+				outlasts.expire()
+				w.run(CyclesToReclaim)
+				require.True(w, w.waits(later), "what expires afterwards waits as ever")
+			})
+		})
+	}
+}

@@ -35,7 +35,7 @@ func readAll(marks *Marks, request *MarksRequest) (packdir.Marks, error) {
 	for got := request.NewMarks(); ; {
 		reply, err := marks.Read(request)
 		if err == nil {
-			err = request.Merge(got, reply)
+			err = request.Merge(&got, reply)
 		}
 		if request.Next = reply.GetNext(); err != nil || request.Next == 0 {
 			return got, err
