@@ -61,7 +61,7 @@ func (c *Case) State() string {
 // Finding is a backup that holds some paths, or that could not be searched for them.
 type Finding struct {
 	Backup *Listing
-	// Protected says why it cannot be erased now, and Unreadable why it could not be searched. Either may be empty.
+	// Protected says why it cannot be erased now, and Unreadable why it could not be searched, or cannot be redacted. Either may be empty.
 	Protected, Unreadable string
 }
 
@@ -333,6 +333,9 @@ func (c *Client) SearchCase(ctx context.Context, of *Case) iter.Seq2[*Finding, e
 				return
 			}
 			listing, err := listingOf(found.Backup)
+			if err == nil && listing.Damaged {
+				found.Unreadable = "it is damaged, so it can only be erased whole"
+			}
 			if !yield(&Finding{listing, found.Protected, found.Unreadable}, err) || err != nil {
 				return
 			}

@@ -230,6 +230,7 @@ func (r *recoverer) progressOf(t *task) func(done, total uint64) {
 
 func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, error) {
 	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, NumericOwners: t.step.NumericOwners}
+	options.keep = cmp.Or(r.OtherJournals, r.Journal)
 	options.Progress = func(done, total uint64) {
 		if r.progressOf(t)(done, total); t.earlier != recovery.Begun {
 			t.earlier = recovery.Begun

@@ -137,14 +137,17 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 		journal.Want(t.step.PlaceKey(t.Source))
 	}
 	record, known := journal.Own(t.key)
+	if choice, made := journal.Own(t.step.ChoiceKey(t.Source)); made && (!known || record.Backup != choice.Backup) { // the step has been mended
+		record, known = recovery.Record{Backup: choice.Backup, Stage: recovery.Chosen}, true
+	}
 	if t.earlier = record.Stage; !known {
 		if t.Backup, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: t.step.At}); err == nil {
-			journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
+			t.noteChoice(journal, t.Backup.ID, recovery.Chosen)
 		}
 	} else if t.Backup, err = c.Describe(ctx, record.Backup); KindOf(err) == NotFound && record.Stage == recovery.Done {
 		t.Backup, err = &Listing{ID: record.Backup, Source: t.Source}, nil
 	} else if KindOf(err) == NotFound {
-		journal.Note(t.key, recovery.Record{Backup: record.Backup, Stage: recovery.Dropped})
+		t.noteChoice(journal, record.Backup, recovery.Dropped)
 		err = fmt.Errorf("%w; the next try chooses another", cmp.Or(c.DiscardErased(ctx, t.Dest), err))
 	}
 	if err != nil {

@@ -46,7 +46,7 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 	})
 	switch {
 	case KindOf(err) == NotFound && asPlanned && restore.IsBlank(t.Dest):
-		journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Dropped})
+		t.noteChoice(journal, t.Backup.ID, recovery.Dropped)
 		return false, fmt.Errorf("%w; the next try chooses another", err)
 	case err != nil && (KindOf(err) != NotFound || !asPlanned):
 		return false, fmt.Errorf("it was restored earlier, but whether it is still there cannot be told: %w", err)
@@ -65,5 +65,10 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 }
 
 func (t *task) noteDone(journal *recovery.Journal) {
-	journal.NoteDone(t.Backup.ID, t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source), t.key)
+	journal.NoteDone(t.Backup.ID, t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source), t.step.ChoiceKey(t.Source), t.key)
+}
+
+func (t *task) noteChoice(journal *recovery.Journal, backup BackupID, stage recovery.Stage) {
+	journal.Note(t.key, recovery.Record{Backup: backup, Stage: stage})
+	journal.Note(t.step.ChoiceKey(t.Source), recovery.Record{Backup: backup, Stage: stage})
 }

@@ -29,7 +29,9 @@ type RestoreOptions struct {
 	// Missed gets each path that could not be restored, or in a dry run would not be.
 	Missed func(path string, why error)
 
-	onlyAlike bool // see restore.Options
+	// See restore.Options.
+	onlyAlike bool
+	keep      string
 }
 
 type (
@@ -73,6 +75,7 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 	return restore.Run(s, dest, restore.Options{
 		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed, OnlyAlike: options.onlyAlike,
 		Delete: options.Delete, Confirm: options.Confirm, DryRun: options.DryRun, NumericOwners: options.NumericOwners, Changed: options.Changed,
+		Keep: options.keep,
 	})
 }
 

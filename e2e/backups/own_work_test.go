@@ -28,9 +28,10 @@ func TestABackupOfAnUnfinishedRestoreDoesNotTakeItsPlace(t *testing.T) {
 	})
 	require.NoError(t, restoring.Process.Kill())
 	require.Error(t, restoring.Wait())
-	c.Backup(home, "laptop")
-
-	require.Contains(t, c.Fails(1, "restore", "latest", home, "--source", "laptop", "--overwrite"), "name "+good.ID+" to resume")
+	for _, saved := range [][]string{{home}, {home, "--exclude", ".lock*"}, {filepath.Join(home, ".profile")}} {
+		c.OK(append([]string{"backup", "--source", "laptop"}, saved...)...)
+		require.Contains(t, c.Fails(1, "restore", "latest", home, "--source", "laptop", "--overwrite"), "name "+good.ID+" to resume", saved)
+	}
 	c.OK("restore", good.ID, home, "--overwrite")
 	require.Equal(t, e2e.DescribeTree(t, lost), e2e.DescribeTree(t, home))
 }

@@ -86,6 +86,45 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		}
 	})
 
+	t.Run("a step does not take away the journals", func(t *testing.T) {
+		direct := must(client.Open(c.Config, client.Options{Cache: client.NoCache{}}))
+		defer direct.Close()
+		for _, linked := range []bool{false, true} {
+			out := t.TempDir()
+			journals := out + "/db/admin/journals"
+			e2e.WriteFile(t, out+"/db/admin/newer", nil)
+			if linked {
+				require.NoError(t, os.Symlink(t.TempDir(), journals))
+			}
+			e2e.WriteFile(t, journals+"/other", nil)
+			plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{{Sources: []string{"db", "never"}, To: out + "/{source}", Delete: true}}}
+			for try := range 2 {
+				_, err := direct.Recover(t.Context(), plan, client.RecoverOptions{Journal: journals + "/own", OtherJournals: journals})
+				require.ErrorIs(t, err, client.NotFound)
+				if try == 0 {
+					e2e.WriteFile(t, out+"/db/admissions", nil)
+				}
+			}
+			require.FileExists(t, out+"/db/admissions")
+			require.NoFileExists(t, out+"/db/admin/newer")
+			if !linked {
+				require.FileExists(t, journals+"/other")
+			}
+		}
+	})
+
+	t.Run("a mended step keeps to the backup that it chose", func(t *testing.T) {
+		out, run := begin(t)
+		e2e.WriteFile(t, out+"/mended/rows", []byte("good"))
+		c.Backup(out+"/mended", "mended")
+		e2e.WriteFile(t, out+"/mended/rows", []byte("damaged"))
+		require.Contains(t, run("sources: mended"), "holds other files")
+		c.Backup(out+"/mended", "mended")
+		run("sources: mended, delete: true")
+		require.Equal(t, "good", string(must(os.ReadFile(out+"/mended/rows"))))
+		require.Contains(t, run("sources: mended, overwrite: true, numeric-owner: true"), "restored earlier")
+	})
+
 	t.Run("each try counts as one", func(t *testing.T) {
 		out, options := t.TempDir(), client.RecoverOptions{Journal: filepath.Join(t.TempDir(), "journal")}
 		direct := must(client.Open(c.Config, client.Options{Cache: client.NoCache{}}))

@@ -175,6 +175,9 @@ func TestDataLostAtBothSitesIsNamedAndSentAgain(t *testing.T) {
 	for _, site := range []string{"east", "west"} {
 		c.Restores(again.ID, folder, "--site", site)
 	}
+	c.OK("case", "open", "DSR-1", "--path", "doomed")
+	require.Regexp(t, hit[:12]+".* unreadable", c.OK("case", "show", "DSR-1"), "it cannot be redacted")
+	require.Contains(t, c.Fails(7, "case", "redact", "DSR-1", "--yes"), "redacted 1 backup, and left 1")
 	c.OK("erase", hit, "--yes")
 	c.OK("gc", "--wait")
 	c.OK("check", "--read-data")

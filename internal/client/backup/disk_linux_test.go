@@ -73,7 +73,7 @@ func (g *gateway) disk(m *meddler, paths ...string) (*Result, error) {
 	disk, err := source.OpenDisk(paths, source.Filter{})
 	require.NoError(g.t, err)
 	job := g.job()
-	m.Tree, job.Tree = disk, m
+	m.Tree, job.Tree, job.Paths = disk, m, disk.Named()
 	result, err := Run(g.t.Context(), job)
 	disk.Close()
 	require.LessOrEqual(g.t, openFiles(g.t), before)
@@ -258,5 +258,32 @@ func TestR17_AVolumeThatHasOnlyItsLostAndFoundLeftIsRefused(t *testing.T) {
 		require.NoError(t, backUp())
 		require.NoError(t, os.Remove(dir+"/data/"+name))
 		require.ErrorContains(t, backUp(), dir+"/data is empty", name)
+	}
+}
+
+func TestR17_APathThatHasTurnedEmptyIsRefusedThoughTheTopHasMoved(t *testing.T) {
+	narrow, wide := []string{"srv/db", "srv/www"}, []string{"srv/db", "srv/www", "etc"}
+	for _, nights := range [][2][]string{{narrow, wide}, {wide, narrow}, {narrow[:1], wide}, {wide, narrow[:1]}} {
+		for _, left := range []string{"", "lost+found"} {
+			g, dir := newGateway(t, 1024), t.TempDir()
+			writeFiles(t, dir, map[string]string{"etc/a": "1", "srv/www/b": "2", "srv/db/rows": "3"})
+			require.NoError(t, os.MkdirAll(dir+"/srv/db/"+left, 0o700))
+			backUp := func(night int) error {
+				var paths []string
+				for _, path := range nights[night] {
+					paths = append(paths, filepath.Join(dir, path))
+				}
+				_, err := g.disk(&meddler{}, paths...)
+				return err
+			}
+			require.NoError(t, backUp(0))
+			require.NoError(t, os.Remove(dir+"/srv/db/rows"))
+			require.ErrorContains(t, backUp(1), dir+"/srv/db is empty", nights)
+			if len(nights[0]) > 1 && len(nights[1]) > 1 {
+				g = newGateway(t, 1024)
+				require.NoError(t, backUp(0))
+				require.NoError(t, backUp(1), "it has lost nothing")
+			}
+		}
 	}
 }

@@ -148,7 +148,10 @@ func (r *run) markUncovered(n *source.Node) {
 // emptied returns a named folder that has lost all that the parent had in it, if no missing mount accounts for that.
 // What the parent had after a lost+found shows only once the walk has come to that.
 func (r *run) emptied(n *source.Node) (path string, found bool) {
+	had := r.parent.hadContents
 	switch path, found = n.Path, n.Deserted && n.Err == nil; {
+	case r.parent.moved != nil && path != "":
+		found, had = found || n.Formatted && n.Err == nil, r.movedParentHad
 	case n.Formatted && n.Err == nil:
 		r.parent.lostAndFound = tree.Join(path, source.LostAndFound)
 		found = r.parent.next != nil && r.parent.next.Path != r.parent.lostAndFound
@@ -156,7 +159,7 @@ func (r *run) emptied(n *source.Node) (path string, found bool) {
 		path, _ = tree.Split(path)
 		found = true
 	}
-	return path, found && !r.AllowEmpty && r.parent.hadContents(path) &&
+	return path, found && !r.AllowEmpty && had(path) &&
 		(r.review == nil || !r.review.LacksMount(path, r.parent.coverage.GetMounts()))
 }
 

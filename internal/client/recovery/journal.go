@@ -60,9 +60,15 @@ type Journal struct {
 
 // Key names a source's restore by all that decides its result, so a plan may be mended between tries.
 func (s *Step) Key(source string) string {
-	at := cmp.Or(s.at, s.At.UTC().String())
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", []any{source, s.Destination(source), at, s.Paths, fmt.Sprint(s.Delete, s.NumericOwners)})))
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", []any{source, s.Destination(source), s.moment(), s.Paths, fmt.Sprint(s.Delete, s.NumericOwners)})))
 }
+
+// ChoiceKey names all that decides which of a source's backups is chosen.
+func (s *Step) ChoiceKey(source string) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "choice %q %q", source, s.moment())))
+}
+
+func (s *Step) moment() string { return cmp.Or(s.at, s.At.UTC().String()) }
 
 // PlaceKey names a source at its destination, whatever else the plan says of it.
 func (s *Step) PlaceKey(source string) string {
@@ -184,10 +190,32 @@ func (j *Journal) keep(err error) {
 	j.err = cmp.Or(j.err, err)
 }
 
+// putBack writes the journal anew if a restore has replaced it, or a link on the way to it.
+func (j *Journal) putBack() error {
+	path := j.file.Name()
+	own, err := j.file.Stat()
+	if named, gone := os.Stat(path); err != nil || gone == nil && os.SameFile(own, named) {
+		return err
+	}
+	lines, err := io.ReadAll(io.NewSectionReader(j.file, 0, own.Size()))
+	if err != nil {
+		return err
+	}
+	again := OpenJournal(path)
+	if again.file != nil {
+		_, err = again.file.Write(lines)
+		err = errors.Join(err, again.file.Sync(), again.file.Close())
+	}
+	return errors.Join(again.err, err)
+}
+
 // Close removes the journal of a recovery that is finished, and returns any failure to keep it.
 func (j *Journal) Close(finished bool) error {
 	if j.file == nil {
 		return j.err
+	}
+	if !finished {
+		j.keep(j.putBack())
 	}
 	err := j.file.Close()
 	if finished {

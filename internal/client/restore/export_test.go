@@ -1,3 +1,5 @@
 package restore
 
 var AfterRename, BeforeTakingBack, BeforeRemovingFolder = &afterRename, &beforeTakingBack, &beforeRemovingFolder
+
+var AfterSettingAside = &afterSettingAside

@@ -2,7 +2,7 @@ package restore
 
 import (
 	"cmp"
-	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,8 +33,10 @@ type moved struct {
 	appearance        uint64 // as it was staged
 }
 
-// asideMark starts the name of an entry that waits beside its place.
-const asideMark = tree.AsideMark
+// asideName is that of an entry while it waits beside its place. Every try at a backup gives it the same.
+func (j *job) asideName(name string) string {
+	return fmt.Sprintf("%s%.16x", tree.AsideMark, sha256.Sum256([]byte(j.prefix+name)))
+}
 
 func (j *job) mergedTop() *merged {
 	return &merged{before: j.before, from: j.staging, to: j.root, staging: j.staging}
@@ -84,6 +86,11 @@ func (j *job) mergeEntry(m *merged, name string) error {
 }
 
 func (j *job) replace(m *merged, name, path string) error {
+	if _, err := m.to.stat(j.asideName(name)); err == nil { // a try was killed in displace
+		if err := removeAll(m.to, j.asideName(name)); err != nil {
+			return err
+		}
+	}
 	present, err := m.to.stat(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		step, err := j.readyToMove(m, name)
@@ -152,10 +159,11 @@ func inTheWay(path string) error {
 
 // displace replaces in steps. What stands there leaves only once its replacement is beside it.
 func (j *job) displace(m *merged, name, kept string) error {
-	aside := asideMark + rand.Text()
+	aside := j.asideName(name)
 	if err := move(m.from, name, m.to, aside); err != nil {
 		return err
 	}
+	afterSettingAside()
 	err := move(m.to, name, m.staging, kept)
 	if isFull(err) {
 		err = fmt.Errorf("move aside what is there: %w", err)

@@ -225,3 +225,21 @@ func TestAResumeLeavesAPlacedLinkAloneThatAProgramHasRenamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAResumeRemovesTheEntryThatAKillLeftBesideItsPlace(t *testing.T) {
+	g, dest, image := newGateways(t), t.TempDir(), filepath.Join(t.TempDir(), "image")
+	id, c := g.save(folder("a", 0o755), g.file("a/f", []byte("saved"))), g.client("")
+	require.NoError(t, os.WriteFile(dest+"/a", nil, 0o600))
+	defer func(was func()) { *restore.AfterSettingAside = was }(*restore.AfterSettingAside)
+	*restore.AfterSettingAside = func() {
+		*restore.AfterSettingAside = func() {}
+		require.NoError(t, exec.CommandContext(t.Context(), "/bin/cp", "-a", dest, image).Run())
+	}
+	_, err := c.Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	aside, _ := filepath.Glob(image + "/" + tree.AsideMark + "*/f")
+	require.Len(t, aside, 1)
+	_, err = c.Restore(t.Context(), id, image, client.RestoreOptions{Overwrite: true})
+	require.NoError(t, err)
+	require.Equal(t, contents(t, dest), contents(t, image))
+}

@@ -141,6 +141,5 @@ func Unsettled(e *tree.Entry) time.Duration {
 
 // ImpliedFolder returns a folder that exists only to hold other entries.
 func ImpliedFolder(path string) Node {
-	epoch := time.Unix(0, 0)
-	return Node{Entry: tree.Entry{Path: path, Kind: tree.Dir, Implied: true, Mode: 0o700, ModTime: epoch, ChangeTime: epoch}}
+	return Node{Entry: *tree.ImpliedFolder(path)}
 }

@@ -96,6 +96,12 @@ type Entry struct {
 	Xattrs []Xattr
 }
 
+// ImpliedFolder returns a folder of which nothing is known.
+func ImpliedFolder(path string) *Entry {
+	epoch := time.Unix(0, 0)
+	return &Entry{Path: path, Kind: Dir, Implied: true, Mode: 0o700, ModTime: epoch, ChangeTime: epoch}
+}
+
 // Xattr is an extended attribute. Both parts are raw bytes.
 type Xattr struct{ Name, Value string }
 

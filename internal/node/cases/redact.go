@@ -158,6 +158,9 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 		if entry, err = reader.Next(); err != nil {
 			break
 		}
+		if everything && entry.Path == "" { // the top's own attributes are the case's too
+			entry = tree.ImpliedFolder("")
+		}
 		if _, unwanted := slices.BinarySearchFunc(places, entry.Path, tree.Compare); entry.Path != "" && (unwanted || everything) {
 			err = reader.Seek(tree.After(entry.Path))
 		} else if !linked.has(entry) {

@@ -4,6 +4,7 @@ package casework_test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -177,6 +178,22 @@ func TestARedactionOfASymlinkLeavesWhatItPointsTo(t *testing.T) {
 		require.NoError(o, err)
 		require.Empty(o, found(o, "forms", "s"))
 		require.Equal(o, []string{"templates/letter"}, found(o, "letter", "s"))
+	})
+}
+
+func TestARedactionOfABackupsTopKeepsNothingOfThatFolder(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "patients/9/chart")
+		copied, _, err := o.Redact(o.Ctx, c.backUp("s", "patients/9"), []string{c.at("patients/9")})
+		require.NoError(o, err)
+		var left []client.Entry
+		require.NoError(o, o.Read(o.Ctx, copied.ID, client.ReadOptions{}, func(e *client.Entry, _ io.Reader) error {
+			left = append(left, *e)
+			return nil
+		}))
+		require.Len(o, left, 1)
+		require.True(o, left[0].Implied, "its owner, times and attributes are the case's too")
+		require.Zero(o, left[0].ModTime.Unix())
 	})
 }
 

@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"path/filepath"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// movedTop is the tree of a parent whose paths start from another folder, as after a named path was added or dropped.
+type movedTop struct {
+	top  string
+	root vault.Pointer
+}
+
+func topIfMoved(r *run, parent *api.Manifest, root vault.Pointer) *movedTop {
+	if r.review == nil || parent.Coverage == nil || len(parent.Paths) == 0 {
+		return nil
+	}
+	first := parent.Paths[0]
+	top := filepath.Clean(string(first[:min(len(first), int(parent.Coverage.TopBytes))]) + "/")
+	if top == r.Tree.Locate("") {
+		return nil
+	}
+	return &movedTop{top, root}
+}
+
+// movedParentHad reports whether such a parent had more in a folder than an empty lost+found.
+func (r *run) movedParentHad(folder string) bool {
+	path, err := filepath.Rel(r.parent.moved.top, r.Tree.Locate(folder))
+	if err != nil || !filepath.IsLocal(path) {
+		return false
+	}
+	if path = filepath.ToSlash(path); path == "." {
+		path = ""
+	}
+	reader := tree.NewReader(r.ctx, r.parent.moved.root, r.parent.fetch)
+	_ = reader.Seek(path) // Next repeats its error
+	for {
+		entry, err := reader.Next()
+		if err != nil {
+			return false
+		}
+		if entry.Path != path && entry.Path != tree.Join(path, source.LostAndFound) {
+			return tree.Within(entry.Path, path)
+		}
+	}
+}
