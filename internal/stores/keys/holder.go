@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -39,6 +40,7 @@ func (s *Service) register() {
 	foundCall.Handle(s.Server, s.serveFound)
 	destroyCall.Handle(s.Server, s.serveDestroy)
 	wrapCall.Handle(s.Server, s.serveWrap)
+	leaveCall.Handle(s.Server, s.serveLeave)
 	lacksCall.Handle(s.Server, s.serveLacks)
 	scrubCall.Handle(s.Server, s.serveScrub)
 	revealCall.Handle(s.Server, s.serveReveal)
@@ -80,7 +82,7 @@ func (s *Service) serveStore(ctx context.Context, _ *vault.Identity, request *Bl
 		}
 	}
 	_, err = s.diskWrites.Do(ctx, slots, len(slots))
-	return &Blob{}, err
+	return &Blob{}, cmp.Or(err, s.unlessLeaving())
 }
 
 func (s *Service) storeSlots(requests [][]Slot) ([]struct{}, error) {

@@ -46,6 +46,7 @@ type HeldCall struct {
 	Request wire.Message
 	Send    func() error
 	To      wire.Caller
+	Node    vault.NodeID // of a call to one node
 }
 
 // FromSite reports whether a node of that site made the call.
@@ -229,17 +230,18 @@ type steeredPeers struct {
 }
 
 func (p steeredPeers) Node(id vault.NodeID) wire.Caller {
-	return steeredCaller{p.Peers.Node(id), p.rig, false}
+	return steeredCaller{p.Peers.Node(id), p.rig, false, id}
 }
 
 func (p steeredPeers) Cell(at vault.Site, id vault.CellID) wire.Caller {
-	return steeredCaller{p.Peers.Cell(at, id), p.rig, true}
+	return steeredCaller{p.Peers.Cell(at, id), p.rig, true, 0}
 }
 
 type steeredCaller struct {
 	to     wire.Caller
 	rig    *SteeringRig
 	toCell bool
+	node   vault.NodeID
 }
 
 func (c steeredCaller) Down() bool { return wire.Down(c.to) }
@@ -248,7 +250,7 @@ func (c steeredCaller) Slow() bool { return wire.Slow(c.to) }
 
 func (c steeredCaller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
 	send := func() error { return c.to.Call(ctx, method, request, reply) }
-	err := (*c.rig.of.hook.Load())(&HeldCall{ctx, c.rig.machine, c.toCell, method.Name, request, send, c.to})
+	err := (*c.rig.of.hook.Load())(&HeldCall{ctx, c.rig.machine, c.toCell, method.Name, request, send, c.to, c.node})
 	if err != nil {
 		reply.Reset()
 	}

@@ -1,0 +1,77 @@
+//go:build unix
+
+package shapes_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/claim"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestR14_ANodeDoesNotLeaveWithTheKeyOfACommitThatWaits(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		t.Run(fmt.Sprint("silent ", silent), func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) { removeDuringACommit(t, s, silent) })
+		})
+	}
+}
+
+// removeDuringACommit removes the holders of a key between its storing and its commit. If silent, they do not say what they hold.
+func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool) {
+	for at := range vault.Site(vault.Sites) {
+		s.BootAndSettle(reshape(s, withNodes(s, new(client.Reshaping), at, 0, 8)))
+	}
+	s.Healthy()
+	var holders sync.Map
+	var gateway atomic.Uint32
+	mayCommit := make(chan struct{})
+	s.Steer(func(h *nodetest.HeldCall) error {
+		switch asking, _ := h.Request.(*claim.Request); {
+		case h.Method == "keys.store":
+			holders.Store(uint32(h.Node), true)
+		case h.Method == "keys.leave" && silent:
+			return vault.Unavailable
+		case asking.GetPurpose() == claim.Purpose_CONFIRM:
+			gateway.CompareAndSwap(0, uint32(h.From.Config.ID))
+			<-mayCommit
+		}
+		return h.Send()
+	})
+	var saved *client.BackupResult
+	var backup sync.WaitGroup
+	backup.Go(func() {
+		var err error
+		saved, err = s.Client("").Backup(t.Context(), nodetest.Noise(7, 4<<20), client.BackupOptions{Source: "waits"})
+		assert.NoError(t, err)
+	})
+	s.Await("the commit", func() bool { return gateway.Load() != 0 })
+	time.Sleep(time.Second)
+	change := new(client.Reshaping)
+	holders.Range(func(node, _ any) bool {
+		if node != gateway.Load() {
+			change.Drain = append(change.Drain, node.(uint32))
+		}
+		return true
+	})
+	reshape(s, change)
+	time.Sleep(site.CallTimeout - 3*time.Second)
+	close(mayCommit)
+	backup.Wait()
+	require.NotNil(t, saved)
+	s.Healthy()
+	for _, name := range nodetest.SiteNames {
+		nodetest.Restores(t, s.Client(name), saved.ID, nodetest.NoiseBytes(7, 4<<20))
+	}
+}

@@ -1,0 +1,87 @@
+package keys
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A key's shards are stored before the log names their nodes, and a commit may wait long in between.
+// So only a leaving node itself can tell that it holds none that are needed (R14).
+
+var leaveCall = wire.NewMethod[Blob, Blob]("keys.leave", vault.RoleNode, wire.Ordinary)
+
+// leaveTime is how long a node takes no shards after it has listed its own. Its dismissal follows within that.
+const leaveTime = 2 * time.Minute
+
+func (s *Service) serveLeave(context.Context, *vault.Identity, *Blob) (*Blob, error) {
+	s.listedToLeave.Store(new(time.Now()))
+	reply := new(Blob)
+	for _, id := range s.slots.backups() {
+		for _, secret := range s.slots.secrets(id) {
+			reply.Items = secretName{id, secret}.append(reply.Items)
+		}
+	}
+	return reply, nil
+}
+
+// unlessLeaving follows a store, so that each shard is either listed or counts as not stored.
+func (s *Service) unlessLeaving() error {
+	if listed := s.listedToLeave.Load(); listed != nil && time.Since(*listed) < leaveTime {
+		return vault.Errorf(vault.Unavailable, "%s is about to leave its cell", s.Peers.Self().Name)
+	}
+	return nil
+}
+
+// Release has some leaving nodes take no more shards, and returns those that hold none of a key that is logged or may yet be.
+// One that does not answer is as good as lost already.
+func (s *Service) Release(ctx context.Context, nodes []uint32) (free []uint32, _ error) {
+	if len(nodes) == 0 {
+		return nil, nil
+	}
+	held := make([][]secretName, len(nodes))
+	asking, done := context.WithTimeout(ctx, site.CallTimeout)
+	defer done()
+	var all sync.WaitGroup
+	for i, node := range nodes {
+		all.Go(func() {
+			if reply, err := leaveCall.Call(asking, s.Peers.Node(vault.NodeID(node)), new(Blob)); err == nil {
+				held[i], _ = parseItems(reply, nameSize, parseName)
+			}
+		})
+	}
+	all.Wait()
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	for i, node := range nodes {
+		if !slices.ContainsFunc(held[i], func(name secretName) bool {
+			b := catalog.GetBackup(state, name.backup)
+			return s.isOpen(state, name) && (b == nil || slices.Contains(s.wrapIn(b).GetNodes(), node))
+		}) {
+			free = append(free, node)
+		}
+	}
+	return free, nil
+}
+
+// CheckHolders fails if a node that was given a shard has left the map since. The commit's next try stores another key.
+func (s *Service) CheckHolders(wraps [vault.Sites]*catalog.Wrap) error {
+	m := s.Peers.Map()
+	for _, wrap := range wraps {
+		for _, node := range wrap.GetNodes() {
+			if id := vault.NodeID(node); id < m.NextNode() && m.Node(id) == nil {
+				return vault.Errorf(vault.Busy, "node %d was removed while it held a shard of the backup's key", node)
+			}
+		}
+	}
+	return nil
+}
