@@ -39,6 +39,7 @@ func (s *Service) resetMark() error {
 // KeepMark has the node's mark follow the cell's commits, packs and protections, until ctx ends. Removals raise it as they destroy keys.
 func (s *Service) KeepMark(ctx context.Context) {
 	var syncDue, countDue <-chan time.Time
+	var commitSynced time.Time
 	failing := false
 	note := func(err error) {
 		if err != nil && !failing {
@@ -74,7 +75,12 @@ func (s *Service) KeepMark(ctx context.Context) {
 			countDue = time.After(pause)
 		}
 		if level.Removed, level.Era = 0, 0; level.Beyond(s.Mark.Value()) != (highwater.Level{}) {
-			if note(s.Mark.Note(level)); syncDue == nil {
+			raise := s.Mark.Note
+			// So disks pass the mark after a loss of power only if they are as young as its last second.
+			if level.Committed > s.Mark.Value().Committed && time.Since(commitSynced) >= markSyncEvery {
+				raise, commitSynced = s.Mark.Raise, time.Now()
+			}
+			if note(raise(level)); syncDue == nil {
 				syncDue = time.After(markSyncEvery)
 			}
 		}
