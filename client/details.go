@@ -107,7 +107,7 @@ func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) erro
 		for _, b := range page.Backups[len(page.details):] {
 			request.Backups = append(request.Backups, b.Id)
 		}
-		reply, err := api.GetDetails.Call(ctx, c.anywhere(page.cell).With(remote.Query), request)
+		reply, err := c.details(ctx, page.cell, request)
 		if err != nil {
 			return err
 		}
@@ -122,6 +122,17 @@ func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) erro
 		}
 	}
 	return nil
+}
+
+// details asks again, of either site, if one cannot read some. If neither can read all, the first answer stands.
+func (c *Client) details(ctx context.Context, cell vault.CellID, request *api.DetailsRequest) (*api.DetailsReply, error) {
+	reply, err := api.GetDetails.Call(ctx, c.anywhere(cell).With(remote.Query), request)
+	if request.Whole = slices.ContainsFunc(reply.GetDetails(), func(d *api.Details) bool { return d.Failure != "" }); request.Whole {
+		if whole, err := api.GetDetails.Call(ctx, c.anywhere(cell).With(remote.Query), request); err == nil {
+			return whole, nil
+		}
+	}
+	return reply, err
 }
 
 func detailsOf(manifest *api.Manifest) *Details {

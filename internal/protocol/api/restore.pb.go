@@ -616,7 +616,9 @@ func (x *Rehearsals) GetTwin() *Rehearsal {
 type DetailsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// MaxListPage at most.
-	Backups       [][]byte `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
+	Backups [][]byte `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
+	// Fail the call for a failure that another try or the other site may not have.
+	Whole         bool `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *DetailsRequest) GetBackups() [][]byte {
 		return x.Backups
 	}
 	return nil
+}
+
+func (x *DetailsRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 type DetailsReply struct {
@@ -703,12 +712,12 @@ func (x *DetailsReply) GetDetails() []*Details {
 	return nil
 }
 
-// Details is empty for a backup that is gone, or that the caller may not read.
+// Details is empty for a backup that is gone, or that the caller may not read. A redacted one has those of its copy.
 type Details struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With only its paths and labels.
 	Manifest *Manifest `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// In place of the manifest: why its key cannot be read now.
+	// In place of the manifest: why this site cannot read it now.
 	Failure       string `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -941,9 +950,10 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\n" +
 	"Rehearsals\x12*\n" +
 	"\x03own\x18\x01 \x01(\v2\x18.lockvault.api.RehearsalR\x03own\x12,\n" +
-	"\x04twin\x18\x02 \x01(\v2\x18.lockvault.api.RehearsalR\x04twin\"*\n" +
+	"\x04twin\x18\x02 \x01(\v2\x18.lockvault.api.RehearsalR\x04twin\"@\n" +
 	"\x0eDetailsRequest\x12\x18\n" +
-	"\abackups\x18\x01 \x03(\fR\abackups\"@\n" +
+	"\abackups\x18\x01 \x03(\fR\abackups\x12\x14\n" +
+	"\x05whole\x18\x02 \x01(\bR\x05whole\"@\n" +
 	"\fDetailsReply\x120\n" +
 	"\adetails\x18\x01 \x03(\v2\x16.lockvault.api.DetailsR\adetails\"X\n" +
 	"\aDetails\x123\n" +
