@@ -1,6 +1,6 @@
 # S42: A site that lost its disks while the cluster was full never finished its copy
 
-Partly fixed. A copy from the twin may use as much of the headroom as a takeover, but can still stall ([S46](bug-S46-emptied-site-stalls.md)).
+Fixed. A copy from the twin may use as much of the headroom as a takeover. It could still stall until [S46](bug-S46-emptied-site-stalls.md) was fixed.
 
 **Who found it.** A tester of the core.
 

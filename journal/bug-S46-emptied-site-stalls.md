@@ -1,31 +1,30 @@
-# S46: An emptied site in a full cluster stalls short of the end of its copy
+# S46: An emptied site in a full cluster stalled short of the end of its copy
 
-Open. The last backups stay at one site only; two attempts at a fix each left about half of the runs stalled.
+Fixed. A copy begins only what there is room for, and meanwhile full nodes free what failed tries have left, and move shards across any gap.
 
 **Who found it.** A tester of the fix of [S42](bug-S42-full-site-never-rebuilt.md).
 
 **How it showed.** With disks of 60 MiB, west copied 87 to 98% and stopped with "the cell is full", in about two runs of three. A backup could not be read at west alone.
-One or two runs of `gc --wait` ended each stall in which that was tried. A cluster that is nine tenths full copies at once.
 
-**Cause.** There seem to be two.
+**Cause.** There were three, found by comparing the bytes on each disk with those that the directory placed there.
 
-- Many packs are pulled at once. Near the limit each places some of its six shards and fails, and those shards use up the room. A disk that stays full compacts only every ten minutes.
-- The copy can fill the nodes unevenly. In both stalled runs of the test that were examined, with both attempts in place, one node held next to nothing while the others were nearly full.
-  No shards moved to it: relief wants a gap (`leastGap`) that the test's disks of 800 KiB cannot have. Why the node was left out is not known; it may not have been alive yet when the copy began.
-  So the test may stall for a reason that larger disks do not have.
+- The copy begins once six nodes are alive. One that is still catching up with its cell refuses shards, so the others may be full before it takes any. Only relief can then use its room.
+- A copy that fails leaves its other shards behind, and every missing pack was tried again twice a second. So any room was soon gone: one node was full with no shard that had a place.
+  Relief then saw no room, and a disk that stays full compacted only every ten minutes.
+- Relief wanted a gap of 2 MiB, which on a small disk is more than the copy's share of the headroom.
 
-**Failed attempts.** Neither was kept.
+**Fix.**
 
-1. A full node compacts again whenever it has refused a shard of a copy. The test, waiting three minutes, still stalled in 11 of 24 runs. The tester's case on real processes passed 2 of 2, which is too few to tell.
-2. On top of that, after a refusal the leader waits 30 s, and then pulls one pack at a time up to the first that is refused. The test stalled in 20 of 40 runs.
+- The leader asks the nodes for their room (`Cell.RoomForCopies`), and begins one pack for each 8 MiB that six of them have. With less it copies one pack itself, and sends no shard unless it fits. A round ends at the first pack that does not.
+- While its cell is copying, a full node compacts about every 20 seconds, and relief needs no least gap.
 
-**Left to try.**
+Nothing new is deleted: a full node spared no unknown shards before either. Other nodes compact no more often than they did.
 
-- Run both attempts many times on disks large enough for relief, and give the test such disks.
-- Have the copy wait a little for all of the cell's nodes, and find out whether placement passes over one that came late.
-- Let relief move shards across a smaller gap while the cell is copying.
-- Have the writer of a refused copy take its shards back, or ask six nodes for room before it sends any.
+**Failed attempts.** Compacting after each refusal, and then also pulling singly after a pause, each left about half of the runs stalled. Neither made relief use the empty node.
 
-A thorough compaction of the whole cell after each refusal was not tried: it would also drop the shards that `sparesUnknown` keeps during a copy.
+**Limits.** Packs that a backup or a restore needs ahead of the copy are still fetched without asking. A site whose disks are too small needs more disks.
 
-**Test.** `TestKnownBug_S46_AnEmptiedSiteOfAFullClusterFinishesItsCopy`. It waits one minute, and showed the stall in 8 of 20 runs, so neither attempt did better than no fix.
+**Tests.** `TestAnEmptiedSiteOfAFullClusterFinishesItsCopy`, with the workload and the minute of the test that showed the bug, `TestACopyThatFilledSixNodesGoesOnOnceTheOthersStart` and `TestACopyGetsBackTheRoomThatItsFailedTriesTook`. These fail in some runs without the fix.
+`TestACopyThatDoesNotFitLeavesNoShard`, `TestAFullNodeSoonFreesWhatFailedCopiesHaveLeft` and `TestACellThatIsCopyingMovesShardsAcrossAnyGap` cover one part each.
+
+**Cost.** A new call between nodes, `shard.room`. Fewer packs are copied at once in the last 4 GiB of each disk, and one at a time in the last 16 MiB. Small packs wait behind a large one that does not fit.

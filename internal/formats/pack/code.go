@@ -28,10 +28,7 @@ func mustCode(err error) {
 
 // Split codes the chunks, one for each of the slots in order, into a pack's shards.
 func Split(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [vault.TotalShards][]byte) {
-	total := 0
-	for i := range chunks {
-		total += pieceBytes(len(chunks[i].Sealed))
-	}
+	total := allPieceBytes(chunks)
 	var (
 		drafts          [vault.TotalShards]draft
 		entries, pieces [vault.TotalShards][]byte
@@ -70,6 +67,18 @@ func Split(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) (s
 		shards[index] = d.finish()
 	}
 	return shards
+}
+
+// ShardBytes returns the length of each shard that Split gives.
+func ShardBytes(slots refset.Slots, chunks []Chunk) int {
+	return headerBytes + len(slots.Append(nil)) + slots.Len()*entryBytes + sumBytes + allPieceBytes(chunks)
+}
+
+func allPieceBytes(chunks []Chunk) (total int) {
+	for i := range chunks {
+		total += pieceBytes(len(chunks[i].Sealed))
+	}
+	return total
 }
 
 // Shards holds what was read of one pack, by index; nil is a shard that was not.

@@ -87,6 +87,7 @@ func TestDroppingSlotsEqualsNeverHavingStoredThem(t *testing.T) {
 		got, _, err := Select(nil, section(raws[index]), keep, false)
 		require.NoError(t, err)
 		require.Equal(t, want, got)
+		require.Len(t, want, ShardBytes(keep, []Chunk{chunks[0], chunks[3]}))
 	}
 }
 

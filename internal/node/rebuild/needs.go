@@ -191,7 +191,9 @@ func (s *Service) accountForPacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return inTurn(ctx, s, "parts of packs", refs.Packs(), pullsAtOnce, func(_ int, id vault.PackID) error {
+	work := s.startCopying("parts of packs", len(refs))
+	defer work.end()
+	return inTurn(ctx, work, refs.Packs(), pullsAtOnce, func(_ int, id vault.PackID) error {
 		return s.packs.Account(ctx, id, refs[id])
 	})
 }

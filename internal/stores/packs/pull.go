@@ -2,6 +2,7 @@ package packs
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -19,6 +20,14 @@ const maxPullBytes = 32 << 20
 // slots. It gives NotFound if the twin lacks it too, and Damaged if the twin cannot read some chunks;
 // the rest is then copied all the same, and those are logged as missing.
 func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
+	return s.PullWithin(ctx, id, math.MaxInt64)
+}
+
+// RoomForCopies returns the bytes of pulled packs' shards for which each of six nodes has room.
+func (s *Service) RoomForCopies(ctx context.Context) (int64, error) { return s.cell.RoomForCopies(ctx) }
+
+// PullWithin is Pull, but gives Full and sends no shard if each would need more than so much room.
+func (s *Service) PullWithin(ctx context.Context, id vault.PackID, room int64) error {
 	if s.Record(id) != nil {
 		return nil
 	}
@@ -26,7 +35,7 @@ func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
 	if err != nil {
 		return err
 	}
-	return s.copyIn(ctx, theirs, theirs.KeptSlots(), false)
+	return s.copyIn(ctx, theirs, theirs.KeptSlots(), false, room)
 }
 
 // Account makes the directory keep some slots of one of this cell's packs, which a backup reaches. If it has reclaimed
@@ -48,14 +57,14 @@ func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.S
 	default:
 		model = &packdir.Pack{Id: id[:], Slots: vault.MaxSlots}
 	}
-	if err = s.copyIn(ctx, model, slots.And(model.AllSlots()), true); vault.KindOf(err) == vault.Damaged {
+	if err = s.copyIn(ctx, model, slots.And(model.AllSlots()), true, math.MaxInt64); vault.KindOf(err) == vault.Damaged {
 		return nil
 	}
 	return err
 }
 
 // copyIn stores and registers some slots of the pack that the model describes, from whichever site can give them.
-func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.Slots, revive bool) error {
+func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.Slots, revive bool, room int64) error {
 	if kept.Empty() {
 		return nil
 	}
@@ -73,6 +82,9 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 	slots, chunks, err := s.RecoverChunks(ctx, w, kept)
 	if err != nil {
 		return err
+	}
+	if int64(pack.ShardBytes(slots, chunks)) > room {
+		return shard.ErrCellFull
 	}
 	missing := slices.Clone(kept).AndNot(slots)
 	record := &packdir.Pack{

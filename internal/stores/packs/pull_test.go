@@ -43,3 +43,27 @@ func TestACopyFromTheTwinUsesHalfOfTheHeadroomAndNoMore(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatDoesNotFitLeavesNoShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1, func(n *packstest.Node) {
+			if self := n.Peer.Self(); self.Site == 1 && self.Id%packstest.CellNodes < 3 {
+				n.Capacity = 100 << 10
+			}
+		})
+		west := c.Nodes[packstest.West]
+		pull := func(count uint64, size int) error {
+			id, chunks := vault.NewPackID(0, 1, count), []pack.Chunk{{Sealed: make([]byte, size)}}
+			_, err := c.Nodes[0].StoreHere(t.Context(), id, chunks, pack.Sum(0, chunks))
+			require.NoError(t, err)
+			room, err := west.RoomForCopies(t.Context())
+			require.NoError(t, err)
+			return west.PullWithin(t.Context(), id, room)
+		}
+		require.ErrorIs(t, pull(1, 392<<10), vault.Full)
+		for _, n := range c.Nodes[packstest.West:] {
+			require.Zero(t, n.Disk().Space().Used)
+		}
+		require.NoError(t, pull(2, 388<<10), "it fits in half of the headroom")
+	})
+}

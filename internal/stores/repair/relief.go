@@ -101,7 +101,7 @@ func (r *round) takers() []uint32 {
 	if r.left() <= 0 {
 		return nil
 	}
-	takers := slices.DeleteFunc(slices.Sorted(maps.Keys(r.rooms)), func(id uint32) bool { return !farMore(r.rooms[id], r.free()) })
+	takers := slices.DeleteFunc(slices.Sorted(maps.Keys(r.rooms)), func(id uint32) bool { return !r.farMore(r.rooms[id], r.free()) })
 	slices.SortStableFunc(takers, func(a, b uint32) int { return cmp.Compare(r.rooms[b], r.rooms[a]) })
 	return takers
 }
@@ -144,7 +144,7 @@ func (r *round) offerAll(ctx context.Context, pressed bool) (err error) {
 func (r *round) mayOffer(h shard.Held, to uint32, pressed bool) bool {
 	p := r.packs.Record(h.Pack)
 	return r.isMine(p, h) && !r.lacking[h.Pack] && !slices.ContainsFunc(p.Stripe.Nodes, func(id uint32) bool { return !r.sound[id] }) &&
-		evensOut(r.rooms[to], r.free(), int64(h.Bytes)) && mayMove(r.config.Peers.Map(), p, r.self.Id, to, pressed)
+		r.evensOut(r.rooms[to], r.free(), int64(h.Bytes)) && mayMove(r.config.Peers.Map(), p, r.self.Id, to, pressed)
 }
 
 // offer gives each taker in turn what the others have left. One that fails gets no more in this round.
@@ -156,7 +156,7 @@ func (r *round) offer(ctx context.Context, held []shard.Held, pressed bool) (err
 				offer.Shards = append(offer.Shards, &Offered{Pack: h.Pack[:], Bytes: int64(h.Bytes)})
 			}
 		}
-		if len(offer.Shards) == 0 || !farMore(r.rooms[to], r.free()) {
+		if len(offer.Shards) == 0 || !r.farMore(r.rooms[to], r.free()) {
 			continue
 		}
 		began := time.Now()

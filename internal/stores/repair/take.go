@@ -20,12 +20,16 @@ var (
 	takeMethod  = wire.NewMethod[Offer, OfferReply]("repair.take", vault.RoleNode, wire.Ordinary)
 )
 
-// farMore reports whether a node with so much room should relieve one with so much free.
-func farMore(room, free int64) bool { return room >= 2*max(free, 0)+leastGap }
+// farMore reports whether a node with so much room should relieve one with so much free. A copy from the
+// twin may need all the room that the cell has.
+func (s *Service) farMore(room, free int64) bool {
+	gap := room - 2*max(free, 0)
+	return gap >= leastGap || gap > 0 && !s.packs.Whole()
+}
 
 // evensOut reports whether it should take a shard of that size. It stays the emptier one, so nothing swings back.
-func evensOut(room, free, bytes int64) bool {
-	return farMore(room, free) && room-bytes >= max(free+bytes, 0)
+func (s *Service) evensOut(room, free, bytes int64) bool {
+	return s.farMore(room, free) && room-bytes >= max(free+bytes, 0)
 }
 
 // mayTrade reports whether this node stays in its cell, and can trust the log.
@@ -68,7 +72,7 @@ func (s *Service) serveTake(ctx context.Context, _ *vault.Identity, offer *Offer
 		if err != nil {
 			return nil, err
 		}
-		if p := s.packs.Record(id); evensOut(room, free, one.Bytes) && mayMove(s.config.Peers.Map(), p, offer.From, s.self.Id, offer.Pressed) {
+		if p := s.packs.Record(id); s.evensOut(room, free, one.Bytes) && mayMove(s.config.Peers.Map(), p, offer.From, s.self.Id, offer.Pressed) {
 			records, indexes[p] = append(records, p), slices.Index(p.Stripe.Nodes, offer.From)
 			room, free = room-one.Bytes, free+one.Bytes
 		}

@@ -134,7 +134,7 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 
 func writeError(last error, full bool) error {
 	if full {
-		return vault.Errorf(vault.Full, "the cell is full: fewer than %d of its nodes have room", vault.TotalShards)
+		return ErrCellFull
 	}
 	if vault.KindOf(last) == vault.Busy {
 		return last

@@ -127,6 +127,87 @@ func (x *PutReply) GetFreeBytes() int64 {
 	return 0
 }
 
+type RoomRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomRequest) Reset() {
+	*x = RoomRequest{}
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomRequest) ProtoMessage() {}
+
+func (x *RoomRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomRequest.ProtoReflect.Descriptor instead.
+func (*RoomRequest) Descriptor() ([]byte, []int) {
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{2}
+}
+
+type RoomReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bytes that puts with `copied` may yet take. Below zero, others have taken more.
+	ForCopies     int64 `protobuf:"varint,1,opt,name=for_copies,json=forCopies,proto3" json:"for_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomReply) Reset() {
+	*x = RoomReply{}
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomReply) ProtoMessage() {}
+
+func (x *RoomReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomReply.ProtoReflect.Descriptor instead.
+func (*RoomReply) Descriptor() ([]byte, []int) {
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RoomReply) GetForCopies() int64 {
+	if x != nil {
+		return x.ForCopies
+	}
+	return 0
+}
+
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Gets  []*Get                 `protobuf:"bytes,1,rep,name=gets,proto3" json:"gets,omitempty"`
@@ -138,7 +219,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[2]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +231,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[2]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +244,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRequest) GetGets() []*Get {
@@ -194,7 +275,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[3]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +287,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[3]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +300,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Get) GetPack() []byte {
@@ -262,7 +343,7 @@ type GetReply struct {
 
 func (x *GetReply) Reset() {
 	*x = GetReply{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[4]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +355,7 @@ func (x *GetReply) String() string {
 func (*GetReply) ProtoMessage() {}
 
 func (x *GetReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[4]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +368,7 @@ func (x *GetReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReply.ProtoReflect.Descriptor instead.
 func (*GetReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetReply) GetShards() [][]byte {
@@ -314,7 +395,7 @@ type Wipes struct {
 
 func (x *Wipes) Reset() {
 	*x = Wipes{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +407,7 @@ func (x *Wipes) String() string {
 func (*Wipes) ProtoMessage() {}
 
 func (x *Wipes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +420,7 @@ func (x *Wipes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wipes.ProtoReflect.Descriptor instead.
 func (*Wipes) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Wipes) GetSegments() []*SegmentWipe {
@@ -359,7 +440,7 @@ type SegmentWipe struct {
 
 func (x *SegmentWipe) Reset() {
 	*x = SegmentWipe{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +452,7 @@ func (x *SegmentWipe) String() string {
 func (*SegmentWipe) ProtoMessage() {}
 
 func (x *SegmentWipe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +465,7 @@ func (x *SegmentWipe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentWipe.ProtoReflect.Descriptor instead.
 func (*SegmentWipe) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SegmentWipe) GetNumber() uint64 {
@@ -413,7 +494,7 @@ type Overwrite struct {
 
 func (x *Overwrite) Reset() {
 	*x = Overwrite{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +506,7 @@ func (x *Overwrite) String() string {
 func (*Overwrite) ProtoMessage() {}
 
 func (x *Overwrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +519,7 @@ func (x *Overwrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
 func (*Overwrite) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Overwrite) GetOffset() int64 {
@@ -474,7 +555,11 @@ const file_internal_stores_shard_shard_proto_rawDesc = "" +
 	"\x06copied\x18\x03 \x01(\bR\x06copied\")\n" +
 	"\bPutReply\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"R\n" +
+	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"\r\n" +
+	"\vRoomRequest\"*\n" +
+	"\tRoomReply\x12\x1d\n" +
+	"\n" +
+	"for_copies\x18\x01 \x01(\x03R\tforCopies\"R\n" +
 	"\n" +
 	"GetRequest\x12(\n" +
 	"\x04gets\x18\x01 \x03(\v2\x14.lockvault.shard.GetR\x04gets\x12\x1a\n" +
@@ -509,21 +594,23 @@ func file_internal_stores_shard_shard_proto_rawDescGZIP() []byte {
 	return file_internal_stores_shard_shard_proto_rawDescData
 }
 
-var file_internal_stores_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_stores_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_stores_shard_shard_proto_goTypes = []any{
 	(*PutRequest)(nil),  // 0: lockvault.shard.PutRequest
 	(*PutReply)(nil),    // 1: lockvault.shard.PutReply
-	(*GetRequest)(nil),  // 2: lockvault.shard.GetRequest
-	(*Get)(nil),         // 3: lockvault.shard.Get
-	(*GetReply)(nil),    // 4: lockvault.shard.GetReply
-	(*Wipes)(nil),       // 5: lockvault.shard.Wipes
-	(*SegmentWipe)(nil), // 6: lockvault.shard.SegmentWipe
-	(*Overwrite)(nil),   // 7: lockvault.shard.Overwrite
+	(*RoomRequest)(nil), // 2: lockvault.shard.RoomRequest
+	(*RoomReply)(nil),   // 3: lockvault.shard.RoomReply
+	(*GetRequest)(nil),  // 4: lockvault.shard.GetRequest
+	(*Get)(nil),         // 5: lockvault.shard.Get
+	(*GetReply)(nil),    // 6: lockvault.shard.GetReply
+	(*Wipes)(nil),       // 7: lockvault.shard.Wipes
+	(*SegmentWipe)(nil), // 8: lockvault.shard.SegmentWipe
+	(*Overwrite)(nil),   // 9: lockvault.shard.Overwrite
 }
 var file_internal_stores_shard_shard_proto_depIdxs = []int32{
-	3, // 0: lockvault.shard.GetRequest.gets:type_name -> lockvault.shard.Get
-	6, // 1: lockvault.shard.Wipes.segments:type_name -> lockvault.shard.SegmentWipe
-	7, // 2: lockvault.shard.SegmentWipe.writes:type_name -> lockvault.shard.Overwrite
+	5, // 0: lockvault.shard.GetRequest.gets:type_name -> lockvault.shard.Get
+	8, // 1: lockvault.shard.Wipes.segments:type_name -> lockvault.shard.SegmentWipe
+	9, // 2: lockvault.shard.SegmentWipe.writes:type_name -> lockvault.shard.Overwrite
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -542,7 +629,7 @@ func file_internal_stores_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_shard_shard_proto_rawDesc), len(file_internal_stores_shard_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,8 @@ type Space struct {
 	Headroom int64
 }
 
+func (s Space) roomFor(of share) int64 { return s.Free + s.Headroom*int64(of)/int64(wholeHeadroom) }
+
 // Space returns the figures.
 func (s *Store) Space() Space {
 	disk := s.disk()
@@ -90,7 +92,7 @@ func (s *Store) segmentLimit() int64 { return min(s.disk().total/leastSegments, 
 func (s *Store) reserve(bytes int64, of share) bool {
 	for {
 		reserved := s.reserved.Load() // first, since a put counts as used before it stops counting here
-		if space := s.Space(); reserved+bytes > space.Free+space.Headroom*int64(of)/int64(wholeHeadroom) {
+		if reserved+bytes > s.Space().roomFor(of) {
 			return false
 		} else if s.reserved.CompareAndSwap(reserved, reserved+bytes) {
 			return true

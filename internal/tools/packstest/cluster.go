@@ -49,6 +49,8 @@ type Node struct {
 	Dir      string
 	Capacity int64
 	Halt     func()
+	// Copying has the node take its cell to be copying from the twin.
+	Copying atomic.Bool
 	// Delay is how long each call waits for its handler.
 	Delay atomic.Int64
 	// hung, while held, stops the node's handlers as a paused process would.
@@ -146,7 +148,10 @@ func New(tb testing.TB, cells int, options ...func(*Node)) *Cluster {
 func (c *Cluster) Start(i int) {
 	n := c.Nodes[i]
 	logger, wall := slog.New(slog.DiscardHandler), new(clock.Wall)
-	service, err := packs.New(packs.Config{Peers: n.Peer, Server: n, Log: &n.Log, FS: n.FS, Dir: n.Dir, Clock: wall, Logger: logger, Capacity: n.Capacity})
+	service, err := packs.New(packs.Config{
+		Peers: n.Peer, Server: n, Log: &n.Log, FS: n.FS, Dir: n.Dir, Clock: wall, Logger: logger, Capacity: n.Capacity,
+		Whole: func() bool { return !n.Copying.Load() },
+	})
 	require.NoError(c, err)
 	upkeep := repair.New(repair.Config{Peers: n.Peer, Server: n, Log: &n.Log, Clock: wall, Logger: logger, Packs: service, Index: &c.Index[n.Peer.Self().Site], Reached: c.reached})
 	ctx, cancel := context.WithCancel(c.Context())

@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// roomMethod has the traits of a put, so that a node answers it only while it takes shards.
+var roomMethod = wire.NewMethod[RoomRequest, RoomReply]("shard.room", putMethod.Roles, putMethod.Traits)
+
+// ErrCellFull says that a pack does not fit.
+var ErrCellFull = vault.Errorf(vault.Full, "the cell is full: fewer than %d of its nodes have room", vault.TotalShards)
+
+// RoomForCopies returns the bytes of shards that each of six nodes says it would take from WriteCopy. It may be below zero.
+func (c *Cell) RoomForCopies(ctx context.Context) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
+	defer cancel()
+	nodes := site.Placement(c.peers, nil)
+	replies := make(chan *RoomReply, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			reply, err := roomMethod.Call(ctx, c.peers.Node(node.NodeID()), &RoomRequest{})
+			if err != nil {
+				reply = nil
+			}
+			replies <- reply
+		}()
+	}
+	var rooms []int64
+	var enough <-chan time.Time
+	for left := len(nodes); left > 0; left-- {
+		select {
+		case <-enough:
+			left = 0
+		case reply := <-replies:
+			if reply != nil {
+				rooms = append(rooms, reply.ForCopies)
+			}
+			// A node that has more room than these may be slow to say so.
+			if enough == nil && len(rooms) >= vault.TotalShards && sixthLargest(rooms) >= ampleRoom {
+				enough = time.After(writeHedge)
+			}
+		}
+	}
+	if len(rooms) < vault.TotalShards {
+		return 0, vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards", vault.TotalShards)
+	}
+	return sixthLargest(rooms), nil
+}
+
+// ampleRoom holds a shard of any pack.
+const ampleRoom = 4 << 20
+
+func sixthLargest(rooms []int64) int64 {
+	slices.Sort(rooms)
+	return rooms[len(rooms)-vault.TotalShards]
+}
+
+func (s *Store) serveRoom(context.Context, *vault.Identity, *RoomRequest) (*RoomReply, error) {
+	reserved := s.reserved.Load()
+	return &RoomReply{ForCopies: s.Space().roomFor(takeoverShare) - reserved}, nil
+}
