@@ -84,6 +84,29 @@ func TestR16_ASiteThatLacksNothingServesThoughItsTwinDiesInMidCopy(t *testing.T)
 	})
 }
 
+func TestR16_ASiteThatHasCopiedAllRecordsServesThoughItsTwinDiesBeforeThePacks(t *testing.T) {
+	for _, twin := range []string{"current", "restarted"} {
+		t.Run(twin, func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				east, west, id := s.Site(0), s.Site(1), s.Save("east", "records")
+				putBack := forgetting(s, func() error { return protections["lock"](s, id) })
+				if s.Boot(west); twin == "current" {
+					s.Boot(east)
+					s.Healthy()
+					s.Halt(east)
+				}
+				putBack(east)
+				reached := losing(s, 0, "rebuild.packs")
+				s.Boot(east)
+				s.Await("east has copied the records", reached)
+				s.Halt(s.Machines)
+				requireProtectedAlone(s, 0, "lock", id)
+			})
+		})
+	}
+}
+
 func TestR16_ATrailWithoutItsRecordsOpensNoTwinThatReturnsWithLess(t *testing.T) {
 	for _, disks := range []string{"old", "empty"} {
 		t.Run(disks, func(t *testing.T) {
