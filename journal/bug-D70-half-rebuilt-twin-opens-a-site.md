@@ -20,7 +20,7 @@ The marks, the names, the twin and a client's check all go by that note, and nev
 
 | Step | Why the invariant holds |
 | --- | --- |
-| A current cell adds an entry | It has no note, and counts all. The entry follows its change. |
+| A current cell adds an entry | It has no note, and counts all. The entry follows its change, but for that of a case at the second site: [D75](bug-D75-entry-ahead-of-its-case.md). |
 | A copy begins | The note is logged first, and has just what counted before. So a copy that breaks off closes no cell that was open. |
 | Entries are appended, from a trail or with a record | They lie beyond the note. |
 | The twin's copy of the cell's own trail displaces entries | Before each page, the note is cut back to the last entry that stays. It keeps the others by digest, under their old numbers. |
@@ -39,8 +39,11 @@ That one is current, and opens the other. A half-made copy is no witness, but it
 **Tests.** `halfcopied_test.go` in `olddisks` has empty and old twins at either site, with and without a leader, for locks, holds and cases, and a twin that changes its disks between two calls. Those tests fail without the fix.
 The last one shows a site that must stay open though its lock's entry has been moved. `backing_test.go` in `rebuild` has the late commands, and the notes of earlier builds.
 
-**Cost.** A [new command](../docs/formats/cell.md#the-state) in the log, at which an earlier build stops. A cell's start logs two or three of them, and takes one more trip to the twin.
+**Cost.** A [new command](../docs/formats/cell.md#the-state) in the log, at which an earlier build stops. A cell's start logs two to four of them, and takes one more trip to the twin.
 The outline and the marks have new fields. If a cell's twin becomes current while the cell copies new entries from it, the cell compares once more.
+
+**What failed.** At first the twin was asked again only after the packs had been compared. A site whose twin died meanwhile stayed closed with all its records, where it used to serve.
+`TestR16_ASiteThatHasCopiedAllRecordsServesThoughItsTwinDiesBeforeThePacks` shows that.
 
 **What was rejected.** A note of one number for each trail. A merge of parted histories moves a site's own locks behind the twin's entries, and a broken copy would then have closed it for good.
 Keeping the note under the first fix's key: that also holds the guard against a cell that starts again and again, which every copy would now have erased.

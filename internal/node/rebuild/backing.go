@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
 // The marks find a protection by its entry in a trail, and the trails are copied before the records, which would else be audited twice.
@@ -65,6 +66,10 @@ func backedIn(r rsm.Reader, origin vault.Site) *Backed {
 	backed.UpTo = min(backed.UpTo, length)
 	return backed
 }
+
+// awaitsCase reports whether the first site's trail has brought a case's entry ahead of its change, which is still a deposit here.
+// Such a log is no witness for that trail, and makes the change before it serves.
+func awaitsCase(r rsm.Reader) bool { return escrow.Unfinished(r, rsm.Cases) }
 
 // proven yields the digests of the backed protections at a number or, since entries may be moved to the end, after it.
 func proven(r rsm.Reader, origin vault.Site, number, furthest uint64) iter.Seq[[]byte] {

@@ -16,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
 )
 
 // A twin that has no leader cannot say what is current. But all that any of its nodes has applied
@@ -75,6 +76,11 @@ func (st *starter) readAlone(ctx context.Context) error {
 	}
 	if err := st.logMapsHolds(ctx); err != nil {
 		return err
+	}
+	if view(st.Service, awaitsCase) {
+		if err := escrow.Finish(ctx, st.Log); err != nil {
+			return err
+		}
 	}
 	if err := st.checkMarks(ctx); err != nil || st.Stage() == Stage_READING {
 		return err

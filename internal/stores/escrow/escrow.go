@@ -70,6 +70,13 @@ func Lodge(ctx context.Context, peers site.Peers, trail requests.Trail, q *reque
 	return nil
 }
 
+// Unfinished reports whether the entry of a change to a machine has come from the first site, and the change has yet to be made.
+func Unfinished(r rsm.Reader, machine rsm.Machine) bool {
+	return slices.ContainsFunc(deposits(r), func(d *Deposit) bool {
+		return rsm.Machine(d.Machine) == machine && d.recorded(r) && r.Get(commandKey(d.Key)) != nil
+	})
+}
+
 // Finish makes the changes whose entries have come from the first site, as far as this node has applied them.
 func Finish(ctx context.Context, log rsm.Log) error {
 	state, release := log.Snapshot()

@@ -1,8 +1,10 @@
 package olddisks_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -184,4 +190,70 @@ func TestR16_AnEntryThatACopyMovesStillCounts(t *testing.T) {
 		time.Sleep(3 * nodetest.SettleTime)
 		require.NotZero(t, a.listsAlone(1).LockedUntil)
 	})
+}
+
+// West's old disks are from the moment when it had a case's entry, and had yet to make the change from its deposit.
+func TestR16_AnEntryThatCameAheadOfItsCaseHidesNoCase(t *testing.T) {
+	for at, name := range nodetest.SiteNames {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				east, west, id := s.Site(0), s.Site(1), s.Save("east", "records")
+				old := &nodetest.ErasedSince{Cluster: s.Cluster, Images: map[*nodetest.Machine]*disktest.Disk{}}
+				keep := func(machines []*nodetest.Machine, images []*disktest.Disk) {
+					for i, m := range machines {
+						old.Images[m] = images[i]
+					}
+				}
+				keep(east, s.CopyDisks(east))
+				s.Steer(func(h *nodetest.HeldCall) error {
+					if command, ok := h.Request.(*cases.Command); ok && command.Request == nil || h.Method == "rebuild.registry" {
+						return vault.Errorf(vault.Unavailable, "lost")
+					}
+					return h.Send()
+				})
+				var opening sync.WaitGroup
+				opening.Go(func() { _ = protections["case"](s, id) })
+				for _, m := range west {
+					s.Await("west has the entry", func() (has bool) {
+						s.View(m, func(r rsm.Reader) { has = catalog.LastProtection(r, 0, 0, 100) > 0 })
+						return has
+					})
+				}
+				time.Sleep(time.Second) // its nodes log how far they have committed
+				s.Halt(west)
+				keep(west, imagesOf(west))
+				s.Steer(nil)
+				s.Boot(west)
+				opening.Wait()
+				s.Healthy()
+				time.Sleep(nodetest.SettleTime)
+				s.Halt(s.Machines)
+
+				old.PutBack(s.Machines)
+				if at == 0 {
+					s.BootAndSettle(west[:2])
+					s.BootAndSettle(east)
+					requireOnOldDisks(s, "east", id)
+					s.Boot(west[2:])
+					s.Healthy()
+				} else {
+					s.Boot(west)
+				}
+				var open []*client.Case
+				s.Await("the site answers", func() bool {
+					ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // for its very first answer
+					defer cancel()
+					for found, err := range s.Client(name).Cases(ctx) {
+						if err != nil {
+							return false
+						}
+						open = append(open, found)
+					}
+					return true
+				})
+				require.Len(t, open, 1)
+			})
+		})
+	}
 }
