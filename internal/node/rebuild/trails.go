@@ -147,8 +147,12 @@ func (s *Service) signedLength(ctx context.Context, from *twinReader) (uint64, e
 // stillHas fails if the twin has another seal by now. It may have gone to other disks in mid-copy, which is no tampering.
 func (w *twinReader) stillHas(ctx context.Context, seal *audit.Seal) error {
 	now, err := call(ctx, w.outline, w.at, &Nothing{})
-	if err == nil && !bytes.Equal(now.TrailSeal.GetHash(), seal.Hash) {
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(now.TrailSeal.GetHash(), seal.Hash) {
 		return vault.Errorf(vault.Unavailable, "the twin's copy of the audit trail changed while it was read")
 	}
-	return err
+	w.Backed, w.Run = now.Backed, now.Run // the call has moved its fence, and no record has been read yet
+	return nil
 }
