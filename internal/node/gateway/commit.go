@@ -89,11 +89,11 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err := checkManifest(manifest); err != nil {
 		return commit, err
 	}
-	root, err := g.takeRoot(ctx, u, request)
+	joined, err := g.join(ctx, u)
 	if err != nil {
 		return commit, err
 	}
-	joined, err := g.join(ctx, u)
+	root, err := g.takeRoot(ctx, u, request)
 	if err != nil {
 		return commit, err
 	}

@@ -4,6 +4,7 @@ package shapes_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,4 +75,32 @@ func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool) {
 	for _, name := range nodetest.SiteNames {
 		nodetest.Restores(t, s.Client(name), saved.ID, nodetest.NoiseBytes(7, 4<<20))
 	}
+}
+
+func TestR13_ANodeDoesNotLeaveWithAKeyThatIsHeldBack(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, east, admin, id := t.Context(), slices.Clone(s.Site(0)), s.Client(""), s.Save("east", "records")
+		before := s.CopyDisks(s.Machines)
+		_, err := admin.Lock(ctx, id, client.Span{Years: 7})
+		require.NoError(t, err)
+		locked := s.CopyDisks(east)
+		s.PutBack(s.Machines, before)
+		s.Boot(s.Machines)
+		s.Healthy()
+		_, err = admin.Erase(ctx, id)
+		require.NoError(t, err)
+		s.PutBack(east, locked)
+		s.Boot(east)
+		time.Sleep(time.Minute)
+
+		change := new(client.Reshaping)
+		for _, m := range east[:5] {
+			change.Drain = append(change.Drain, uint32(m.Config.ID))
+		}
+		s.BootAndSettle(reshape(s, withNodes(s, change, 0, 0, len(change.Drain))))
+		time.Sleep(time.Minute)
+		require.NoError(t, admin.Reinstate(ctx, id, "images"))
+		s.Healthy()
+		require.NoError(t, s.ReadAt("east", id))
+	})
 }
