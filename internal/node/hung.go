@@ -34,16 +34,14 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 		pulses[n.keyDir()] = func() { _ = n.pulse(n.keyDir()) }
 	}
 	if n.mark != nil {
-		var stateFault atomic.Pointer[error]
+		var stateFault atomic.Pointer[string]
 		pulses[n.stateDir()] = func() {
-			err := n.mark.Check()
-			if stateFault.Store(&err); errors.Is(err, folder.ErrDisplaced) {
-				n.abandon(err) // all that is kept there must be read afresh
-			}
+			problem := n.checkState()
+			stateFault.Store(&problem)
 		}
 		n.reporters = append(n.reporters, func(report *api.NodeReport) {
-			if err := *stateFault.Load(); err != nil {
-				report.Problems = append(report.Problems, "It cannot write its state folder, so it confirms no erasure: "+err.Error())
+			if problem := *stateFault.Load(); problem != "" {
+				report.Problems = append(report.Problems, problem)
 			}
 		})
 	}
@@ -61,6 +59,20 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 		})
 	}
 	return nil
+}
+
+// checkState returns what is wrong with the state folder, if anything.
+func (n *node) checkState() (problem string) {
+	if err := n.mark.Check(); err != nil {
+		if errors.Is(err, folder.ErrDisplaced) {
+			n.abandon(err) // all that is kept there must be read afresh
+		}
+		return "It cannot write its state folder, so it confirms no erasure: " + err.Error()
+	}
+	if err := n.mark.CheckAnnexes(); err != nil {
+		return "Its state folder takes no new files, so what it keeps there against old disks is out of date: " + err.Error()
+	}
+	return ""
 }
 
 // awaitPulse fails if a write to a folder hangs.

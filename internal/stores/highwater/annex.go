@@ -16,10 +16,11 @@ import (
 // An annex is a file beside a mark, in which its owner keeps what must outlive the data folder.
 
 // SetAnnex replaces an annex, and returns once that is on disk. Calls for one name must not overlap.
-func (m *Mark) SetAnnex(name string, content []byte) error {
+func (m *Mark) SetAnnex(name string, content []byte) (err error) {
 	if m == nil {
 		return nil
 	}
+	defer func() { m.annexes.Note(err) }()
 	path := m.fs.PathJoin(m.dir, name)
 	file, err := m.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -27,6 +28,10 @@ func (m *Mark) SetAnnex(name string, content []byte) error {
 	}
 	return folder.Replace(m.fs, file, path+".new", path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
 }
+
+// CheckAnnexes returns why the folder takes no annex. A full disk still takes the mark, which is written in place.
+// It touches the disk only from a failure of SetAnnex until that has passed.
+func (m *Mark) CheckAnnexes() error { return m.annexes.Check(m.fs, m.dir) }
 
 // Annex returns what SetAnnex was last given, or nil if there is none.
 func (m *Mark) Annex(name string) ([]byte, error) {

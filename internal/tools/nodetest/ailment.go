@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -26,6 +27,8 @@ type Ailment struct {
 	Loss  float64       // the share of what it sends that is lost
 	// Broken, if set, is a folder in which all writes fail.
 	Broken string
+	// Full, if set, is a folder in which no file can be made.
+	Full string
 	// Hung, if set, is a folder in which all writes wait until the ailment is over.
 	Hung string
 }
@@ -44,6 +47,9 @@ func (p *Process) diskDelay() errorfs.Injector {
 	return errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if ailing := p.Ailing.Load(); ailing != nil && ailing.Broken != "" && strings.HasPrefix(op.Path, ailing.Broken+"/") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return errorfs.ErrInjected
+		}
+		if ailing := p.Ailing.Load(); ailing != nil && ailing.Full != "" && strings.HasPrefix(op.Path, ailing.Full+"/") && op.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
 		}
 		if ailing := p.Ailing.Load(); ailing != nil && ailing.Hung != "" && strings.HasPrefix(op.Path, ailing.Hung+"/") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			for p.Ailing.Load() == ailing {

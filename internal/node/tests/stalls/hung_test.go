@@ -42,6 +42,22 @@ func TestANodeWhoseKeyDiskHangsIsDemoted(t *testing.T) {
 	})
 }
 
+func TestStatusNamesAStateFolderThatHasFilledUp(t *testing.T) {
+	withOwnKeyDisk(t, func(t *testing.T, _ *nodetest.Cluster, admin *client.Client, victim *nodetest.Machine) {
+		victim.Process.Ailing.Store(&nodetest.Ailment{Full: nodetest.StateDir})
+		_, err := admin.Backup(t.Context(), nodetest.Noise(1, 1<<10), client.BackupOptions{Source: "db", Lock: client.Span{Duration: time.Hour}})
+		require.NoError(t, err)
+		for began, problems := time.Now(), ""; !strings.Contains(problems, name(victim)+": Its state folder takes no new files"); time.Sleep(time.Second) {
+			require.Less(t, time.Since(began), nodetest.Patience, problems)
+			status, err := admin.Status(t.Context())
+			require.NoError(t, err)
+			problems = strings.Join(status.Problems, "\n")
+		}
+		victim.Process.Ailing.Store(nil)
+		require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
+	})
+}
+
 func TestStatusNamesAStateFolderThatFails(t *testing.T) {
 	withOwnKeyDisk(t, func(t *testing.T, _ *nodetest.Cluster, admin *client.Client, victim *nodetest.Machine) {
 		victim.Process.Ailing.Store(&nodetest.Ailment{Broken: nodetest.StateDir})
