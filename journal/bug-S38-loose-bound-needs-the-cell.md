@@ -15,6 +15,9 @@ Partly fixed. Chunks that fill their packs no longer need the cell, but a few in
 **Why no bound closes it.** Take two sources with the same records and refs, one with tiny chunks and one with large nodes of a tree. Only the tables in that cell tell them apart, and one is over its quota.
 Going by the logical size or by the size of chunks let that one through ([S32](bug-S32-quota-undercounted-trees.md), [S36](bug-S36-bound-missed-tree-nodes.md)), which is a wrong answer.
 
+**Failed attempt.** Going by the size of chunks only while the cell does not answer. The known test then passed, but so did the backup of a source whose same 500 refs were nodes of a tree,
+and which was refused as over its quota once the cell was back. It was not kept.
+
 **Left to try.** Log a backup's size once it has been measured. That takes a new command, and cannot help if the cell goes down before the first measurement, as it did in the report.
 
 **Tests.** `TestAPackOfSmallChunksInACellThatIsDownHoldsUpNoSourceFarUnderItsQuota` fails without the fix. `TestKnownBug_S38_*` shows the rest.
