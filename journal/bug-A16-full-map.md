@@ -18,7 +18,7 @@ The limits of policies, quotas, holds and revocations add up to nearly 4 MiB, an
 
 ## Test
 
-`TestPoliciesAndQuotasLeaveRoomForARevocationAndAHold` and `TestTheLargestMapFitsInACommand` in `node`.
+`TestPoliciesAndQuotasLeaveRoomForARevocationAndAHold` and `TestTwoOfTheLargestMapsFitInACommand` in `node`.
 
 ## Cost
 

@@ -32,10 +32,13 @@ const (
 const MaxCommandBytes = 1 << 20
 
 // MaxCommand bounds a machine's commands. The cluster's map is logged whole, and must have room
-// for its nodes, policies, quotas, holds and revocations when all are at their limits. It is deposited
-// whole too, and a batch of credentials comes with its events.
+// for its nodes, policies, quotas, holds and revocations when two histories that have met had all at their
+// limits. It is deposited whole too, and a batch of credentials comes with its events.
 func (m Machine) MaxCommand() int {
-	if m == Settings || m == Escrow || m == Enrol {
+	if m == Settings || m == Escrow {
+		return 9 << 20
+	}
+	if m == Enrol {
 		return 6 << 20
 	}
 	return MaxCommandBytes

@@ -16,29 +16,32 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
-func TestKnownBug_L59_TwoFullMapsMergeIntoOneThatCannotBeLogged(t *testing.T) {
-	full := func(life uint64) *site.Map {
-		name := func(n int) string {
-			return fmt.Sprintf("%d%05d", life, n) + strings.Repeat("x", catalog.MaxNameBytes-6)
-		}
-		return changed(foundingMap(), life, func(m *site.Map) {
-			rules := &policy.Rules{Within: 1, Sources: slices.Repeat([]string{name(0)}, policy.MaxPatterns)}
-			for n := range policy.MaxPolicies {
-				m.Policies.Policies = append(m.Policies.Policies, &policy.Policy{Name: name(n), Rules: rules, Pending: &policy.Pending{Rules: rules}})
-			}
-			for n := range 1024 {
-				m.Quotas = append(m.Quotas, &site.Quota{Sources: name(n), Bytes: 1 << 40})
-			}
-			for n := range 20_000 {
-				m.Credentials.Revoked = append(m.Credentials.Revoked, &site.Revocation{Serial: site.NameKey(name(n)), Before: 1 << 40, Until: 1 << 31})
-			}
-			m.SealedHolds = bytes.Repeat([]byte{byte(life)}, 256*(3*catalog.MaxNameBytes+catalog.MaxReasonBytes))
-			m.Policies.Revision, m.HoldsRevision = 1, 1
-		})
+// fullMap has each part at its limit, with names that no other life has.
+func fullMap(life uint64) *site.Map {
+	name := func(n int) string {
+		return fmt.Sprintf("%d%05d", life, n) + strings.Repeat("x", catalog.MaxNameBytes-6)
 	}
-	a, b := full(1), full(2)
-	require.Less(t, a.SizeVT(), rsm.Settings.MaxCommand())
-	merged := merge(a, b)
-	t.Logf("two maps of %d bytes make one of %d", a.SizeVT(), merged.SizeVT())
-	knowntest.Expect(t, merged.SizeVT() < rsm.Settings.MaxCommand(), "the map can be changed after any two histories have met")
+	return changed(foundingMap(), life, func(m *site.Map) {
+		rules := &policy.Rules{Within: 1, Sources: slices.Repeat([]string{name(0)}, policy.MaxPatterns)}
+		for n := range policy.MaxPolicies {
+			m.Policies.Policies = append(m.Policies.Policies, &policy.Policy{Name: name(n), Rules: rules, Pending: &policy.Pending{Rules: rules}})
+		}
+		for n := range 1024 {
+			m.Quotas = append(m.Quotas, &site.Quota{Sources: name(n), Bytes: 1 << 40})
+		}
+		for n := range 20_000 {
+			m.Credentials.Revoked = append(m.Credentials.Revoked, &site.Revocation{Serial: site.NameKey(name(n)), Before: 1 << 40, Until: 1 << 31})
+		}
+		m.SealedHolds = bytes.Repeat([]byte{byte(life)}, 256*(3*catalog.MaxNameBytes+catalog.MaxReasonBytes))
+		m.Policies.Revision, m.HoldsRevision = 1, 1
+	})
+}
+
+func TestTwoFullMapsMergeIntoOneThatCanBeLogged(t *testing.T) {
+	require.Less(t, merge(fullMap(1), fullMap(2)).SizeVT(), rsm.Settings.MaxCommand())
+}
+
+func TestKnownBug_L59_ThreeFullMapsMergeIntoOneThatCannotBeLogged(t *testing.T) {
+	merged := merge(merge(fullMap(1), fullMap(2)), fullMap(3))
+	knowntest.Expect(t, merged.SizeVT() < rsm.Settings.MaxCommand(), "the map can be changed after any histories have met")
 }

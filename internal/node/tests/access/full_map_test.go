@@ -47,7 +47,8 @@ func TestPoliciesAndQuotasLeaveRoomForARevocationAndAHold(t *testing.T) {
 	})
 }
 
-func TestTheLargestMapFitsInACommand(t *testing.T) {
+// Two histories that meet keep all that each has.
+func TestTwoOfTheLargestMapsFitInACommand(t *testing.T) {
 	name := strings.Repeat("x", catalog.MaxNameBytes)
 	rules := &policy.Rules{Zone: name, Sources: slices.Repeat([]string{name}, 64)}
 	holds := &cases.HoldList{Holds: slices.Repeat([]*api.Hold{{Name: name, Sources: name, PlacedBy: name, Reason: strings.Repeat("x", catalog.MaxReasonBytes)}}, 256)}
@@ -58,5 +59,5 @@ func TestTheLargestMapFitsInACommand(t *testing.T) {
 		Nodes:       slices.Repeat([]*site.Node{{Name: name[:60], Address: name[:60], Rack: name[:60]}}, 2000),
 		SealedHolds: make([]byte, holds.SizeVT()),
 	}
-	require.Less(t, m.SizeVT(), rsm.Settings.MaxCommand()-rsm.MaxCommandBytes/2, "with room for its events")
+	require.Less(t, 2*m.SizeVT(), rsm.Settings.MaxCommand()-rsm.MaxCommandBytes/2, "with room for its events")
 }
