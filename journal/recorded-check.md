@@ -94,7 +94,16 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 8009 | cc56ac6 | `--nodes 16 --seconds 150 --only storms --wan-rtt 100ms --officers 10 --key-dir --pace 1.5` | 6 | 5,206 | 2 | removal-audited-twice 1, setting-audited-twice 1 |
 | 8100 | 807c0ce | `--nodes 16 --seconds 240 --network --overlap 1 --key-dir` | 18 | 8,869 | 2 | duplicates (S16) |
 | 8101 | 9eb26dc | `--nodes 32 --catalog-cells 2 --seconds 200 --only empty,roll_back,rebuild,replace --overlap 1 --network` | 12 | 7,207 | 2 | duplicates (S16) |
-| All | | | 735 | 360,672 | 143 | |
+| 8102 | e155925 | `--nodes 16 --seconds 70 --network --overlap 1` | 9 | 5,290 | 0 | |
+| 9000 | e155925 | `--nodes 16 --seconds 220 --network --overlap 2 --key-dir --officers 6 --pace 1.3` | 13 | 4,822 | 2 | duplicates (S16) |
+| 9001 | e155925 | `--nodes 16 --seconds 200 --network --officers 5`, with resets of connections | 8 | 4,931 | 0 | |
+| 9002 | e155925 | `--nodes 16 --seconds 220`, with parts of disks lost | 14 | 7,272 | 0 | |
+| 9003 | e155925 | `--nodes 16 --seconds 240`, with changes of shape | 12 | 4,243 | 1 | **The checker's:** it ran two `node replace` at once, and one was rightly refused |
+| 9004 | e155925 | `--nodes 32 --catalog-cells 2 --seconds 240 --network --overlap 1`, with old disks, cuts and kills | 8 | 4,766 | 5 | P22 1; duplicates 2 (S16); L54 1; keys-left-on-disk 1, as in 7011 |
+| 9005 | e155925 | `--nodes 26 --seconds 200 --network --overlap 1 --key-dir`, with old, empty and rotten disks | 9 | 2,668 | 0 | |
+| 9006 | e155925 | `--nodes 16 --seconds 220 --network --wan-rtt 80ms --officers 8`, with whole sites old or empty | 10 | 4,097 | 2 | duplicates (S16) |
+| 9007 | e155925 | `--nodes 16 --seconds 130 --network --only mild` | 9 | 5,057 | 0 | |
+| All | | | 827 | 403,818 | 153 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
@@ -129,4 +138,7 @@ and there are faults of failing writes, few descriptors, SIGTERM and full disks.
 Another tester's own checker dealt 69 faults over 19,626 requests on loop-mounted ext4, XFS and btrfs, with power cuts and with full, failing and frozen disks. Nothing was lost.
 Of its 25 violations, 20 were its own mistakes, and 5 were errors while a disk hung (P20).
 
-Not reached: listings of several pages under faults, and both sites on old disks for good.
+On e155925 the steps met 107 expectations, without those for memory and PostgreSQL, and failed that one. Seeds 9000 to 9007 are a further tester's, who added faults that the patch lacks and left the judge as it was.
+That tester's own lighter checker drew 454 faults over 4,411 requests, with damage to 24 kinds of file, bursts of changes of shape and listings of several pages, and saw no violation. Reading the code then gave L64.
+
+Not reached: both sites on old disks for good.
