@@ -231,7 +231,9 @@ func (r *recoverer) progressOf(t *task) func(done, total uint64) {
 func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, error) {
 	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, NumericOwners: t.step.NumericOwners}
 	options.keep = cmp.Or(r.OtherJournals, r.Journal)
+	tellOthers := sync.OnceFunc(func() { r.journal.NoteBegun(t.Backup.ID, t.step.PlaceKey(t.Source)) })
 	options.Progress = func(done, total uint64) {
+		tellOthers()
 		if r.progressOf(t)(done, total); t.earlier != recovery.Begun {
 			t.earlier = recovery.Begun
 			r.journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Begun})

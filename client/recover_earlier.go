@@ -33,12 +33,14 @@ func (r *recoverer) restoreUnlessBack(ctx context.Context, c *Client, t *task) (
 // isBack says whether an earlier try has brought a source back as planned. It fails if that source may be in use, and is not as planned.
 func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal) (bool, error) {
 	place, placed := journal.Get(t.step.PlaceKey(t.Source))
-	if placed = placed && place.Stage == recovery.Done; !placed && t.earlier != recovery.Done {
+	redone := placed && place.Stage == recovery.Redone
+	if placed = redone || placed && place.Stage == recovery.Done; !placed && t.earlier != recovery.Done {
 		return false, nil
 	}
 	same, known := journal.Get(t.step.PathsKey(t.Source))
 	asPlanned := t.earlier == recovery.Done && (!placed || place.Backup == t.Backup.ID) ||
 		known && same == recovery.Record{Backup: t.Backup.ID, Stage: recovery.Done} && place.Backup == t.Backup.ID
+	asPlanned = asPlanned && !redone
 	var found restore.Presence
 	err := c.withSelection(ctx, t.Backup.ID, ReadOptions{Paths: t.step.Paths}, func(s *snapshot.Snapshot, selection snapshot.Selection) (err error) {
 		found, err = restore.FindPresence(s, selection, t.Dest)
@@ -55,6 +57,8 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 		journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
 		journal.Note(t.step.PlaceKey(t.Source), recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
 		return false, nil
+	case redone:
+		return false, fmt.Errorf("it was restored earlier, but another recovery has since begun to restore backup %s over it, and has not finished: finish that one, or %s", place.Backup, startAfresh)
 	case !asPlanned:
 		return false, fmt.Errorf("it was restored earlier, from backup %s, and may be in use, but the plan now asks for another backup or other paths: %s", place.Backup, startAfresh)
 	case found.Lacking != "":

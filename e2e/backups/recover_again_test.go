@@ -60,6 +60,23 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		require.FileExists(t, out+"/db/a/admissions")
 	})
 
+	t.Run("a source that another has half restored is no longer back", func(t *testing.T) {
+		out, run := begin(t)
+		const step = "sources: db, delete: true"
+		run(step)
+		// The folder holds something that no backup has, so it does not give way to the file.
+		require.NoError(t, os.Remove(out+"/db/a/file"))
+		e2e.WriteFile(t, out+"/db/a/file/.lockvault-restore-"+strings.Repeat("1", 32)+"-0/half", nil)
+		require.Contains(t, run(step, "--restart", "--only", "db"), "0 of 1")
+		e2e.WriteFile(t, out+"/db/b/admissions", nil)
+		require.NoError(t, os.RemoveAll(out+"/db/a/file"))
+		require.Contains(t, run(step), "has not finished")
+		require.FileExists(t, out+"/db/b/admissions")
+		run(step, "--only", "db")
+		require.FileExists(t, out+"/db/a/file")
+		require.Contains(t, run(step), "1 of 2")
+	})
+
 	t.Run("a running recovery passes over what another has brought back meanwhile", func(t *testing.T) {
 		direct := must(client.Open(c.Config, client.Options{Cache: client.NoCache{}}))
 		defer direct.Close()

@@ -35,7 +35,9 @@ const (
 	Begun   Stage = "begun" // its destination was found fit
 	Done    Stage = "done"
 	Dropped Stage = "dropped" // its backup is gone, so the next try chooses again
-	wanted  Stage = "wanted"  // other recoveries are to tell this one when it is back; it replaces no other stage
+	// Redone marks a place that was Done, until the recovery that is restoring it again has finished.
+	Redone Stage = "redone"
+	wanted Stage = "wanted" // other recoveries are to tell this one when it is back; it replaces no other stage
 )
 
 // Record is what a journal knows of one source.
@@ -160,7 +162,7 @@ func (j *Journal) Own(key string) (Record, bool) {
 	return r, found && r.Stage != Dropped
 }
 
-// Note writes a record. One that is Done is synced.
+// Note writes a record. One that is Done or Redone is synced.
 func (j *Journal) Note(key string, r Record) {
 	if j.file == nil {
 		return
@@ -178,7 +180,7 @@ func write(file *os.File, r Record, keys ...string) error {
 		lines = appendLine(lines, key, r)
 	}
 	_, err := file.Write(lines)
-	if err == nil && r.Stage == Done {
+	if err == nil && (r.Stage == Done || r.Stage == Redone) {
 		err = file.Sync()
 	}
 	return err

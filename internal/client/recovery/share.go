@@ -80,12 +80,30 @@ func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) 
 		if at < 0 || bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
 			return nil
 		}
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-		if err != nil {
-			return err
-		}
-		return errors.Join(write(file, r, keys...), file.Close())
+		return tell(path, r, keys...)
 	})
+}
+
+// NoteBegun tells each shared journal that has a PlaceKey as back that it is about to change.
+func (j *Journal) NoteBegun(backup vault.BackupID, place string) {
+	j.eachOther(func(path string, lines []byte) error {
+		theirs := records{}
+		if bytes.Contains(lines, []byte(place+" "+string(Done))) {
+			theirs.add(lines)
+		}
+		if theirs[place].Stage != Done {
+			return nil
+		}
+		return tell(path, Record{backup, Redone}, place)
+	})
+}
+
+func tell(path string, r Record, keys ...string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file, r, keys...), file.Close())
 }
 
 // Claim waits until no other recovery is at work on a PlaceKey, and then reads what this one has been told.
