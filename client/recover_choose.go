@@ -133,11 +133,9 @@ func (c *Client) chooseBackups(ctx context.Context, tasks []*task, journal *reco
 
 func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
 	var err error
-	if _, known := journal.Get(t.step.PlaceKey(t.Source)); !known {
-		journal.Want(t.step.PlaceKey(t.Source))
-	}
+	journal.Want(t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source))
 	record, known := journal.Own(t.key)
-	if choice, made := journal.Own(t.step.ChoiceKey(t.Source)); made && (!known || record.Backup != choice.Backup) { // the step has been mended
+	if choice, made := journal.Own(t.step.ChoiceKey(t.Source)); made && !known { // the step has been mended
 		record, known = recovery.Record{Backup: choice.Backup, Stage: recovery.Chosen}, true
 	}
 	if t.earlier = record.Stage; !known {

@@ -8,7 +8,7 @@ Fixed. The choice is remembered by source and `at` alone.
 
 **Cause.** The choice was kept under a hash of the whole step.
 
-**Fix.** It is also kept under a hash of the source and its `at`, which goes first.
+**Fix.** It is also kept under a hash of the source and its `at`, which serves a step that has no record yet.
 
 **Test.** `TestARecoveryTouchesOnlyWhatIsNotBack`. It fails without the fix, and the tester's script passes with it.
 

@@ -8,7 +8,7 @@ Fixed. The last backup is asked about a named folder by its whole path.
 
 **Cause.** The folder was looked up in the last backup by its path under the new top.
 
-**Fix.** If the tops differ, it is looked up under the old one.
+**Fix.** If the tops differ, it is also looked up under the old one.
 
 **Test.** `TestR17_APathThatHasTurnedEmptyIsRefusedThoughTheTopHasMoved`, with the top moving up and down. It fails without the fix, and the tester's script passes with it.
 

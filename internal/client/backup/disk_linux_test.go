@@ -287,3 +287,13 @@ func TestR17_APathThatHasTurnedEmptyIsRefusedThoughTheTopHasMoved(t *testing.T) 
 		}
 	}
 }
+
+func TestR17_APathThatHasTurnedEmptyIsRefusedInAnotherSnapshot(t *testing.T) {
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"mon/db/rows": "1", "mon/www/a": "2", "tue/www/a": "2"})
+	require.NoError(t, os.Mkdir(dir+"/tue/db", 0o700))
+	_, err := g.disk(&meddler{}, dir+"/mon/db", dir+"/mon/www")
+	require.NoError(t, err)
+	_, err = g.disk(&meddler{}, dir+"/tue/db", dir+"/tue/www")
+	require.ErrorContains(t, err, dir+"/tue/db is empty")
+}

@@ -148,10 +148,7 @@ func (r *run) markUncovered(n *source.Node) {
 // emptied returns a named folder that has lost all that the parent had in it, if no missing mount accounts for that.
 // What the parent had after a lost+found shows only once the walk has come to that.
 func (r *run) emptied(n *source.Node) (path string, found bool) {
-	had := r.parent.hadContents
 	switch path, found = n.Path, n.Deserted && n.Err == nil; {
-	case r.parent.moved != nil && path != "":
-		found, had = found || n.Formatted && n.Err == nil, r.movedParentHad
 	case n.Formatted && n.Err == nil:
 		r.parent.lostAndFound = tree.Join(path, source.LostAndFound)
 		found = r.parent.next != nil && r.parent.next.Path != r.parent.lostAndFound
@@ -159,8 +156,10 @@ func (r *run) emptied(n *source.Node) (path string, found bool) {
 		path, _ = tree.Split(path)
 		found = true
 	}
-	return path, found && !r.AllowEmpty && had(path) &&
-		(r.review == nil || !r.review.LacksMount(path, r.parent.coverage.GetMounts()))
+	// A top that has moved sideways, as to another snapshot, has the same paths under it. One that has moved up or down has not.
+	found = found && r.parent.hadContents(path) ||
+		r.parent.moved != nil && (n.Deserted || n.Formatted) && n.Err == nil && !r.AllowEmpty && r.movedParentHad(path)
+	return path, found && !r.AllowEmpty && (r.review == nil || !r.review.LacksMount(path, r.parent.coverage.GetMounts()))
 }
 
 // finishReview counts what the walk has missed, and notes in the manifest all that the backup lacks.

@@ -37,6 +37,8 @@ type Plan struct {
 	// Parallel is how many restores run at once. 0 means 8.
 	Parallel int
 	Steps    []Step
+
+	file string // if it was read from one
 }
 
 // Step is some sources that are restored alike.
@@ -78,6 +80,7 @@ func Read(file string) (*Plan, error) {
 	plan, err := planfile.Read(file, func(raw []byte) (*Plan, error) { return parse(raw, time.Now()) })
 	if err == nil {
 		plan.Name = filepath.Base(file)
+		plan.file, err = filepath.Abs(file)
 	}
 	return plan, err
 }

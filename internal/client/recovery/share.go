@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,8 +24,12 @@ const (
 
 // Share links it with the journals in a folder: those of other recoveries that are unfinished, such as other parts of the plan.
 // They hear of each of their sources that comes back. If it is to learn, it also takes over those that they know to be back.
-func (j *Journal) Share(folder string, learn bool) {
+func (j *Journal) Share(folder string, plan *Plan, learn bool) {
 	j.folder, j.learnt = folder, records{}
+	if plan.file != "" {
+		j.plan = fmt.Sprintf("%x", sha256.Sum256([]byte("plan "+plan.file)))
+		j.Want(j.plan)
+	}
 	if !learn {
 		return
 	}
@@ -66,10 +72,27 @@ func (j *Journal) eachOther(do func(path string, lines []byte) error) {
 	}
 }
 
-// Want has other recoveries tell this one if they bring a source back. It takes a PlaceKey.
-func (j *Journal) Want(place string) { j.Note(place, Record{Stage: wanted}) }
+// Want has other recoveries tell this one if they bring a source back. It takes a PlaceKey and the source's other keys.
+// What was learnt of those becomes this recovery's own, since the one that knew it may finish first.
+func (j *Journal) Want(place string, keys ...string) {
+	j.mu.Lock()
+	_, own := j.records[place]
+	j.mu.Unlock()
+	if own {
+		return
+	}
+	if _, learnt := j.learnt[place]; !learnt {
+		j.Note(place, Record{Stage: wanted})
+		return
+	}
+	for _, key := range append(keys, place) {
+		if r, learnt := j.learnt[key]; learnt {
+			j.Note(key, r)
+		}
+	}
+}
 
-// NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source.
+// NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source or the plan.
 func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) {
 	r, keys := Record{backup, Done}, append(keys, place)
 	if j.file != nil {
@@ -77,7 +100,8 @@ func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) 
 	}
 	j.eachOther(func(path string, lines []byte) error {
 		at := bytes.LastIndex(lines, []byte("\n"+journalVersion+" "+place))
-		if at < 0 || bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
+		samePlan := j.plan != "" && bytes.Contains(lines, []byte(j.plan)) // it may have been mended since
+		if at < 0 && !samePlan || at >= 0 && bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
 			return nil
 		}
 		return tell(path, r, keys...)

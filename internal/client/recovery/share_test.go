@@ -17,7 +17,7 @@ func TestOneRecoveryAtATimeHasASourceAndTellsThoseThatBeganLater(t *testing.T) {
 		folder, id := t.TempDir(), vault.NewBackupID(0, 0, 1, 7)
 		begin := func(name string) *Journal {
 			j := OpenJournal(filepath.Join(folder, name))
-			j.Share(folder, true)
+			j.Share(folder, new(Plan), true)
 			j.Want("place")
 			return j
 		}
