@@ -191,11 +191,12 @@ type answer interface {
 func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, reply answer) error {
 	var (
 		from  vault.Site
+		ours  = given{reply: reply}
 		own   *api.Hearsay
 		other *hearsay
 	)
 	err := r.Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
-		from = s
+		from, ours.by = s, node
 		if own, err = r.askNode(ctx, s, node, method, request, reply, nil); own == nil {
 			return err
 		}
@@ -226,19 +227,29 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		mended, whole := dropRemoved(request, reply, other.removed)
 		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
 	}
-	if other.compared || other.serving && (old || unsure || other.holdsRevision > own.HoldsRevision) {
-		theirs := reply.ProtoReflect().New().Interface().(answer)
-		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error { return node.Call(ctx, method, request, theirs) })
+	replaces := other.compared || other.serving && (old || unsure || other.holdsRevision > own.HoldsRevision)
+	if _, lists := reply.(*api.ListReply); replaces || lists && other.serving && !own.Compared {
+		theirs := given{reply: reply.ProtoReflect().New().Interface().(answer)}
+		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error {
+			theirs.by = node
+			return node.Call(ctx, method, request, theirs.reply)
+		})
 		// Either is a part of its cell that went on alone, or on disks that were given up. Nodes that give no answer may only lag.
 		if err == nil && other.compared && other.accounted < own.Decided {
 			return r.cluster.errBehind(from.Other())
 		}
-		if err == nil && r.Reaches(from.Other()) {
+		if err == nil && replaces && r.Reaches(from.Other()) {
+			if !other.compared && theirs.misses(ctx, request, ours) {
+				return r.cluster.errBehind(from.Other())
+			}
 			reply.Reset()
-			proto.Merge(reply, theirs)
+			proto.Merge(reply, theirs.reply)
 			return nil
 		}
-		old, unsure = old || err == nil && protectsOtherwise(reply, theirs), unsure && err != nil
+		if replaces {
+			old, unsure = old || err == nil && protectsOtherwise(reply, theirs.reply), unsure && err != nil
+		}
+		old = old || err == nil && !own.Compared && ours.misses(ctx, request, theirs)
 	}
 	if old || unsure {
 		return r.cluster.errBehind(from)

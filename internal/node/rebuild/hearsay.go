@@ -23,7 +23,7 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 	reply := &api.Hearsay{
 		Compared: s.Compared(), Serving: s.Stage() > Stage_CLOSED, MapVersion: s.Peers.Map().Version,
 		Decided: level.Committed + level.Removed - open.Commits, Undecided: open.Commits + open.Removals + open.Copies,
-		HoldsRevision: catalog.GetSourceHolds(state).GetRevision(),
+		HoldsRevision: catalog.GetSourceHolds(state).GetRevision(), Era: level.Era,
 	}
 	if len(request.Protections) > maxProtectionsAsked {
 		return nil, vault.Errorf(vault.Invalid, "a node is asked about at most %d protections", maxProtectionsAsked)
@@ -35,6 +35,7 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 		if err != nil {
 			return nil, err
 		}
+		reply.LacksBackup = reply.LacksBackup || !catalog.Ended(state, id) && !catalog.Swapping(state, id)
 		if catalog.GetBackup(state, id) != nil && !catalog.Withheld(state, id) {
 			reply.Live = append(reply.Live, id[:])
 		}

@@ -180,7 +180,11 @@ type Hearsay struct {
 	// Of its copy of the holds on sources.
 	HoldsRevision uint64 `protobuf:"varint,119,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
 	// The last edit that each life has made to its map, of those that both sites have had.
-	MapEdits      []*site.Step `protobuf:"bytes,121,rep,name=map_edits,json=mapEdits,proto3" json:"map_edits,omitempty"`
+	MapEdits []*site.Step `protobuf:"bytes,121,rep,name=map_edits,json=mapEdits,proto3" json:"map_edits,omitempty"`
+	// It has no record at all of one of the backups asked about.
+	LacksBackup bool `protobuf:"varint,240,opt,name=lacks_backup,json=lacksBackup,proto3" json:"lacks_backup,omitempty"`
+	// That of its log.
+	Era           uint64 `protobuf:"varint,241,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +301,20 @@ func (x *Hearsay) GetMapEdits() []*site.Step {
 		return x.MapEdits
 	}
 	return nil
+}
+
+func (x *Hearsay) GetLacksBackup() bool {
+	if x != nil {
+		return x.LacksBackup
+	}
+	return false
+}
+
+func (x *Hearsay) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type AcceptOldRequest struct {
@@ -467,7 +485,7 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x127\n" +
-	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xa9\x03\n" +
+	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xe0\x03\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -481,7 +499,9 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\vprotections\x18x \x03(\v2\x19.lockvault.api.ProtectionR\vprotections\x12)\n" +
 	"\x10lacks_protection\x18v \x01(\bR\x0flacksProtection\x12%\n" +
 	"\x0eholds_revision\x18w \x01(\x04R\rholdsRevision\x121\n" +
-	"\tmap_edits\x18y \x03(\v2\x14.lockvault.site.StepR\bmapEditsJ\x04\bu\x10v\"\x90\x01\n" +
+	"\tmap_edits\x18y \x03(\v2\x14.lockvault.site.StepR\bmapEdits\x12\"\n" +
+	"\flacks_backup\x18\xf0\x01 \x01(\bR\vlacksBackup\x12\x11\n" +
+	"\x03era\x18\xf1\x01 \x01(\x04R\x03eraJ\x04\bu\x10v\"\x90\x01\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\x12\x13\n" +

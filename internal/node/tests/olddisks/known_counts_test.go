@@ -46,28 +46,6 @@ func TestKnownBug_D71_AbandonedDataDisksOutcountAnErasure(t *testing.T) {
 	})
 }
 
-func TestKnownBug_L61_AbandonedImagesOutcountTheLatestBackup(t *testing.T) {
-	t.Parallel()
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		east := s.Site(0)
-		s.Save("east", "records")
-		later := abandonMore(s)
-		newest := s.Save("east", "records")
-		time.Sleep(nodetest.SettleTime)
-		s.PutBack(east, later)
-		s.Prepare(east)
-		nodetest.Split(east, s.Site(1))
-		s.Run(east)
-		time.Sleep(nodetest.SettleTime)
-		kept := true
-		for range 16 { // it depends on the site that a client asks first
-			latest, err := s.Client("").Resolve(t.Context(), client.Latest, "records")
-			kept = kept && (err != nil || latest == newest)
-		}
-		knowntest.Expect(t, kept, "a client that reaches both sites is given no old latest")
-	})
-}
-
 func TestKnownBug_A38_ATokenEnrolsAgainOnOldMachines(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
