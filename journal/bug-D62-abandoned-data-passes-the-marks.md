@@ -35,4 +35,4 @@ A site on such disks waits even if it has heard of the lock from nodes of a twin
 Sending the digest with the call that raises the marks: a twin whose copy of the trail differs would then name what its log never had.
 
 **Limits.** The marks go by number alone if fewer than three of the nodes that answer have the name, which takes four nodes of eight down or without their marks. So they do if the abandoned history had an `accept-old` of its own.
-Backups and erasures are still counted and not named. Abandoned disks that have more of both pass, if no lock, hold or case has changed since the sites went back: [D71](bug-D71-abandoned-disks-outcount-an-erasure.md).
+Backups and erasures were still counted and not named: [D71](bug-D71-abandoned-disks-outcount-an-erasure.md).

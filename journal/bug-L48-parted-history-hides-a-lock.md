@@ -21,4 +21,4 @@ Where each site lacks one of the other's, the answer is exit 5. A protection fro
 
 **Rejected.** Exit 5 whenever a twin that has not restarted lacks a protection. That is also the state of a rival life beside the site that is right ([D58](bug-D58-unmarked-node-trusted-a-rival.md)), and it misses a twin that has restarted.
 
-**Not covered.** The marks went by number: [D62](bug-D62-abandoned-data-passes-the-marks.md). Backups are compared by count, so a history that has more of them, and lacks no protection, can answer without the other's: [L61](bug-L61-abandoned-images-outcount-latest.md).
+**Not covered.** The marks went by number: [D62](bug-D62-abandoned-data-passes-the-marks.md). Backups were compared by count, so a history that had more of them, and lacked no protection, could answer without the other's: [L61](bug-L61-abandoned-images-outcount-latest.md).

@@ -38,7 +38,7 @@ var (
 func (s *Service) registerMarks() {
 	markCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Marks, error) {
 		// Key shards may outlive both the data folder and the state folder.
-		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})).withNames(s.Mark.Names()), nil
+		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})).withNames(s.Mark.Names()).withMilestones(s.Mark.Milestones()), nil
 	})
 	raiseCall.Handle(s.Server, s.serveRaise)
 	recallCall.Handle(s.Server, s.serveRecall)
@@ -49,11 +49,15 @@ func (s *Service) registerMarks() {
 		level, members, err := s.cellsMarks(ctx)
 		level.Packs = level.Beyond(view(s, levelOf)).Packs
 		marks := marksAt(level).withNames(s.wantedNames(members))
-		marks.Fence = catalog.Fence(state)
+		marks.Fence, marks.Milestones = catalog.Fence(state), view(s, members.missedIn)
 		return marks, err
 	})
 	s.Log.Watch(rsm.Catalog, func(event []byte) {
-		if _, isNew := catalog.NewBackupIn(event); isNew || event == nil {
+		id, isNew := catalog.NewBackupIn(event)
+		if isNew && s.Stage() >= Stage_OPEN {
+			s.commitNamer.newest.Store(new(id))
+		}
+		if isNew || event == nil {
 			s.grew.Ring()
 		}
 	})

@@ -37,7 +37,9 @@ type Marks struct {
 	// Indexed by site. A node gives its own. A cell gives its twin those that it is short of.
 	Names []*Name `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
 	// From a cell to its twin: the fence that its log has now.
-	Fence         uint64 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
+	// A node gives its own. A cell gives its twin those that it lacks.
+	Milestones    []*Milestone `protobuf:"bytes,240,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,83 @@ func (x *Marks) GetFence() uint64 {
 	return 0
 }
 
+func (x *Marks) GetMilestones() []*Milestone {
+	if x != nil {
+		return x.Milestones
+	}
+	return nil
+}
+
+// Milestone is a highwater.Milestone.
+type Milestone struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Era    uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	Erased bool                   `protobuf:"varint,3,opt,name=erased,proto3" json:"erased,omitempty"`
+	// How many name it.
+	Nodes         uint32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Milestone) Reset() {
+	*x = Milestone{}
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Milestone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Milestone) ProtoMessage() {}
+
+func (x *Milestone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
+func (*Milestone) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Milestone) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *Milestone) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Milestone) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
+func (x *Milestone) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
 // Name is a highwater.Name.
 type Name struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -147,7 +226,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +238,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +251,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Name) GetNumber() uint64 {
@@ -209,7 +288,7 @@ type Backing struct {
 
 func (x *Backing) Reset() {
 	*x = Backing{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +300,7 @@ func (x *Backing) String() string {
 func (*Backing) ProtoMessage() {}
 
 func (x *Backing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +313,7 @@ func (x *Backing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backing.ProtoReflect.Descriptor instead.
 func (*Backing) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Backing) GetSerial() uint64 {
@@ -266,7 +345,7 @@ type Backed struct {
 
 func (x *Backed) Reset() {
 	*x = Backed{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +357,7 @@ func (x *Backed) String() string {
 func (*Backed) ProtoMessage() {}
 
 func (x *Backed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +370,7 @@ func (x *Backed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backed.ProtoReflect.Descriptor instead.
 func (*Backed) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Backed) GetUpTo() uint64 {
@@ -325,7 +404,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +416,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +429,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Recall) GetCell() uint32 {
@@ -364,7 +443,7 @@ var File_internal_node_rebuild_marks_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xfe\x01\n" +
+	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xbd\x02\n" +
 	"\x05Marks\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\x04R\aremoved\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -374,7 +453,15 @@ const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\tprotected\x18\x06 \x03(\x04R\tprotected\x12\x10\n" +
 	"\x03era\x18\a \x01(\x04R\x03era\x12-\n" +
 	"\x05names\x18\b \x03(\v2\x17.lockvault.rebuild.NameR\x05names\x12\x14\n" +
-	"\x05fence\x18\t \x01(\x04R\x05fence\"H\n" +
+	"\x05fence\x18\t \x01(\x04R\x05fence\x12=\n" +
+	"\n" +
+	"milestones\x18\xf0\x01 \x03(\v2\x1c.lockvault.rebuild.MilestoneR\n" +
+	"milestones\"c\n" +
+	"\tMilestone\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
+	"\x06erased\x18\x03 \x01(\bR\x06erased\x12\x14\n" +
+	"\x05nodes\x18\x04 \x01(\rR\x05nodes\"H\n" +
 	"\x04Name\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
@@ -401,23 +488,25 @@ func file_internal_node_rebuild_marks_proto_rawDescGZIP() []byte {
 	return file_internal_node_rebuild_marks_proto_rawDescData
 }
 
-var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_node_rebuild_marks_proto_goTypes = []any{
-	(*Marks)(nil),   // 0: lockvault.rebuild.Marks
-	(*Name)(nil),    // 1: lockvault.rebuild.Name
-	(*Backing)(nil), // 2: lockvault.rebuild.Backing
-	(*Backed)(nil),  // 3: lockvault.rebuild.Backed
-	(*Recall)(nil),  // 4: lockvault.rebuild.Recall
+	(*Marks)(nil),     // 0: lockvault.rebuild.Marks
+	(*Milestone)(nil), // 1: lockvault.rebuild.Milestone
+	(*Name)(nil),      // 2: lockvault.rebuild.Name
+	(*Backing)(nil),   // 3: lockvault.rebuild.Backing
+	(*Backed)(nil),    // 4: lockvault.rebuild.Backed
+	(*Recall)(nil),    // 5: lockvault.rebuild.Recall
 }
 var file_internal_node_rebuild_marks_proto_depIdxs = []int32{
-	1, // 0: lockvault.rebuild.Marks.names:type_name -> lockvault.rebuild.Name
-	3, // 1: lockvault.rebuild.Backing.trails:type_name -> lockvault.rebuild.Backed
-	1, // 2: lockvault.rebuild.Backed.moved:type_name -> lockvault.rebuild.Name
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: lockvault.rebuild.Marks.names:type_name -> lockvault.rebuild.Name
+	1, // 1: lockvault.rebuild.Marks.milestones:type_name -> lockvault.rebuild.Milestone
+	4, // 2: lockvault.rebuild.Backing.trails:type_name -> lockvault.rebuild.Backed
+	2, // 3: lockvault.rebuild.Backed.moved:type_name -> lockvault.rebuild.Name
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_marks_proto_init() }
@@ -431,7 +520,7 @@ func file_internal_node_rebuild_marks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_marks_proto_rawDesc), len(file_internal_node_rebuild_marks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,10 +57,10 @@ func (m *Marks) name(origin vault.Site) (name highwater.Name) {
 	return name
 }
 
-// levelAmong is levelBy, less the protections of a trail in which the log lacks what more than two of its cell's nodes name.
+// levelAmong is levelBy, less what more than two of the cell's nodes name and the log lacks: milestones, or a trail's protections.
 // Two may have been away while a history was given up, and all the others have named a change that was acknowledged.
 func levelAmong(r rsm.Reader, marks highwater.Level, members shown) highwater.Level {
-	level := levelBy(r, marks)
+	level := lessMissed(levelBy(r, marks), marks, members.missedIn(r))
 	for origin := range vault.Site(vault.Sites) {
 		missing := 0
 		for name, nodes := range members.namers(origin, level.Era) {
@@ -106,9 +106,9 @@ func (s *Service) wantedNames(members shown) (names highwater.Names) {
 	return names
 }
 
-// withTwin adds the names that a twin wants, if any. Each stands for the three nodes that gave it.
+// withTwin adds the names that a twin wants, if any, and its milestones. Each name stands for the three nodes that gave it.
 func (all shown) withTwin(theirs *Marks) shown {
-	return slices.Concat(all, slices.Repeat(shown{{Names: theirs.GetNames()}}, vault.ParityShards+1))
+	return slices.Concat(all, slices.Repeat(shown{{Names: theirs.GetNames()}}, vault.ParityShards+1), shown{{Milestones: theirs.GetMilestones()}})
 }
 
 func (s *Service) levelNowAmong(marks highwater.Level, members shown) highwater.Level {

@@ -33,7 +33,7 @@ func (s *Service) resetMark() error {
 	level, _ := s.confirmed()
 	level.Protected = s.levelNow(s.Mark.Value()).Max(s.sharedProtections()).Protected
 	defer s.grew.Ring()
-	return errors.Join(s.Mark.Reset(level), s.nameProtections())
+	return errors.Join(s.Mark.Reset(level), s.nameProtections(), s.keepMilestones())
 }
 
 // KeepMark has the node's mark follow the cell's commits, packs and protections, until ctx ends. Removals raise it as they destroy keys.
@@ -59,7 +59,7 @@ func (s *Service) KeepMark(ctx context.Context) {
 			continue
 		case <-looks.C:
 			if s.Stage() >= Stage_OPEN {
-				note(s.markProtections())
+				note(errors.Join(s.markProtections(), s.nameCommit()))
 			}
 			continue
 		case <-s.grew:

@@ -95,6 +95,7 @@ type Service struct {
 	lacks     pace.Bell              // there may be keys or packs to fetch
 
 	protections protections
+	commitNamer commitNamer
 	foundAlone  atomic.Pointer[finding] // as leader, without the twin
 
 	looks   *batch.Batcher[struct{}, uint64]

@@ -117,7 +117,11 @@ func (s *Service) serveDestroy(ctx context.Context, _ *vault.Identity, request *
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.diskWipes.Do(ctx, wipe{names, request.Removed}, len(names))
+	erased, err := parseItems(&Blob{Items: request.Erased}, idSize, vault.ID16[vault.BackupID])
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.diskWipes.Do(ctx, wipe{names, request.Removed, erased}, len(names))
 	return &Blob{}, err
 }
 
@@ -125,6 +129,7 @@ func (s *Service) serveDestroy(ctx context.Context, _ *vault.Identity, request *
 type wipe struct {
 	names   []secretName
 	removed uint64
+	erased  []vault.BackupID
 }
 
 // wipeSlots syncs the mark beside the slots, once for all the requests.
@@ -132,9 +137,19 @@ func (s *Service) wipeSlots(requests []wipe) ([]struct{}, error) {
 	var all wipe
 	for _, w := range requests {
 		all.names, all.removed = append(all.names, w.names...), max(all.removed, w.removed)
+		all.erased = append(all.erased, w.erased...)
 	}
 	var marking errgroup.Group
-	marking.Go(func() error { return s.Mark.Raise(highwater.Level{Removed: all.removed}) })
+	marking.Go(func() error {
+		if err := s.Mark.Raise(highwater.Level{Removed: all.removed}); err != nil {
+			return err
+		}
+		// The count is marked, so this fails no erasure.
+		if err := s.Mark.NameErasures(all.erased); err != nil {
+			s.Logger.Warn("the high-water mark is out of date", "error", err)
+		}
+		return nil
+	})
 	return make([]struct{}, len(requests)), errors.Join(s.slots.bar(all.names), s.slots.destroy(all.names), marking.Wait())
 }
 

@@ -27,7 +27,9 @@ type Blob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []byte                 `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
 	// In a request to destroy: how many backups the cell has removed, these among them.
-	Removed       uint64 `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed uint64 `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	// And the IDs of those of them that were erased or redacted, end to end.
+	Erased        []byte `protobuf:"bytes,240,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *Blob) GetRemoved() uint64 {
 		return x.Removed
 	}
 	return 0
+}
+
+func (x *Blob) GetErased() []byte {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
 }
 
 type WrapReply struct {
@@ -124,10 +133,11 @@ var File_internal_stores_keys_keys_proto protoreflect.FileDescriptor
 
 const file_internal_stores_keys_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/stores/keys/keys.proto\x12\x0elockvault.keys\x1a\"internal/log/catalog/records.proto\"6\n" +
+	"\x1finternal/stores/keys/keys.proto\x12\x0elockvault.keys\x1a\"internal/log/catalog/records.proto\"O\n" +
 	"\x04Blob\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\x04R\aremoved\":\n" +
+	"\aremoved\x18\x02 \x01(\x04R\aremoved\x12\x17\n" +
+	"\x06erased\x18\xf0\x01 \x01(\fR\x06erased\":\n" +
 	"\tWrapReply\x12-\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x17.lockvault.catalog.WrapR\x05wrapsB5Z3github.com/lockvault/lockvault/internal/stores/keysb\x06proto3"
 

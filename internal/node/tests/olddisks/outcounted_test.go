@@ -2,7 +2,9 @@ package olddisks_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,8 +13,28 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
+
+// abandonMore has both sites go back to images of whole machines. It returns the disks of the history that was
+// abandoned, which has more backups and erasures, and no lock, hold or case.
+func abandonMore(s *nodetest.Steered, erased ...client.BackupID) []*disktest.Disk {
+	before := s.CopyDisks(s.Machines)
+	for range 3 {
+		s.Save("east", "records")
+		erased = append(erased, s.Save("east", "other"))
+	}
+	for _, id := range erased {
+		_, err := s.Client("").Erase(s.T.Context(), id)
+		require.NoError(s.T, err)
+	}
+	later := s.CopyDisks(s.Machines)
+	s.PutBack(s.Machines, before)
+	s.Boot(s.Machines)
+	s.Healthy()
+	return later
+}
 
 // startApart starts machines that are down, with the link cut.
 func startApart(s *nodetest.Steered, machines []*nodetest.Machine) {
@@ -46,7 +68,7 @@ func TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure(t *testing.T
 				}
 				time.Sleep(nodetest.SettleTime)
 				starting := east
-				if s.PutBack(east, later); c.twinRestarts {
+				if s.PutBack(east, later[:len(east)]); c.twinRestarts {
 					s.Halt(west)
 					starting = s.Machines
 				}
@@ -108,6 +130,7 @@ func TestR16_SitesThatRestartApartInTheMiddleOfAChangeBothList(t *testing.T) {
 						_, _, _ = admin.Redact(ctx, earlier.ID, []string{"notes"})
 					}
 					require.Positive(t, crossed.Load())
+					time.Sleep(nodetest.SettleTime) // nodes name what they take for confirmed
 					s.Halt(s.Machines)
 					s.Steer(nil)
 					startApart(s, s.Machines)
@@ -122,4 +145,127 @@ func TestR16_SitesThatRestartApartInTheMiddleOfAChangeBothList(t *testing.T) {
 			})
 		}
 	}
+}
+
+// outcounted is a cluster without power, whose sites both went back to images of whole machines, and then made or erased a backup.
+type outcounted struct {
+	*nodetest.Steered
+	kept, changed client.BackupID
+	// later has the disks of the history that was abandoned, which is ahead in every count.
+	later *nodetest.ErasedSince
+}
+
+func withOutcounted(t *testing.T, test func(t *testing.T, o *outcounted, erases bool)) {
+	for name, erases := range map[string]bool{"a backup": false, "an erasure": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				o := &outcounted{s, s.Save("east", "kept"), s.Save("east", "notes"), &nodetest.ErasedSince{Cluster: s.Cluster, Images: map[*nodetest.Machine]*disktest.Disk{}}}
+				twice := s.Save("west", "notes")
+				for i, disk := range abandonMore(s, twice) {
+					o.later.Images[s.Machines[i]] = disk
+				}
+				if erases {
+					for _, id := range []client.BackupID{o.changed, twice} { // the last erasure is in both histories
+						_, err := s.Client("").Erase(t.Context(), id)
+						require.NoError(t, err)
+					}
+				} else {
+					o.changed = s.Save("east", "records")
+					time.Sleep(nodetest.SettleTime)
+				}
+				s.CutPower(s.Machines, 0, rand.New(rand.NewPCG(1, 1)))
+				test(t, o, erases)
+			})
+		})
+	}
+}
+
+func (o *outcounted) requireClosed(site string) {
+	require.ErrorIs(o.T, o.ReadAt(site, o.changed), client.Unavailable)
+	_, err := o.Client(site).Resolve(o.T.Context(), client.Latest, "records")
+	require.ErrorIs(o.T, err, client.Unavailable)
+	status, err := o.Client(site).Status(o.T.Context())
+	require.NoError(o.T, err)
+	require.Contains(o.T, strings.Join(status.Problems, "\n"), "is on old disks")
+}
+
+// requireEachServesAlone restarts each site without the other, and requires it to have the changed backup or not.
+func (o *outcounted) requireEachServesAlone(has bool) {
+	for at, site := range nodetest.SiteNames {
+		o.Halt(slices.DeleteFunc(slices.Clone(o.Machines), func(m *nodetest.Machine) bool { return m.Process == nil }))
+		o.BootAndSettle(o.Site(at))
+		require.NoError(o.T, o.ReadAt(site, o.kept), site)
+		require.Equal(o.T, has, slices.ContainsFunc(o.ListedAt(at), func(b *client.Listing) bool { return b.ID == o.changed }), site)
+	}
+}
+
+func TestR16_DataDisksThatOutcountTheMarksWaitForTheTwin(t *testing.T) {
+	withOutcounted(t, func(_ *testing.T, o *outcounted, erases bool) {
+		o.later.PutBack(o.Site(0))
+		o.BootAndSettle(o.Site(0))
+		o.requireClosed("east")
+
+		o.BootAndSettle(o.Site(1))
+		o.Healthy()
+		o.requireEachServesAlone(!erases)
+	})
+}
+
+func TestR16_ATwinOnImagesOpensNoDataDisksThatOutcountTheMarks(t *testing.T) {
+	withOutcounted(t, func(t *testing.T, o *outcounted, erases bool) {
+		o.later.PutBack(o.Site(0))
+		for _, m := range o.Site(1) {
+			m.Disk = o.later.Images[m]
+		}
+		o.BootAndSettle(o.Machines)
+		o.requireClosed("east")
+		o.requireClosed("west")
+
+		// Three nodes miss the word, and go on naming what it gives up.
+		o.Halt(o.Site(0)[5:])
+		time.Sleep(nodetest.SettleTime)
+		forgotten, err := o.Client("").AcceptOld(t.Context(), "west", "both were restored from tape")
+		require.NoError(t, err)
+		require.Positive(t, forgotten)
+		time.Sleep(3 * nodetest.SettleTime)
+		o.requireEachServesAlone(erases)
+	})
+}
+
+func TestR16_TheOperatorsWordOpensALoneSiteThatOutcountsTheMarks(t *testing.T) {
+	withOutcounted(t, func(t *testing.T, o *outcounted, _ bool) {
+		o.later.PutBack(o.Site(0))
+		o.BootAndSettle(o.Site(0))
+		forgotten, err := o.Client("east").AcceptOld(t.Context(), "east", "west is destroyed")
+		require.NoError(t, err)
+		require.Positive(t, forgotten)
+		o.Halt(o.Site(0))
+		o.BootAndSettle(o.Site(0))
+		require.NoError(t, o.ReadAt("east", o.kept), "a restart needs no second word")
+	})
+}
+
+// Two nodes of each site have the marks of the abandoned history, and east has lost its data.
+func TestR16_TwoNodesThatNameTheBackupsOfAnotherHistoryCloseNothing(t *testing.T) {
+	withOutcounted(t, func(t *testing.T, o *outcounted, erases bool) {
+		stragglers := slices.Concat(o.Site(0)[6:], o.Site(1)[6:])
+		o.BootAndSettle(o.Machines)
+		o.Halt(stragglers)
+		for _, m := range stragglers {
+			m.Disk = o.later.Images[m]
+		}
+		time.Sleep(nodetest.SettleTime)
+		for range 12 { // until their counts are passed
+			_, err := o.Client("").Erase(t.Context(), o.Save("east", "other"))
+			require.NoError(t, err)
+		}
+		o.Halt(slices.Concat(o.Site(0)[:6], o.Site(1)[:6]))
+		for _, m := range o.Site(0) {
+			require.NoError(t, m.Disk.RemoveAll(m.Config.DataDir))
+		}
+		o.BootAndSettle(o.Machines)
+		o.Healthy()
+		o.requireEachServesAlone(!erases)
+	})
 }
