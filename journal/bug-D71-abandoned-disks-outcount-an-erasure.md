@@ -25,7 +25,7 @@ A site that stays closed wrongly would be worse than the bug, so these rules bou
 | Stragglers from another history | Two nodes close nothing. |
 | An upgrade, or a file that is missing, damaged or cannot be written | It proves nothing, and fails no erasure. |
 
-**Tests.** `outcounted_test.go` in `olddisks`, each for a backup and for an erasure. Its three tests of data disks fail without the fix, and `TestR16_TwoNodesThatNameTheBackupsOfAnotherHistoryCloseNothing` shows sites that must open.
+**Tests.** `outcounted_test.go` in `oldcells`, each for a backup and for an erasure. Its three tests of data disks fail without the fix, and `TestR16_TwoNodesThatNameTheBackupsOfAnotherHistoryCloseNothing` shows sites that must open.
 `milestones_test.go` in `highwater` has the loss of power and the files that cannot be read.
 
 **Cost.** A file `backups` of version 1 in the state folder, of up to 6.3 KiB. A new field each in the call that destroys key shards and in a node's answer about its mark. The mark's file and the log's commands are as they were.

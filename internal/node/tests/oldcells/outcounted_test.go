@@ -1,4 +1,4 @@
-package olddisks_test
+package oldcells_test
 
 import (
 	"fmt"
