@@ -8,7 +8,7 @@ Fixed. A backup marks an empty mount over a named folder or over a file, and a r
 
 **Fix.** `Node.MayMask` marks these too. `--delete` spares such a folder, even the top. Such a file is not replaced unless `--path` names it.
 
-**Limits.** A named mount that held anything but other mounts is taken for what the user meant. So is a mounted file that has bytes or several names. Older backups have no marks.
+**Limits.** A named mount that held files of its own is taken for what the user meant (see C106). So is a mounted file that has bytes or several names. Older backups have no marks.
 
 **Tests.** `TestAnEmptyMountOverANamedFolderOrAFileIsMarked`, `TestDeleteSparesATopThatAMountHidFromTheBackup` and `TestAFileThatAMountHidFromTheBackupIsReplacedOnlyByName`.
 

@@ -6,9 +6,9 @@ Fixed. `--delete` works in such a volume while it is still mounted with those vo
 
 **Cause.** The backup marks such a top as a possible mask, and the restore spared every marked top.
 
-**Fix.** `isSamePool` in `restore/prune.go` takes the top for the real thing if it is a mount with the saved inode number, and all that the backup has in it are mounts now. `wasCovered` lets `--path` choose the top.
+**Fix.** `mayBeMasked` in `restore/prune.go` takes the top for the real thing if it is a mount with the saved inode number, and all that the backup has in it are mounts now. `wasCovered` lets `--path` choose the top.
 
-**Limits.** If one of those volumes is gone, the top is spared, with a note. A mask is taken for the real volume if both have the same inode number and mounts at the same names.
+**Limits.** If one of those volumes is gone, the top is spared, with exit 1 since C106. A mask is taken for the real volume if both have the same inode number and mounts at the same names.
 
 **Tests.** `TestDeleteWorksInAVolumeThatHeldOnlyVolumes`, which needs root, and `TestDeleteWorksInAHiddenTopThatIsChosenByName`.
 

@@ -313,6 +313,17 @@ func TestR17_AMissingMountOfOneFileIsNamed(t *testing.T) {
 	require.Empty(t, g.paths(source.Filter{}, nil, dir+"/app"))
 }
 
+// marked backs up, and returns the paths that are saved as mounts.
+func (g *gateway) marked(paths ...string) (found []string) {
+	require.Empty(g.t, g.paths(source.Filter{}, accept, paths...))
+	for path, e := range g.entries() {
+		if e.ChangeTime.Equal(tree.MountPoint) {
+			found = append(found, path)
+		}
+	}
+	return found
+}
+
 func TestAnEmptyMountOverANamedFolderOrAFileIsMarked(t *testing.T) {
 	if !mayMount(t) {
 		return
@@ -325,19 +336,28 @@ func TestAnEmptyMountOverANamedFolderOrAFileIsMarked(t *testing.T) {
 		require.NoError(t, unix.Mount(dir+"/blank", dir+"/"+path, "", unix.MS_BIND, ""))
 		t.Cleanup(func() { require.NoError(t, unix.Unmount(dir+"/"+path, unix.MNT_DETACH)) })
 	}
-	marked := func(paths ...string) (found []string) {
-		require.Empty(t, g.paths(source.Filter{}, accept, paths...))
-		for path, e := range g.entries() {
-			if e.ChangeTime.Equal(tree.MountPoint) {
-				found = append(found, path)
-			}
-		}
-		return found
-	}
 	for range 2 {
-		require.ElementsMatch(t, []string{"etc/key", "home", "named"}, marked(dir+"/data", dir+"/etc", dir+"/home", dir+"/named"))
+		require.ElementsMatch(t, []string{"etc/key", "home", "named"}, g.marked(dir+"/data", dir+"/etc", dir+"/home", dir+"/named"))
 	}
-	require.Equal(t, []string{""}, marked(dir+"/home"))
+	require.Equal(t, []string{""}, g.marked(dir+"/home"))
 	require.NoError(t, os.Mkdir(dir+"/home/"+source.LostAndFound, 0o700))
-	require.Equal(t, []string{""}, marked(dir+"/home"))
+	require.Equal(t, []string{""}, g.marked(dir+"/home"))
+}
+
+func TestANamedFolderInAMaskThatLeadsToAMountIsMarked(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"etc/f": "1", "app/f": "1"})
+	mountMemory(t, dir+"/var")
+	mount(t, dir+"/app", dir+"/var/lib/private/app", "", unix.MS_BIND, "")
+	require.NoError(t, os.Mkdir(dir+"/var/tmp", 0o755))
+	require.NoError(t, os.Symlink("private/app", dir+"/var/lib/app"))
+	require.ElementsMatch(t, []string{"var", "var/lib/private/app"}, g.marked(dir+"/etc", dir+"/var"))
+	require.ElementsMatch(t, []string{"var/lib", "var/lib/private/app", "var/tmp"}, g.marked(dir+"/etc", dir+"/var/lib", dir+"/var/tmp"))
+	require.ElementsMatch(t, []string{"", "private/app"}, g.marked(dir+"/var/lib"))
+	require.Empty(t, g.marked(dir+"/etc", dir+"/var/lib/private/app"))
+	writeFiles(t, dir, map[string]string{"var/tmp/own": "1"})
+	require.Equal(t, []string{"var/lib/private/app"}, g.marked(dir+"/etc", dir+"/var"))
 }

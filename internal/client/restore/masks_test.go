@@ -24,18 +24,39 @@ func TestDeleteWorksInAVolumeThatHeldOnlyVolumes(t *testing.T) {
 	mountSmall(t, dest+"/ana")
 	g.madeOf("/tank")
 	write(t, dest, map[string]string{"new": "", "bob/new": ""})
-	rollBack := func(inode uint64, volume string) {
+	rollBack := func(inode uint64, volume string) error {
 		top := asMount(folder("", 0o755))
 		top.Inode = inode
 		_, err := g.rollBack(t, g.saveUnder(top, asMount(folder(volume, 0o755))), dest, client.RestoreOptions{Delete: true})
-		require.NoError(t, err)
+		return err
 	}
 	inode := statOf(t, dest).Ino
-	rollBack(inode+1, "ana")
-	rollBack(inode, "bob")
+	require.Error(t, rollBack(inode+1, "ana"))
+	require.Error(t, rollBack(inode, "bob"))
 	require.FileExists(t, dest+"/new", "those were other mounts")
-	rollBack(inode, "ana")
+	require.NoError(t, rollBack(inode, "ana"))
 	require.NoFileExists(t, dest+"/new")
+}
+
+func TestDeleteTellsAVolumeThatLedToVolumesFromAMask(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	mountSmall(t, dest)
+	mountSmall(t, dest+"/home/ana")
+	g.madeOf("/tank")
+	write(t, dest, map[string]string{"new": "", "home/bob/new": ""})
+	rollBack := func(inode uint64, volume string) error {
+		top, home := asMount(folder("", 0o755)), folder("home", 0o755)
+		top.Inode, home.Inode = statOf(t, dest).Ino, inode
+		_, err := g.rollBack(t, g.saveUnder(top, home, asMount(folder(volume, 0o755)), g.file(volume+"/f", nil)), dest, client.RestoreOptions{Delete: true})
+		return err
+	}
+	inode := statOf(t, dest+"/home").Ino
+	require.Error(t, rollBack(inode+1, "home/ana"))
+	require.Error(t, rollBack(inode, "home/bob"))
+	require.FileExists(t, dest+"/new")
+	require.FileExists(t, dest+"/home/bob/new")
+	require.NoError(t, rollBack(inode, "home/ana"))
+	require.Equal(t, map[string]string{"home": "/", "home/ana": "/", "home/ana/f": ""}, contents(t, dest))
 }
 
 func TestDeleteWorksInAHiddenTopThatIsChosenByName(t *testing.T) {

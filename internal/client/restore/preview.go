@@ -50,7 +50,7 @@ func (j *job) preview(path string) (err error) {
 		return err
 	})
 	if err == nil && j.Delete && j.merging {
-		err = (&pruner{j}).run()
+		err = (&pruner{job: j}).run()
 	}
 	if err == nil && j.readOnly != nil {
 		err = j.miss("", fmt.Errorf("nothing would change, since the destination may not be written to: %v", j.readOnly))

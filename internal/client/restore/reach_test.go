@@ -99,8 +99,9 @@ func TestDeleteSparesATopThatAMountHidFromTheBackup(t *testing.T) {
 	write(t, dest, map[string]string{"ana/thesis": ""})
 	mode := statOf(t, dest).Mode
 	told, err := g.rollBack(t, g.saveUnder(mask), dest, client.RestoreOptions{Delete: true})
-	require.NoError(t, err)
-	require.Equal(t, []string{"spare "}, told)
+	require.ErrorContains(t, err, "may have hidden this")
+	require.Equal(t, []string{"miss ana", "spare ana"}, told)
+	require.FileExists(t, dest+"/ana/thesis")
 	require.Equal(t, mode, statOf(t, dest).Mode)
 }
 

@@ -120,7 +120,7 @@ var (
 	LacksAttributes = time.Unix(0, 0)
 	// Unproved is that of a file which may have changed while its stamps did not.
 	Unproved = time.Unix(0, 1)
-	// MountPoint is that of a folder at which the walk entered a mount, and of an empty mount over a named folder or a file.
+	// MountPoint is that of a folder at which the walk entered a mount, and of a mount without files over a named folder or a file.
 	MountPoint = time.Unix(0, 2)
 )
 
