@@ -24,11 +24,14 @@ type target struct {
 
 // setMetadata gives t what e says, in the one order that works: a new owner clears
 // the set-ID bits and capabilities, and a mode or an ACL can forbid the rest.
-// What the destination refuses is counted; only a full one is an error.
+// What the destination refuses is counted; only a full one is an error, and owners that cannot be told.
 func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	mode := e.Mode
 	xattrs, inACLs := j.owners.xattrs(e)
 	owner, group := j.owners.of(e)
+	if err := j.owners.failed(); err != nil {
+		return err
+	}
 	if owner.stranger && e.Kind != tree.Dir {
 		mode &^= setUserID
 	}

@@ -1,12 +1,14 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
 	"os/user"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -35,30 +37,54 @@ type owners struct {
 	known       sync.Map // of account to local
 	// named returns the names that the backup's record, or else the restored entries, give to numbers. An ACL has only numbers.
 	named func() map[account]string
+	// unread says why one of those two could not tell. No answer holds from then on.
+	unread atomic.Pointer[error]
 }
 
+var errOwnersUnknown = errors.New("cannot tell who is to own the files")
+
 func newOwners(s *snapshot.Snapshot, selection snapshot.Selection, numeric bool) *owners {
-	return &owners{
-		numeric:     numeric,
-		ownAccounts: sync.OnceValue(func() bool { return s.HasAccounts(selection) }),
-		named: sync.OnceValue(func() map[account]string {
-			names := map[account]string{}
-			for _, a := range s.Manifest.GetCoverage().GetAclAccounts() {
-				names[account{group: a.Group, id: a.Id}] = string(a.Name)
-			}
-			for e, err := range s.Entries(selection, true) {
-				if err != nil { // the stager meets it again
-					continue
+	o := &owners{numeric: numeric}
+	o.ownAccounts = sync.OnceValue(func() bool {
+		has, err := s.HasAccounts(selection)
+		o.fail(err)
+		return has
+	})
+	o.named = sync.OnceValue(func() map[account]string {
+		names := map[account]string{}
+		for _, a := range s.Manifest.GetCoverage().GetAclAccounts() {
+			names[account{group: a.Group, id: a.Id}] = string(a.Name)
+		}
+		for e, err := range s.Entries(selection, true) {
+			if err != nil {
+				if !errors.Is(err, snapshot.ErrGap) { // the stager meets that again
+					o.fail(err)
 				}
-				for _, a := range []account{{false, e.UID, e.User}, {true, e.GID, e.Group}} {
-					if number := (account{group: a.group, id: a.id}); names[number] == "" {
-						names[number] = strings.Clone(a.name)
-					}
+				continue
+			}
+			for _, a := range []account{{false, e.UID, e.User}, {true, e.GID, e.Group}} {
+				if number := (account{group: a.group, id: a.id}); names[number] == "" {
+					names[number] = strings.Clone(a.name)
 				}
 			}
-			return names
-		}),
+		}
+		return names
+	})
+	return o
+}
+
+func (o *owners) fail(err error) {
+	if err != nil {
+		o.unread.CompareAndSwap(nil, new(fmt.Errorf("%w: %w", errOwnersUnknown, err)))
 	}
+}
+
+// failed returns a reason to stop the restore, if the answers so far may be wrong.
+func (o *owners) failed() error {
+	if err := o.unread.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (o *owners) of(e *tree.Entry) (owner, group local) {

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/fetch"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -73,9 +75,19 @@ func withoutACLCopies(e *tree.Entry) *tree.Entry {
 }
 
 // HasAccounts reports whether a selection has the backup's list of accounts, as that of a whole system does.
-func (s *Snapshot) HasAccounts(selection Selection) bool {
-	accounts, err := s.Select("/etc/passwd")
-	return err == nil && selection.Contains(accounts[0])
+// One that is lost for good does not come back. Any other failure to find it is an error.
+func (s *Snapshot) HasAccounts(selection Selection) (bool, error) {
+	reader := s.reader()
+	accounts, err := s.locate(reader, "/etc/passwd")
+	if err == nil && !selection.Contains(accounts) {
+		return false, nil
+	} else if err == nil {
+		_, err = reader.Lookup(accounts)
+	}
+	if kind := vault.KindOf(fetch.Verdict(err)); err != nil && kind != vault.NotFound && kind != vault.Damaged {
+		return false, fmt.Errorf("look for the backup's list of accounts: %w", fetch.Verdict(err))
+	}
+	return err == nil, nil
 }
 
 // Contains reports whether a path is selected.

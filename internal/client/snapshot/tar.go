@@ -48,14 +48,18 @@ var tarFailure = fmt.Appendf(nil, "%-1024s", "The restore failed, so this archiv
 // WriteTar writes the selection, and the folders that lead to it, as a POSIX (pax) archive. The archive gets its end
 // marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
-	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress, accounts: s.aclNames(selection)}
+	accounts, err := s.aclNames(selection)
+	if err != nil {
+		return s.Finish(err)
+	}
+	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress, accounts: accounts}
 	file, isFile := out.(*os.File)
 	if isFile {
 		w.piped, w.start = waitsForReader(file), startIn(file)
 	}
 	w.archive = tar.NewWriter(&w.pending)
 	buffer := make([]byte, tarBufferBytes)
-	err := s.Stream(s.withHardLinks(s.Entries(selection, true)), func(e *tree.Entry, content io.Reader) error {
+	err = s.Stream(s.withHardLinks(s.Entries(selection, true)), func(e *tree.Entry, content io.Reader) error {
 		// The top would give its metadata to the folder in which the archive is unpacked.
 		if chosen := selection.Contains(e.Path); e.Path == "" && (e.Implied || !chosen) || e.Implied && !chosen {
 			return nil
@@ -255,14 +259,20 @@ func tarName(e *tree.Entry) string {
 }
 
 // aclNames returns the names of the accounts in ACLs. There are none if the list of accounts comes back too: the numbers then hold.
-func (s *Snapshot) aclNames(selection Selection) func(group bool, id uint32) string {
+func (s *Snapshot) aclNames(selection Selection) (func(group bool, id uint32) string, error) {
 	names := map[bool]map[uint32]string{false: {}, true: {}}
-	if accounts := s.Manifest.GetCoverage().GetAclAccounts(); len(accounts) > 0 && !s.HasAccounts(selection) {
-		for _, a := range accounts {
-			names[a.Group][a.Id] = string(a.Name)
+	accounts := s.Manifest.GetCoverage().GetAclAccounts()
+	if len(accounts) > 0 {
+		if own, err := s.HasAccounts(selection); err != nil {
+			return nil, err
+		} else if own {
+			accounts = nil
 		}
 	}
-	return func(group bool, id uint32) string { return names[group][id] }
+	for _, a := range accounts {
+		names[a.Group][a.Id] = string(a.Name)
+	}
+	return func(group bool, id uint32) string { return names[group][id] }, nil
 }
 
 func tarHeader(e *tree.Entry, accounts func(group bool, id uint32) string) *tar.Header {

@@ -1,0 +1,61 @@
+//go:build linux
+
+package restore_test
+
+import (
+	"bytes"
+	"fmt"
+	"os/user"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+func TestAFailedReadIsNotTakenForABackupWithoutAccounts(t *testing.T) {
+	root, err := user.LookupId("0")
+	require.NoError(t, err)
+	g := newGateways(t)
+	g.madeOf("").AclAccounts = []*api.Account{{Id: 77, Name: []byte("ana")}}
+	record := g.file("a", nil)
+	record.User, record.UID = root.Username, 54321
+	record.Xattrs = []tree.Xattr{{Name: tree.AccessACL, Value: "\x02\x00\x00\x00\x02\x00\x06\x00\x4d\x00\x00\x00"}}
+	entries := []tree.Entry{record, folder("etc", 0o755), g.file("etc/passwd", nil)}
+	for i := range 40 { // these put the list of accounts in another part of the tree
+		link := folder(fmt.Sprint("b", i), 0o777)
+		link.Kind, link.Target = tree.Symlink, strings.Repeat(fmt.Sprint(i%10), 4000)
+		entries = append(entries, link)
+	}
+	id := g.save(entries...)
+	// eachRead fails one read after another, until the work needs no more.
+	eachRead := func(work func()) {
+		for nth, reads := int64(1), new(atomic.Int64); nth == 1 || reads.Load() >= nth-1; nth++ {
+			counted, failing := new(atomic.Int64), nth
+			reads = counted
+			g.onCall(func(_ vault.Site, method string) error {
+				if method == api.Read.Name && counted.Add(1) == failing {
+					return vault.Errorf(vault.Failed, "a passing fault")
+				}
+				return nil
+			})
+			work()
+		}
+	}
+	eachRead(func() {
+		if result, err := g.client("").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{}); err == nil {
+			require.Zero(t, result.Renumbered.Count)
+		}
+	})
+	eachRead(func() {
+		var out bytes.Buffer
+		if g.client("").WriteTar(t.Context(), &out, id, client.ReadOptions{}, nil) == nil {
+			require.Equal(t, "user:77:rw-\n", headersOf(t, &out)["./a"].PAXRecords["SCHILY.acl.access"])
+		}
+	})
+}
