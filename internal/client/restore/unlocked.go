@@ -77,6 +77,16 @@ func (h handle) unlock(name string, found status) (handle, error) {
 	return h.enter(name, found)
 }
 
+// whileUnlocked does some work in an open folder, whatever its mode.
+func whileUnlocked(folder handle, work func() error) error {
+	if found, err := folder.stat("."); err == nil && found.locked() {
+		folder.trail.writeSlip(found, nil)
+		_ = target{in: folder, name: ".", self: folder}.chmod(found.mode | ownerAll) // the work reports a failure
+		defer folder.relock(found)
+	}
+	return work()
+}
+
 func (d *destination) isSlip(name string) bool { return strings.HasPrefix(name, d.prefix+slipMark) }
 
 // startSlips locks what an earlier try has left unlocked. The destination itself stays unlocked to the end.
