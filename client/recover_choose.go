@@ -137,6 +137,8 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 	record, known := journal.Own(t.key)
 	if choice, made := journal.Own(t.step.ChoiceKey(t.Source)); made && !known { // the step has been mended
 		record, known = recovery.Record{Backup: choice.Backup, Stage: recovery.Chosen}, true
+	} else if known && !made { // as in a journal of 0.4.0
+		journal.Note(t.step.ChoiceKey(t.Source), recovery.Record{Backup: record.Backup, Stage: recovery.Chosen})
 	}
 	if t.earlier = record.Stage; !known {
 		if t.Backup, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: t.step.At}); err == nil {

@@ -10,6 +10,6 @@ Fixed. A step's own record goes first, and no recovery writes its choice into an
 
 **Fix.** The choice serves only a step that has no record.
 
-**Test.** `TestRecoveriesThatRestBesideOthersForgetNothing`. It fails without the fix, and the tester's first script passes with it. In the second the plan now ends with exit 0. A further run there is refused, since the part that failed still [remembers the source](bug-C114-refusal-was-forgotten.md).
+**Test.** `TestRecoveriesThatRestBesideOthersForgetNothing`. It fails without the fix, and the tester's scripts pass with it. One of them ran the plan once too often, which [C114](bug-C114-refusal-was-forgotten.md)'s fix refuses, and its author corrected it.
 
 **Cost.** None.

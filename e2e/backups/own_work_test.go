@@ -28,7 +28,7 @@ func TestABackupOfAnUnfinishedRestoreDoesNotTakeItsPlace(t *testing.T) {
 	})
 	require.NoError(t, restoring.Process.Kill())
 	require.Error(t, restoring.Wait())
-	for _, saved := range [][]string{{home}, {home, "--exclude", ".lock*"}, {filepath.Join(home, ".profile")}} {
+	for _, saved := range [][]string{{home}, {home, "--exclude", ".lock*"}, {filepath.Join(home, ".profile")}, {filepath.Join(home, ".profile"), lost}} {
 		c.OK(append([]string{"backup", "--source", "laptop"}, saved...)...)
 		require.Contains(t, c.Fails(1, "restore", "latest", home, "--source", "laptop", "--overwrite"), "name "+good.ID+" to resume", saved)
 	}

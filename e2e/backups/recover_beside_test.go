@@ -3,13 +3,16 @@
 package backups
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/client/recovery"
 )
 
 func TestRecoveriesThatRestBesideOthersForgetNothing(t *testing.T) {
@@ -52,6 +55,35 @@ func TestRecoveriesThatRestBesideOthersForgetNothing(t *testing.T) {
 		e2e.WriteFile(t, out+"/web/orders", nil)
 		require.Contains(t, run("all", mended), "restored earlier")
 		require.FileExists(t, out+"/web/orders")
+	})
+
+	t.Run("a journal of 0.4.0 keeps its choice, and is told", func(t *testing.T) {
+		live, out, _ := begin(t, "old")
+		direct, journals := must(client.Open(c.Config, client.Options{Cache: client.NoCache{}})), t.TempDir()
+		defer direct.Close()
+		good := must(direct.Newest(t.Context(), client.NewestOptions{Source: "old"})).ID
+		steps := []client.RecoveryStep{{Sources: []string{"old"}, To: out + "/mended"}, {Sources: []string{"old"}, To: out + "/told", Delete: true}}
+		for i := range steps {
+			journal := recovery.OpenJournal(fmt.Sprint(journals, "/", i))
+			journal.Note(steps[i].Key("old"), recovery.Record{Backup: good, Stage: recovery.Chosen})
+			require.NoError(t, journal.Close(false))
+		}
+		run := func(step int, journal string) error {
+			_, err := direct.Recover(t.Context(), &client.RecoveryPlan{Steps: steps[step : step+1]}, client.RecoverOptions{Journal: journals + "/" + journal, OtherJournals: journals})
+			return err
+		}
+		require.NoError(t, run(1, "part"))
+		e2e.WriteFile(t, out+"/told/orders", nil)
+		require.NoError(t, run(1, "1"))
+		require.FileExists(t, out+"/told/orders")
+
+		e2e.WriteFile(t, out+"/mended/other", nil)
+		require.ErrorContains(t, run(0, "0"), "holds other files")
+		e2e.WriteFile(t, live+"/home/file", []byte("damaged"))
+		c.Backup(live, "old")
+		steps[0].Delete = true
+		require.NoError(t, run(0, "0"))
+		require.Equal(t, "good", string(must(os.ReadFile(out+"/mended/home/file"))))
 	})
 
 	t.Run("a refusal outlasts the recovery that it was learnt from", func(t *testing.T) {

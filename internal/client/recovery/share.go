@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -100,8 +101,9 @@ func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) 
 	}
 	j.eachOther(func(path string, lines []byte) error {
 		at := bytes.LastIndex(lines, []byte("\n"+journalVersion+" "+place))
-		samePlan := j.plan != "" && bytes.Contains(lines, []byte(j.plan)) // it may have been mended since
-		if at < 0 && !samePlan || at >= 0 && bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
+		has := func(key string) bool { return key != "" && bytes.Contains(lines, []byte(key)) }
+		// The same plan may have been mended since. A journal of 0.4.0 has only a step's Key.
+		if at < 0 && !has(j.plan) && !slices.ContainsFunc(keys, has) || at >= 0 && bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
 			return nil
 		}
 		return tell(path, r, keys...)
