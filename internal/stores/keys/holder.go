@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
@@ -165,7 +166,7 @@ func (s *Service) serveWrap(ctx context.Context, _ *vault.Identity, request *Blo
 	return &WrapReply{Wraps: wraps}, err
 }
 
-// serveReveal hands one live backup's key to a twin that has lost its own shards.
+// serveReveal hands the key of a live backup, or of a redacted copy that the twin has filed first, to a twin that has lost its own shards.
 func (s *Service) serveReveal(ctx context.Context, _ *vault.Identity, request *Blob) (*Blob, error) {
 	id, err := vault.ID16[vault.BackupID](request.Items)
 	if err != nil {
@@ -174,10 +175,14 @@ func (s *Service) serveReveal(ctx context.Context, _ *vault.Identity, request *B
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	b := s.backup(id)
-	if b == nil {
+	var filed, unfiled *catalog.Backup
+	s.Log.View(func(state rsm.Reader) { filed, unfiled = catalog.GetBackup(state, id), catalog.UnfiledCopy(state, id) })
+	if filed == nil && unfiled == nil {
 		return nil, catalog.NoSuchBackup(id)
 	}
-	key, err := s.StartRead(b).here(ctx)
+	key, err := s.StartRead(cmp.Or(filed, unfiled)).here(ctx)
+	if err != nil && filed == nil { // a copy whose key counted as lost would still take its original's place
+		return nil, vault.Errorf(vault.Unavailable, "%v", err.Error())
+	}
 	return &Blob{Items: key[:]}, err
 }

@@ -162,6 +162,19 @@ func TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt(t *testing.T) {
 	})
 }
 
+func TestR6_ATwinThatHasFiledACopyAndLostItsKeyGetsItFromTheHome(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		atTwin, kept := redactAcrossACut(s, afterTheDecision, -1, func() {
+			s.Halt(s.Site(1))
+			for _, m := range s.Site(1)[:5] {
+				require.NoError(t, m.Disk.Remove("/data/keys/slots"))
+			}
+			s.Boot(s.Site(1))
+		})
+		require.Equal(t, atTwin, kept)
+	})
+}
+
 // The home is lost as soon as the emptied twin has given the original up for the copy.
 func TestR6_ATwinHasAllOfACopyThatIsSentAgainBeforeItDecides(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
