@@ -15,3 +15,7 @@ The test cuts the home's log at every length, with every length of the copied tr
 ## One entry for a search
 `find` opened every backup, and each opening was a `restore` entry. A flag on the opening would have let any restore pass as a search. The servers now match the names themselves and return no content,
 which is also what a compliance officer may have. The first reply carries a sealed ticket, which spares the other cells an entry of their own.
+
+## One change, two entries
+A site's disks had four locks that its twin's copy of the trail lacked. They were moved to the trail's end, the same disks were put back again, and the trail then had each lock twice, with its first date.
+Each set was followed by its `trail-moved`. We left that: no entry is lost or untrue, and `audit verify --since` needs every moved entry to chain them again ([A29](bug-A29-moved-entries-fail-since.md)).
