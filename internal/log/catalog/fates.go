@@ -68,6 +68,9 @@ func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Bac
 		b := GetBackup(r, id)
 		fact := b.facts(r)
 		fact.Counted = Since(r, now, b.Made)
+		if b.Unconfirmed && GetIntent(r, id).GetCopy() != nil { // it or its copy will stay, so it keeps its place in its period
+			fact.Unsound = b.Damaged || b.Original(r) != nil
+		}
 		backups, facts = append(backups, b), append(facts, fact)
 	}
 	return backups, facts
@@ -80,7 +83,7 @@ func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (o
 		if fate.Expire && !o.Spared {
 			o.Age = NewPeriod(b.Created, &api.Span{Nanos: int64(fate.Age)})
 		}
-		if o.Lock != nil || o.Age != nil || o.Spared {
+		if !b.Unconfirmed && (o.Lock != nil || o.Age != nil || o.Spared) {
 			orders = append(orders, o)
 		}
 	}
