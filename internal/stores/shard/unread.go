@@ -90,7 +90,17 @@ type failure struct {
 	// bad is where the last one was, and over says that the run has ended with a good read there.
 	bad  int64
 	over bool
+	// earlier is a sector that failed before bad did, and has at every probe since. Its time goes on whatever that one does.
+	earlier badPlace
 }
+
+// badPlace is where a file has failed, and when that run began. The zero one is none.
+type badPlace struct {
+	at    int64
+	first time.Time
+}
+
+func sameSector(a, b int64) bool { return a/sectorBytes == b/sectorBytes }
 
 func (f failure) mayPass() bool { return f.over || f.last.Sub(f.first) < failurePatience }
 
@@ -113,8 +123,15 @@ func (s *Store) noteFailure(number uint64, read *salvage) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f, now := s.failures[number], time.Now()
-	if f.over || now.Sub(f.last) > failurePatience || !mayRot(read.failed) {
+	switch {
+	case now.Sub(f.last) > failurePatience || !mayRot(read.failed):
+		f.first, f.earlier = now, badPlace{}
+	case !f.earlier.first.IsZero() && sameSector(read.bad, f.earlier.at):
+		f.first, f.earlier = f.earlier.first, badPlace{}
+	case f.over:
 		f.first = now
+	case f.earlier.first.IsZero() && !sameSector(read.bad, f.bad):
+		f.earlier = badPlace{f.bad, f.first}
 	}
 	f.last, f.total = now, !read.gave && !exhausted(read.failed)
 	f.bad, f.over = read.bad, false
@@ -131,18 +148,36 @@ func (s *Store) probe() {
 	for more := true; more && pace.Sleep(s.life, probeEvery); {
 		s.mu.Lock()
 		runs := maps.Clone(s.failures)
-		maps.DeleteFunc(runs, func(_ uint64, f failure) bool { return f.over || time.Since(f.last) > failurePatience })
+		maps.DeleteFunc(runs, func(_ uint64, f failure) bool {
+			return f.over && f.earlier.first.IsZero() || time.Since(f.last) > failurePatience
+		})
 		more = len(runs) > 0
 		s.probing = more
 		s.mu.Unlock()
-		for number := range runs {
+		for number, f := range runs {
 			if file, err := s.FS.Open(s.path(number)); err == nil {
-				read := s.salvageOf(number, file)
-				_, _ = read.ReadAt(make([]byte, sectorBytes-read.bad%sectorBytes), read.bad) // read has noted any failure
+				s.noteRecovery(number, probeAt(file, s.failureOf(number).bad))
+				if !f.earlier.first.IsZero() && probeAt(file, f.earlier.at).failed == nil {
+					s.forgetEarlier(number)
+				}
 				closeQuietly(file)
-				s.noteRecovery(number, read)
 			}
 		}
+	}
+}
+
+func probeAt(file io.ReaderAt, at int64) *salvage {
+	read := &salvage{file: file, bad: at}
+	_, _ = read.ReadAt(make([]byte, sectorBytes-at%sectorBytes), at) // read has noted any failure
+	return read
+}
+
+func (s *Store) forgetEarlier(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f, known := s.failures[number]; known {
+		f.earlier = badPlace{}
+		s.failures[number] = f
 	}
 }
 

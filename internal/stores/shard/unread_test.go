@@ -383,3 +383,42 @@ func TestAWorseErrorDuringARetryHidesNoShard(t *testing.T) {
 		require.Equal(t, raw, read(t, s, key, everySlot))
 	})
 }
+
+func TestAFlakySectorDoesNotPutOffTheRotOfABadOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bad := &badSector{FS: vfs.NewMem()}
+		flaky := &badSector{FS: bad}
+		bad.at.Store(-1)
+		flaky.at.Store(-1)
+		s := open(t, flaky, testDir)
+		key, _ := mustPut(t, s, 0, 9*sectorBytes)
+		bad.at.Store(2 * sectorBytes)
+		for try := range 6 {
+			flaky.at.Store([]int64{-1, 6 * sectorBytes}[try%2])
+			_, err := s.NewReader().Read(key, everySlot, false)
+			require.ErrorIs(t, err, errUnread)
+			flaky.at.Store(-1)
+			time.Sleep(failurePatience / 6)
+		}
+		_, err := s.NewReader().Read(key, everySlot, false)
+		require.NoError(t, err)
+	})
+}
+
+func TestPassingErrorsThatTakeTurnsDoNotAddUpToRot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &badSector{FS: vfs.NewMem()}
+		disk.at.Store(-1)
+		s := open(t, disk, testDir)
+		key, _ := mustPut(t, s, 0, 9*sectorBytes)
+		for range 4 {
+			for _, at := range []int64{2 * sectorBytes, 6 * sectorBytes} {
+				disk.at.Store(at)
+				_, err := s.NewReader().Read(key, everySlot, false)
+				require.ErrorIs(t, err, errUnread)
+			}
+			disk.at.Store(-1)
+			time.Sleep(failurePatience * 2 / 3)
+		}
+	})
+}
