@@ -45,6 +45,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} cannot reach its twin, so backups are refused.'}
+      - alert: LockvaultCellsCutApart
+        expr: max by (site, cell) (lockvault_cell_neighbours_unreachable) > 0 unless min by (site, cell) (lockvault_node_unused) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} cannot reach some cells of its site, so backups may be refused. Run lockvault status.'}
       - alert: LockvaultDataDegraded
         expr: max by (site, cell) (lockvault_cell_degraded_packs + lockvault_cell_degraded_keys) > 0
         for: 1h

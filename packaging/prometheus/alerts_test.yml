@@ -19,6 +19,7 @@ tests:
       - {series: lockvault_node_free_bytes, values: 16+0x70}
       - {series: lockvault_node_disk_bytes, values: 84+0x70}
       - {series: lockvault_cell_twin_reachable, values: 1+0x70}
+      - {series: lockvault_cell_neighbours_unreachable, values: 0+0x70}
       - {series: lockvault_cell_degraded_packs, values: 0+0x70}
       - {series: lockvault_cell_degraded_keys, values: 0+0x70}
       - {series: lockvault_cell_worst_missing_shards, values: 0+0x70}
@@ -50,6 +51,7 @@ tests:
       - {series: lockvault_node_free_bytes, values: 14+0x70}
       - {series: lockvault_node_disk_bytes, values: 86+0x70}
       - {series: lockvault_cell_twin_reachable, values: 0+0x70}
+      - {series: lockvault_cell_neighbours_unreachable, values: 1+0x70}
       - {series: 'lockvault_cell_degraded_packs{node="a"}', values: 0+0x35 stale}
       - {series: 'lockvault_cell_degraded_keys{node="a"}', values: 1+0x35 stale}
       - {series: 'lockvault_cell_degraded_packs{node="b"}', values: _x36 1+0x35}
@@ -81,6 +83,7 @@ tests:
           - {labels: '{alertname="LockvaultTooFewNodes"}', value: 1}
           - {labels: '{alertname="LockvaultCellWithoutLeader"}', value: 1}
           - {labels: '{alertname="LockvaultOtherSiteUnreachable"}', value: 1}
+          - {labels: '{alertname="LockvaultCellsCutApart"}', value: 1}
           - {labels: '{alertname="LockvaultDataDegraded"}', value: 1}
           - {labels: '{alertname="LockvaultNoRedundancyLeft"}', value: 1}
           - {labels: '{alertname="LockvaultDataLost"}', value: 1}

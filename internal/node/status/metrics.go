@@ -27,6 +27,7 @@ const (
 type Measured interface {
 	Node(context.Context, *api.StatusRequest) *api.NodeReport
 	TwinAnswers(context.Context) bool
+	CellsUnreached(context.Context) int
 }
 
 // Metrics serves one node's report to Prometheus, at /metrics. It does nothing between
@@ -65,7 +66,10 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	s.cells(c.peers.Map(), c.peers.Self())
 	if report.Cell != nil {
 		s.cell(report.Cell, c.peers.Map().Settings)
+		unreached := make(chan int, 1)
+		go func() { unreached <- c.node.CellsUnreached(ctx) }() // a silent twin must not use up their time
 		s.gauge("cell_twin_reachable", "Whether the cell's twin at the other site answers.", truth(c.node.TwinAnswers(ctx)))
+		s.gauge("cell_neighbours_unreachable", "How many of the next cells of its site do not answer it.", float64(<-unreached))
 	}
 }
 

@@ -68,3 +68,16 @@ func (s *Service) serveReach(ctx context.Context, _ *vault.Identity, request *ap
 	}
 	return reply, nil
 }
+
+// CellsUnreached counts the site's cells in use that do not answer this node. It tries only those that follow its own.
+func (s *Service) CellsUnreached(ctx context.Context) int {
+	cells, own := s.config.Peers.Map().Cells, int(s.config.Peers.Self().Cell)
+	request := new(api.Reach)
+	for step := 1; step < len(cells) && len(request.Cells) < maxReached; step++ {
+		if id := (own + step) % len(cells); cells[id].TakesPacks() {
+			request.Cells = append(request.Cells, uint32(id))
+		}
+	}
+	reply, _ := s.serveReach(ctx, nil, request) // it never fails
+	return len(reply.Cells)
+}
