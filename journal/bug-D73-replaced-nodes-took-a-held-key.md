@@ -12,4 +12,4 @@ Fixed. A running node stays while it has a shard of such a key, and `status` say
 
 **Test.** `TestR13_ANodeDoesNotLeaveWithAKeyThatIsHeldBack` fails without the fix, and the tester's script passes with it.
 
-**Cost.** The removal ends only after `reinstate`, or once the lock has passed. A node that is stopped is dismissed all the same.
+**Cost.** The removal ends only after `reinstate`. A node that was stopped was dismissed all the same, which is [D76](bug-D76-restart-took-a-held-key.md).

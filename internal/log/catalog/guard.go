@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"bytes"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -38,6 +40,29 @@ func HeldBack(r rsm.Reader) iter.Seq[vault.BackupID] {
 			}
 		}
 	}
+}
+
+const heldBackAction = "held-back"
+
+// HeldBackEvent returns the audit entry by which a site tells that it holds a backup back.
+func HeldBackEvent(b *Backup) *Event {
+	return &Event{Action: heldBackAction, By: "guard", Backup: b.Id, Source: b.Source, Detail: fmt.Sprint("removal ", b.Reinstated+1)}
+}
+
+// HeldBackAt returns the IDs that the twin's trail says it holds back, and that this site has not taken up again. It reads all of that trail.
+func HeldBackAt(r rsm.Reader, twin vault.Site) (ids [][]byte) {
+	for entry := range Trail(r, twin, 0) {
+		if !bytes.Contains(entry, []byte(heldBackAction)) {
+			continue
+		}
+		if event := decode[Event](slices.Clone(entry)); event.Action == heldBackAction && len(event.Backup) == idSize {
+			own := storedBackup(r, vault.BackupID(event.Backup))
+			if own.GetGone() != nil && own.Gone.HeldBack == nil && event.Detail == HeldBackEvent(own).Detail {
+				ids = append(ids, event.Backup)
+			}
+		}
+	}
+	return ids
 }
 
 // ToReinstate returns the command that makes a backup which this site has held back live again. The twin must then adopt it.

@@ -96,6 +96,9 @@ func (s *Service) mayBeLastCopy(ctx context.Context, cell vault.CellID, request 
 	}
 	began := time.Now()
 	err := s.Rebuild.MayBeLastCopy(ctx, cell)
+	if err == nil {
+		err = s.twinHoldsNothingBack(ctx, cell)
+	}
 	if time.Since(began) > longCheck && ctx.Err() == nil {
 		s.verdicts.Store(cell, verdict{request, time.Now(), err})
 	}

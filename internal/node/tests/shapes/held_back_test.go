@@ -1,0 +1,89 @@
+//go:build unix
+
+package shapes_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func awaitProblem(s *nodetest.Steered, text string) {
+	admin := s.Client("")
+	s.Await(text, func() bool {
+		status, err := admin.Status(s.T.Context())
+		return err == nil && strings.Contains(strings.Join(status.Problems, "\n"), text)
+	})
+}
+
+// heldBackAtWest returns a backup that both sites erased on images from before its lock, after which west got its own disks again.
+func heldBackAtWest(s *nodetest.Steered) client.BackupID {
+	ctx, west, admin, id := s.T.Context(), s.Site(1), s.Client(""), s.Save("east", "records")
+	before := s.CopyDisks(s.Machines)
+	_, err := admin.Lock(ctx, id, client.Span{Years: 7})
+	require.NoError(s.T, err)
+	locked := s.CopyDisks(west)
+	s.PutBack(s.Machines, before)
+	s.Boot(s.Machines)
+	s.Healthy()
+	_, err = admin.Erase(ctx, id)
+	require.NoError(s.T, err)
+	s.PutBack(west, locked)
+	s.Boot(west)
+	awaitProblem(s, "see lockvault reinstate")
+	return id
+}
+
+func TestR13_ASiteIsNotReplacedWhileItHoldsABackupBack(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, east, west, id := t.Context(), s.Site(0), s.Site(1), heldBackAtWest(s)
+		time.Sleep(time.Minute) // for west to say so in its trail, and east to copy that
+		s.Halt(s.Machines)
+		s.BootAndSettle(east)
+		for _, wholeSite := range []bool{true, false} {
+			_, err := s.Client("east").Reshape(ctx, withNodes(s, &client.Reshaping{Lost: true, WholeSite: wholeSite}, 1, 0, config.MinCellNodes))
+			require.ErrorContains(t, err, "has the key of backup "+id.String())
+		}
+
+		s.BootAndSettle(west)
+		require.NoError(t, s.Client("").Reinstate(ctx, id, "images"))
+		s.Healthy()
+		s.Halt(west)
+		time.Sleep(nodetest.SettleTime)
+		reshape(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes))
+		require.NoError(t, s.ReadAt("east", id))
+	})
+}
+
+func TestR13_StoppedNodesDoNotLeaveWithAKeyThatIsHeldBack(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		west, id := slices.Clone(s.Site(1)), heldBackAtWest(s)
+		for i := range west[:5] {
+			s.Halt(west[i : i+1])
+			s.BootAndSettle(reshape(s, withNodes(s, &client.Reshaping{Drain: []uint32{uint32(west[i].Config.ID)}}, 1, 0, 1)))
+			time.Sleep(time.Minute)
+		}
+		awaitProblem(s, "once the backups that are held back have been reinstated")
+		status, err := s.Client("").Status(t.Context())
+		require.NoError(t, err)
+		var kept []*nodetest.Machine
+		for _, m := range west[:5] {
+			if slices.Contains(status.Sites[1].NodesDown, m.Config.Self().Name) {
+				kept = append(kept, m)
+			}
+		}
+		s.BootAndSettle(kept)
+		require.NoError(t, s.Client("").Reinstate(t.Context(), id, "images"))
+		s.Healthy()
+		require.NoError(t, s.ReadAt("east", id))
+	})
+}
