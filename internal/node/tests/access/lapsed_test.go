@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 	"github.com/lockvault/lockvault/internal/tools/report"
 )
@@ -40,5 +41,27 @@ func TestASourceIsStillMissedOnceItsLastBackupHasExpired(t *testing.T) {
 		_, err = s.Client("").Revoke(ctx, "db")
 		require.NoError(t, err)
 		require.Empty(t, missed("", 3*time.Second), "it is retired")
+	})
+}
+
+func TestKnownBug_T43_ASourceWhoseOlderBackupsHaveExpiredPassesForNew(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin := t.Context(), s.Client("east")
+		from := time.Now().UTC().Add(2 * time.Minute).Truncate(time.Minute)
+		var window report.Period
+		require.NoError(t, window.Set(from.Format("15:04")+"-"+from.Add(time.Minute).Format("15:04")))
+		_, err := admin.Backup(ctx, nodetest.Text("rows"), client.BackupOptions{Source: "db", Keep: client.Span{Duration: 5 * time.Minute}})
+		require.NoError(t, err)
+		time.Sleep(4 * time.Minute)
+		s.Save("east", "db")
+		missed := func() int {
+			made, err := report.Make(ctx, admin, window, time.UTC)
+			require.NoError(t, err)
+			return len(made.Missed)
+		}
+		require.Equal(t, 1, missed())
+		time.Sleep(time.Minute)
+		s.Await("the first has expired", func() bool { time.Sleep(time.Second); return len(s.ListedAt(0)) == 1 })
+		knowntest.Expect(t, missed() == 1, "a source that had a backup by the window's end is expected in it")
 	})
 }

@@ -12,17 +12,24 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
+// clientOfOneCell returns a client that knows of no second cell.
+func clientOfOneCell(s *nodetest.Steered) *client.Client {
+	cfg, err := s.Secrets.Client(vault.Identity{Name: "early", Roles: vault.AnyUser, Source: vault.AnySource})
+	require.NoError(s.T, err)
+	cfg.Map = cfg.Map.CloneVT()
+	cfg.Map.Cells[1].Joining = true // as it was before release 0.3.0 added the cell
+	early, err := client.New(cfg, client.Options{Cache: client.NoCache{}, Network: &s.Network})
+	require.NoError(s.T, err)
+	return early
+}
+
 func TestR17_ABackupIsComparedWithThoseInTheCellThatItsSourceHadBefore(t *testing.T) {
 	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
-		cfg, err := s.Secrets.Client(vault.Identity{Name: "early", Roles: vault.AnyUser, Source: vault.AnySource})
-		require.NoError(t, err)
-		cfg.Map = cfg.Map.CloneVT()
-		cfg.Map.Cells[1].Joining = true // as it was before release 0.3.0 added the cell
-		early, err := client.New(cfg, client.Options{Cache: client.NoCache{}, Network: &s.Network})
-		require.NoError(t, err)
+		early := clientOfOneCell(s)
 		defer early.Close()
 		moved := 0
 		for i := range 6 {
@@ -69,5 +76,20 @@ func TestAGlobForSourcesIsFollowedOrRefused(t *testing.T) {
 			require.Equal(t, want, client.KindOf(admin.SetQuota(ctx, client.Quota{Sources: pattern, Bytes: 1 << 30})), pattern)
 			time.Sleep(time.Minute) // the change takes effect, and moves the revision
 		}
+	})
+}
+
+func TestKnownBug_T41_AQuotaCountsOnlyOneCellOfASplitSource(t *testing.T) {
+	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+		ctx, early, options := t.Context(), clientOfOneCell(c.Steered), client.BackupOptions{Source: c.Source}
+		defer early.Close()
+		first, err := early.Backup(ctx, nodetest.Noise(1, 300<<10), options)
+		require.NoError(t, err)
+		require.NotEqual(t, first.ID.Cell(), c.Save("", c.Source).Cell())
+		require.NoError(t, c.Admin.SetQuota(ctx, client.Quota{Sources: "*", Bytes: 400 << 10}))
+		if _, err = c.Admin.Backup(ctx, nodetest.Noise(2, 200<<10), options); err != nil {
+			require.ErrorContains(t, err, "over its quota")
+		}
+		knowntest.Expect(t, err != nil, "a backup that would pass its source's quota is refused")
 	})
 }
