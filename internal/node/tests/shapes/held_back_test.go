@@ -18,6 +18,7 @@ import (
 func awaitProblem(s *nodetest.Steered, text string) {
 	admin := s.Client("")
 	s.Await(text, func() bool {
+		time.Sleep(time.Second)
 		status, err := admin.Status(s.T.Context())
 		return err == nil && strings.Contains(strings.Join(status.Problems, "\n"), text)
 	})
