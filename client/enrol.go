@@ -72,11 +72,18 @@ func pendingKey(path string) (ed25519.PrivateKey, error) {
 	return ed25519.NewKeyFromSeed(seed[:]), nil
 }
 
-// RenewIfDue replaces the config at a path, which must be this client's, by one with a
-// new key and certificate once a third of the certificate's life has passed. Until
-// then it only asks for the cluster's map, and keeps the config's list of nodes usable.
-// The command line does this after each command that does its work.
+// RenewIfDue replaces this client's config at a path by one with a new key and
+// certificate once a third of the certificate's life has passed. Until then it only asks
+// for the cluster's map, and keeps the config's list of nodes usable. It leaves a file that has
+// been given another credential. The command line does this after each command that does its work.
 func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed bool, err error) {
+	if renewed, err = c.renewIfDue(ctx, configPath); errors.Is(err, config.ErrReplaced) {
+		return false, nil
+	}
+	return renewed, err
+}
+
+func (c *Client) renewIfDue(ctx context.Context, configPath string) (renewed bool, err error) {
 	id, err := c.config.Identity()
 	if err != nil {
 		return false, err
@@ -85,6 +92,9 @@ func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed boo
 		return false, c.keepShape(configPath)
 	}
 	if configPath, err = filepath.EvalSymlinks(configPath); err != nil {
+		return false, err
+	}
+	if err := c.config.CheckHeldAt(configPath); err != nil { // or a credential that is out of use would live longer
 		return false, err
 	}
 	certified, err := c.certify(ctx, api.RenewCredential, remote.Query, pki.NewKey())

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -35,24 +34,45 @@ func LoadClient(path string) (*Client, error) {
 // Save writes the config. It never replaces a file by one that LoadClient would refuse.
 func (c *Client) Save(path string) error { return c.save(path, nil) }
 
-// Renew is Save over an existing config, whose owner and mode it keeps: a command
-// that root runs must not take the config away from those who use it.
+// ErrReplaced means that a file has been given another credential since it was read.
+var ErrReplaced = errors.New("it holds another credential by now")
+
+// Renew is Save over an existing config of the same credential, whose owner and mode it keeps: a command
+// that root runs must not take the config away from those who use it. It leaves any other, whose key
+// would be lost, and fails with ErrReplaced.
 func (c *Client) Renew(path string) error {
 	old, err := os.Stat(path)
 	if err != nil {
 		return err
 	}
-	return c.save(path, old)
+	return c.save(path, &renewal{old, func() error { return c.CheckHeldAt(path) }})
 }
 
-func (c *Client) save(path string, like fs.FileInfo) error {
+// CheckHeldAt fails with ErrReplaced unless the config at path has this credential, renewed or not.
+func (c *Client) CheckHeldAt(path string) error {
+	mine, err := c.Identity()
+	if err != nil {
+		return err
+	}
+	present, err := LoadClient(path)
+	if err != nil {
+		return err
+	}
+	// By this config's authorities, so that one of another cluster differs too.
+	if theirs, err := c.Trust.Check(present.Credential); err != nil || theirs.Serial != mine.Serial {
+		return ErrReplaced
+	}
+	return nil
+}
+
+func (c *Client) save(path string, over *renewal) error {
 	if err := c.check(); err != nil {
 		return fmt.Errorf("write client config %q: %w", path, err)
 	}
 	return writeJSON(path, struct {
 		header
 		*Client
-	}{header{clientKind, formatVersion}, c}, like)
+	}{header{clientKind, formatVersion}, c}, over)
 }
 
 // ClientTLS returns the settings for dialling nodes.

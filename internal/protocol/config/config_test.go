@@ -58,6 +58,28 @@ func TestConfigsSurviveAPrivateFile(t *testing.T) {
 	}
 }
 
+func TestARenewalNeverReplacesAnotherCredential(t *testing.T) {
+	cluster, _, _ := newConfigs(t)
+	foreign, _, _ := newConfigs(t)
+	issue := func(by *Cluster, serial string) *Client {
+		client, err := by.Client(vault.Identity{Name: "laptop", Serial: serial, Roles: vault.RoleAuditor})
+		require.NoError(t, err)
+		return client
+	}
+	path, _ := saved(t, issue(cluster, "a"))
+	require.NoError(t, issue(cluster, "a").Renew(path))
+	for _, present := range []*Client{issue(cluster, "b"), issue(foreign, "a")} {
+		path, content := saved(t, present)
+		require.ErrorIs(t, issue(cluster, "a").Renew(path), ErrReplaced)
+		kept, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, content, kept)
+		files, err := os.ReadDir(filepath.Dir(path))
+		require.NoError(t, err)
+		require.Len(t, files, 1, "the new key is not left beside it")
+	}
+}
+
 func TestABadConfigGivesOneClearLine(t *testing.T) {
 	_, node, client := newConfigs(t)
 	_, _, foreign := newConfigs(t)

@@ -114,14 +114,33 @@ func ReadUpTo(path string, limit int) (raw []byte, err error) {
 // WriteJSON replaces a file, atomically and durably, by one that only its owner can read.
 func WriteJSON(path string, value any) error { return writeJSON(path, value, nil) }
 
-// writeJSON gives the file the owner and mode of like, if that is not nil.
-func writeJSON(path string, value any, like fs.FileInfo) error {
+// renewal is a write in the place of one certain file.
+type renewal struct {
+	like  fs.FileInfo  // gives the owner and mode
+	check func() error // fails if the file is no longer that one
+}
+
+// checkedDisk checks at the last moment, since the sync before the rename can take long.
+type checkedDisk struct {
+	folder.OS
+	check func() error
+}
+
+func (d checkedDisk) Rename(from, to string) error {
+	if err := d.check(); err != nil {
+		return err
+	}
+	return d.OS.Rename(from, to)
+}
+
+// writeJSON replaces whatever is at path, if over is nil.
+func writeJSON(path string, value any, over *renewal) error {
 	raw, err := json.MarshalIndent(value, "", " ")
 	if err == nil && len(raw) >= maxFileBytes {
 		err = fmt.Errorf("it would be larger than %d MiB, and could not be read back", maxFileBytes>>20)
 	}
 	if err == nil {
-		err = replace(path, append(raw, '\n'), like)
+		err = replace(path, append(raw, '\n'), over)
 	}
 	if err != nil {
 		return fmt.Errorf("write %q: %w", path, err)
@@ -129,17 +148,18 @@ func writeJSON(path string, value any, like fs.FileInfo) error {
 	return nil
 }
 
-func replace(path string, content []byte, like fs.FileInfo) error {
+func replace(path string, content []byte, over *renewal) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	if like != nil {
-		if err := ownLike(file, like); err != nil {
-			return errors.Join(err, file.Close(), os.Remove(file.Name()))
-		}
+	if over == nil {
+		return folder.Replace(folder.OS{}, file, file.Name(), path, content)
 	}
-	return folder.Replace(folder.OS{}, file, file.Name(), path, content)
+	if err := ownLike(file, over.like); err != nil {
+		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	return folder.Replace(checkedDisk{check: over.check}, file, file.Name(), path, content)
 }
 
 // checkMap makes sure that nothing indexes past a map's lists.
