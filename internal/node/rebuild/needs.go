@@ -152,26 +152,54 @@ func (s *Service) checkKept(ctx context.Context, atTwin reachMethod) error {
 }
 
 // finding is what a leader's checkKept has shown.
-type finding struct{ lack error }
+type finding struct {
+	lack error
+	// spareUntil is set if the cell lacks no key either. It is closed once the stage changes, as it does when the cell takes up records.
+	spareUntil <-chan struct{}
+}
+
+// spare reports whether no backup needs what the cell has yet to copy.
+func (f *finding) spare() bool {
+	if f == nil || f.spareUntil == nil {
+		return false
+	}
+	select {
+	case <-f.spareUntil:
+		return false
+	default:
+		return true
+	}
+}
 
 // checkAlone runs on the leader of a cell that serves without its twin. Older disks may have passed its marks,
 // while the backups in the site's other cells need newer packs.
 func (s *Service) checkAlone(ctx context.Context, _ uint64) {
 	defer s.foundAlone.Store(nil)
 	for s.await(ctx, s.needsCheckAlone) {
-		began, rest := time.Now(), backfillPause
+		began, rest, changed := time.Now(), backfillPause, s.changed.Next()
 		if err := s.checkKept(ctx, reachAloneCall); err == nil || vault.KindOf(err) == vault.Damaged {
-			s.foundAlone.Store(&finding{err})
+			found := &finding{lack: err}
+			if err == nil && view(s, established) && len(s.keyless()) == 0 {
+				found.spareUntil = changed
+			}
+			s.foundAlone.Store(found)
 			rest = searchEvery // a catalog may yet take up backups from its own twin
 		}
-		if !pace.Sleep(ctx, max(rest, needsRest*time.Since(began))) {
+		due := time.After(rest)
+		if !pace.Sleep(ctx, max(backfillPause, needsRest*time.Since(began))) {
+			return
+		}
+		select {
+		case <-due:
+		case <-changed:
+		case <-ctx.Done():
 			return
 		}
 	}
 }
 
 func (s *Service) needsCheckAlone(stage Stage) bool {
-	return stage == Stage_READING && len(s.Peers.Map().Cells) > 1
+	return stage == Stage_READING && (len(s.Peers.Map().Cells) > 1 || !view(s, s.complete))
 }
 
 // reportAlone keeps such a cell from passing for whole.

@@ -88,6 +88,7 @@ type Service struct {
 	wasBehind atomic.Bool            // as leader, it found the twin ahead
 	spare     atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
 	progress  atomic.Pointer[string] // what the leader is doing or waiting for
+	closedFor atomic.Pointer[string] // how the leader's last try found the cell behind the marks
 	unadopted atomic.Pointer[string] // what the leader has found that a comparison did not take up
 	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
 	twinCame  pace.Bell              // the twin has called
@@ -162,7 +163,9 @@ func (s *Service) complete(r rsm.Reader) bool {
 // Report follows the cell's own, and takes back what that cannot know.
 func (s *Service) Report(report *api.NodeReport) {
 	stage := s.Stage()
-	if doing := s.progress.Load(); report.Leader && doing != nil && (stage < Stage_SETTLED || !s.Whole()) {
+	if why := s.closedFor.Load(); report.Leader && why != nil && stage == Stage_CLOSED {
+		report.Problems, report.OldDisks = append(report.Problems, *why), true
+	} else if doing := s.progress.Load(); report.Leader && doing != nil && (stage < Stage_SETTLED || !s.Whole()) {
 		report.Problems = append(report.Problems, *doing)
 	} else if report.Leader && s.joined.Load() && (stage < Stage_SETTLED || !view(s, packdir.SiteWhole)) {
 		report.Problems = append(report.Problems, "Its site is catching up with the other.")
@@ -170,7 +173,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	if problem := s.unadopted.Load(); problem != nil {
 		report.Problems = append(report.Problems, *problem)
 	}
-	if report.Cell != nil && !view(s, s.complete) && !s.spare.Load() {
+	if report.Cell != nil && !view(s, s.complete) && !s.spare.Load() && !s.foundAlone.Load().spare() {
 		report.Cell.WorstMissingShards = vault.TotalShards
 	} else if report.Cell != nil && s.needsCheckAlone(stage) {
 		s.reportAlone(report)

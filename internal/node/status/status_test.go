@@ -62,6 +62,7 @@ func TestStatusNamesWhatIsWrong(t *testing.T) {
 	full[18] = true
 	cluster = ask(east)
 	require.Equal(t, health.Degraded, cluster.Verdict, "the other cell takes the packs")
+	require.True(t, cluster.Writable && !cluster.Healthy)
 	require.Len(t, cluster.Problems, 1)
 	require.Contains(t, cluster.Problems[0], "east has 1 full cell")
 	full[0], full[1], full[2] = true, true, true

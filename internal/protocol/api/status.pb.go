@@ -55,7 +55,9 @@ type NodeReport struct {
 	// It has yet to find out which shards it lacks, so its leader may count too few.
 	Surveying bool `protobuf:"varint,120,opt,name=surveying,proto3" json:"surveying,omitempty"`
 	// It can store no shards, or no keys, because writes to their folder fail.
-	Unwritable    bool `protobuf:"varint,170,opt,name=unwritable,proto3" json:"unwritable,omitempty"`
+	Unwritable bool `protobuf:"varint,170,opt,name=unwritable,proto3" json:"unwritable,omitempty"`
+	// It leads a cell that is behind its high-water marks, and has no twin to catch up from.
+	OldDisks      bool `protobuf:"varint,171,opt,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (x *NodeReport) GetSurveying() bool {
 func (x *NodeReport) GetUnwritable() bool {
 	if x != nil {
 		return x.Unwritable
+	}
+	return false
+}
+
+func (x *NodeReport) GetOldDisks() bool {
+	if x != nil {
+		return x.OldDisks
 	}
 	return false
 }
@@ -471,7 +480,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xf1\x05\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x8f\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -504,7 +513,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\tsurveying\x18x \x01(\bR\tsurveying\x12\x1f\n" +
 	"\n" +
 	"unwritable\x18\xaa\x01 \x01(\bR\n" +
-	"unwritable\"\xea\x05\n" +
+	"unwritable\x12\x1c\n" +
+	"\told_disks\x18\xab\x01 \x01(\bR\boldDisks\"\xea\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

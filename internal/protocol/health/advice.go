@@ -143,6 +143,7 @@ func (j *judge) steps() (steps []string) {
 		step(!s.Reachable, `Restore the power and the link of %s, and start its nodes. If it is destroyed, follow "A site is lost" in the runbook.`, s.Name)
 		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)
 	}
+	step(j.oldDisks, `Mount the right disks in the cells that serve nothing. If neither site has them any more, see "lockvault site accept-old --help".`)
 	step(j.lacksLink() || j.cutOff && !j.anySite(func(s Site) bool { return !s.Reachable || len(s.CellsWithoutLeader) > 0 }), "Mend the link between the sites.")
 	for _, name := range j.parted {
 		step(true, "Mend the network between the cells of %s.", name)

@@ -29,6 +29,7 @@ type judge struct {
 	cutOff       bool // some cell does not reach its twin
 	linked       bool // some node reaches the other site
 	unwritable   bool // some node's disk fails its writes
+	oldDisks     bool // some cell is closed until it gets its right disks, its twin or an operator's word
 	erasuresWait bool // some cell with backups has too many nodes down to destroy a key
 	nodeProblems []string
 	parted       []string     // the sites whose cells do not all reach each other
@@ -151,7 +152,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 		return
 	}
 	s.NodesUp++
-	j.unwritable = j.unwritable || r.Unwritable
+	j.unwritable, j.oldDisks = j.unwritable || r.Unwritable, j.oldDisks || r.OldDisks
 	if !r.CaughtUp {
 		s.NodesCatchingUp = append(s.NodesCatchingUp, node.Name)
 	}
