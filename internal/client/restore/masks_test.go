@@ -69,25 +69,83 @@ func TestDeleteWorksInAHiddenTopThatIsChosenByName(t *testing.T) {
 	require.Equal(t, []string{"delete new"}, told)
 }
 
-// modeUnderMask rolls a folder of mode 750 back to a mask that held another mount, and returns its mode.
-func modeUnderMask(t *testing.T, mask tree.Entry) os.FileMode {
-	g, dest := newGateways(t), t.TempDir()
-	g.madeOf("/srv")
-	write(t, dest, map[string]string{"home/ana/thesis": ""})
-	require.NoError(t, os.Chmod(dest+"/home", 0o750))
-	_, err := g.rollBack(t, g.save(asMount(mask), asMount(folder("home/ana", 0o755))), dest, client.RestoreOptions{Delete: true})
-	require.NoError(t, err)
-	info, err := os.Stat(dest + "/home")
+func modeOf(t *testing.T, path string) os.FileMode {
+	info, err := os.Stat(path)
 	require.NoError(t, err)
 	return info.Mode().Perm()
 }
 
-func TestAFolderDoesNotTakeTheModeOfAClosedMask(t *testing.T) {
-	require.Equal(t, os.FileMode(0o750), modeUnderMask(t, folder("home", 0)))
+// modesAfter rolls home and home/ana back from the modes 750 and 700, and returns theirs.
+func modesAfter(t *testing.T, g *gateways, dest string, paths []string, entries ...tree.Entry) [2]os.FileMode {
+	g.madeOf("/srv")
+	write(t, dest, map[string]string{"home/ana/thesis": "", "home/ana/bound/new": "", "home/bob/new": ""})
+	require.NoError(t, os.Chmod(dest+"/home", 0o750))
+	require.NoError(t, os.Chmod(dest+"/home/ana", 0o700))
+	_, err := g.rollBack(t, g.save(entries...), dest, client.RestoreOptions{Delete: true, ReadOptions: client.ReadOptions{Paths: paths}})
+	require.NoError(t, err)
+	return [2]os.FileMode{modeOf(t, dest+"/home"), modeOf(t, dest+"/home/ana")}
 }
 
-func TestKnownBug_C99AFolderTakesTheModeOfAnOpenMask(t *testing.T) {
-	knowntest.Expect(t, modeUnderMask(t, folder("home", 0o755)) == 0o750, "a rollback leaves the mode of a folder that a mount hid")
+var modesLeft, modesRestored = [2]os.FileMode{0o750, 0o700}, [2]os.FileMode{0o755, 0o755}
+
+func TestAFolderDoesNotTakeTheModeOfAClosedMask(t *testing.T) {
+	modes := modesAfter(t, newGateways(t), t.TempDir(), nil, asMount(folder("home", 0)), asMount(folder("home/ana", 0o755)))
+	require.Equal(t, modesLeft, modes)
+}
+
+func TestFoldersTakeTheModesOfAMountOnlyIfItHeldSomethingOfItsOwn(t *testing.T) {
+	g := newGateways(t)
+	home, ana, bound := asMount(folder("home", 0o755)), folder("home/ana", 0o755), asMount(folder("home/ana/bound", 0o755))
+	inBound, own := g.file("home/ana/bound/file", []byte("a")), g.file("home/own", []byte("b"))
+	for name, test := range map[string]struct {
+		want    [2]os.FileMode
+		paths   []string
+		entries []tree.Entry
+	}{
+		"a mount":              {modesLeft, nil, []tree.Entry{home, asMount(ana)}},
+		"the way to a mount":   {modesLeft, nil, []tree.Entry{home, ana, bound, inBound, g.file("later", nil)}},
+		"and a lost+found":     {modesLeft, nil, []tree.Entry{home, ana, bound, folder("home/lost+found", 0o700)}},
+		"but chosen by name":   {modesRestored, []string{"home"}, []tree.Entry{home, ana, bound, inBound}},
+		"and a file":           {modesRestored, nil, []tree.Entry{home, ana, bound, inBound, own}},
+		"an empty folder":      {modesRestored, nil, []tree.Entry{home, ana}},
+		"which a mount trails": {modesRestored, nil, []tree.Entry{home, ana, asMount(folder("home/bob", 0o755))}},
+	} {
+		require.Equal(t, test.want, modesAfter(t, g, t.TempDir(), test.paths, test.entries...), name)
+	}
+}
+
+func TestAVolumeTakesTheModeOfAnEmptyMountOnlyIfItIsThatMount(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	mountSmall(t, dest+"/home")
+	home := asMount(folder("home", 0o755))
+	home.Inode = statOf(t, dest+"/home").Ino + 1
+	require.Equal(t, modesLeft, modesAfter(t, g, dest, nil, home))
+	home.Inode--
+	require.Equal(t, [2]os.FileMode{0o755, 0o700}, modesAfter(t, g, dest, nil, home))
+}
+
+// The backup of such a mask is like that of a real volume, whose mode must come back.
+func TestKnownBug_C99AFolderTakesTheModeOfAMaskWithAFile(t *testing.T) {
+	g := newGateways(t)
+	modes := modesAfter(t, g, t.TempDir(), nil, asMount(folder("home", 0o755)), g.file("home/scratch", []byte("a")))
+	knowntest.Expect(t, modes == modesLeft, "a rollback leaves the mode of a folder that a mount hid")
+}
+
+func TestAnEmptyFileDoesNotTakeTheModeOfAnEmptyFileThatHidIt(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.madeOf("/etc")
+	mask := asMount(g.file("flag", nil))
+	mask.Mode = 0o666
+	id := g.save(mask)
+	write(t, dest, map[string]string{"flag": ""})
+	require.NoError(t, os.Chmod(dest+"/flag", 0o600))
+	_, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, modeOf(t, dest+"/flag"))
+
+	_, err = g.rollBack(t, id, dest, client.RestoreOptions{Delete: true, ReadOptions: client.ReadOptions{Paths: []string{"flag"}}})
+	require.NoError(t, err)
+	require.EqualValues(t, 0o666, modeOf(t, dest+"/flag"))
 }
 
 func TestAnEmptyFileIsNotReplacedByAMaskOfAnotherKind(t *testing.T) {

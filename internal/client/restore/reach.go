@@ -89,7 +89,7 @@ func (j *job) wasCovered(e *tree.Entry) bool {
 // attributes, for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
 // Where a mount hid the folder, it has that mount's top.
 func (j *job) sparesFolder(e *tree.Entry, found status, self *target) (bool, error) {
-	if j.Overwrite && j.wasCovered(e) && e.Mode&0o777 == 0 { // only a mask shuts everybody out
+	if j.masked[e.Path] || j.Overwrite && j.wasCovered(e) && e.Mode&0o777 == 0 { // only a mask shuts everybody out
 		return true, nil
 	}
 	hidden := j.wasCovered(e) && (!found.mounted || e.Path == "")

@@ -95,7 +95,11 @@ func (j *job) survey() error {
 	}
 	s.tasks.SetLimit(snapshot.Workers())
 	present, staged := newMirror(j.root, j.before), newMirror(j.staging, j.owner)
+	masks := maskFinder{found: map[string]bool{}}
 	err := j.walk(present, func(e *tree.Entry, t twin) error {
+		if j.Overwrite && j.placed == nil { // the walk leaves out what is placed
+			masks.add(e, j.wasCovered(e), t)
+		}
 		if l := present.at; e.Kind == tree.File && !l.surveyed && l.folder != nil {
 			l.surveyed = true
 			j.noteVolume(*l.folder)
@@ -110,6 +114,7 @@ func (j *job) survey() error {
 		}
 		return context.Cause(j.snapshot.Context())
 	})
+	j.masked = masks.finish()
 	return cmp.Or(s.tasks.Wait(), err)
 }
 
@@ -125,6 +130,7 @@ func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 	if file, err := t.in.folder.openPresent(t.name); err == nil {
 		// Another name of the same inode would have to be kept or replaced with it.
 		keep := exact && !e.Linked && t.links == 1 && s.sameMetadata(e, t.status, &target{self: file})
+		keep = keep || exact && s.wasCovered(e) // both are empty, and the backup has only the mount's metadata
 		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.present, keep: keep})
 	}
 	return nil
