@@ -57,6 +57,8 @@ type newPack struct {
 	chunks []pack.Chunk
 	bytes  int
 	sum    uint32
+	// patient gives its storing more time: see window.
+	patient bool
 
 	done   chan struct{}
 	cycles vault.Cycles
@@ -141,7 +143,7 @@ func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
 		p := s.newPack(s.chooseCell())
 		p.add(chunks[:count], pending)
 		chunks = chunks[count:]
-		go s.flush(p)
+		go s.flushInTurn(p)
 	}
 }
 
@@ -183,6 +185,20 @@ func (s *Service) flushShared(p *newPack) {
 
 func (s *Service) flush(p *newPack) {
 	p.cycles, p.err = s.storeTwice(p)
+	s.finish(p)
+}
+
+// flushInTurn is flush for a pack whose writer can wait. Only a large one does.
+func (s *Service) flushInTurn(p *newPack) {
+	if p.bytes < ownPackBytes {
+		s.flush(p)
+		return
+	}
+	p.err = s.window.run(s.life, func(patient bool) (err error) {
+		p.patient = patient
+		p.cycles, err = s.storeTwice(p)
+		return err
+	})
 	s.finish(p)
 }
 

@@ -13,9 +13,9 @@ func (s *Service) NewPack() vault.PackID { return s.newPack(s.chooseCell()).id }
 // NewGroupPack names a pack for a group of small backups, whose trees hold its refs before it is stored.
 func (s *Service) NewGroupPack() vault.PackID { return s.newPack(s.BatchCell()).id }
 
-// Store is AppendAs and Wait.
+// Store is AppendAs and Wait, for a writer that has a deadline. The pack goes ahead of any that wait.
 func (s *Service) Store(id vault.PackID, chunks []pack.Chunk) (vault.Cycles, error) {
-	pending, err := s.AppendAs(id, chunks)
+	pending, err := s.appendAs(id, chunks, s.flush)
 	if err != nil {
 		return vault.Cycles{}, err
 	}
@@ -24,6 +24,10 @@ func (s *Service) Store(id vault.PackID, chunks []pack.Chunk) (vault.Cycles, err
 
 // AppendAs is Append for the chunks of exactly one pack, under a name that is used once.
 func (s *Service) AppendAs(id vault.PackID, chunks []pack.Chunk) (*Pending, error) {
+	return s.appendAs(id, chunks, s.flushInTurn)
+}
+
+func (s *Service) appendAs(id vault.PackID, chunks []pack.Chunk, flush func(*newPack)) (*Pending, error) {
 	if len(chunks) > vault.MaxSlots {
 		return nil, vault.Errorf(vault.Invalid, "a pack cannot hold %d chunks; the limit is %d", len(chunks), vault.MaxSlots)
 	}
@@ -32,6 +36,6 @@ func (s *Service) AppendAs(id vault.PackID, chunks []pack.Chunk) (*Pending, erro
 	}
 	p, pending := &newPack{id: id, done: make(chan struct{})}, new(Pending)
 	p.add(chunks, pending)
-	go s.flush(p)
+	go flush(p)
 	return pending, nil
 }

@@ -31,7 +31,9 @@ type StoreRequest struct {
 	// pack.Sum of the chunks, as they were appended.
 	Sum uint32 `protobuf:"fixed32,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	// The sender is busy with clients.
-	Rush          bool `protobuf:"varint,5,opt,name=rush,proto3" json:"rush,omitempty"`
+	Rush bool `protobuf:"varint,5,opt,name=rush,proto3" json:"rush,omitempty"`
+	// The sender's packs have been too slow even one at a time, so this one's shards get shard.LongestWrite.
+	Patient       bool `protobuf:"varint,250,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *StoreRequest) GetSum() uint32 {
 func (x *StoreRequest) GetRush() bool {
 	if x != nil {
 		return x.Rush
+	}
+	return false
+}
+
+func (x *StoreRequest) GetPatient() bool {
+	if x != nil {
+		return x.Patient
 	}
 	return false
 }
@@ -542,13 +551,14 @@ var File_internal_stores_packs_packs_proto protoreflect.FileDescriptor
 
 const file_internal_stores_packs_packs_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/packs/packs.proto\x12\x0flockvault.packs\"r\n" +
+	"!internal/stores/packs/packs.proto\x12\x0flockvault.packs\"\x8d\x01\n" +
 	"\fStoreRequest\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\x12\x16\n" +
 	"\x06sealed\x18\x03 \x03(\fR\x06sealed\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\aR\x03sum\x12\x12\n" +
-	"\x04rush\x18\x05 \x01(\bR\x04rush\"A\n" +
+	"\x04rush\x18\x05 \x01(\bR\x04rush\x12\x19\n" +
+	"\apatient\x18\xfa\x01 \x01(\bR\apatient\"A\n" +
 	"\n" +
 	"StoreReply\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1d\n" +

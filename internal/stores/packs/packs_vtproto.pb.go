@@ -27,6 +27,7 @@ func (m *StoreRequest) CloneVT() *StoreRequest {
 	r := new(StoreRequest)
 	r.Sum = m.Sum
 	r.Rush = m.Rush
+	r.Patient = m.Patient
 	if rhs := m.Pack; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -283,6 +284,18 @@ func (m *StoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Patient {
+		i--
+		if m.Patient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Rush {
 		i--
@@ -752,6 +765,9 @@ func (m *StoreRequest) SizeVT() (n int) {
 	if m.Rush {
 		n += 2
 	}
+	if m.Patient {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1059,6 +1075,26 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rush = bool(v != 0)
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Patient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2098,6 +2134,26 @@ func (m *StoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rush = bool(v != 0)
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Patient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

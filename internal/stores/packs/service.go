@@ -65,6 +65,7 @@ type Service struct {
 	stop context.CancelFunc
 
 	shared             sharing
+	window             window
 	sending, receiving *semaphore.Weighted
 	pulling            *semaphore.Weighted
 	cells              sync.Map // vault.CellID: its free bytes, as of the last pack sent to it

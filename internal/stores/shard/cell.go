@@ -92,7 +92,7 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 	if len(w.spares) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
 	}
-	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout(ctx))
 	defer cancel()
 	c.dataFirst(w.spares[:len(shards)], len(shards[0]))
 	w.outcomes = make(chan putOutcome, len(w.spares))

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -42,5 +43,31 @@ func TestRewritesAndCloseWaitForASlowDiskWithoutStoppingTime(t *testing.T) {
 		require.NoError(t, s.Close())
 		require.True(t, s.Has(last))
 		all.Wait()
+	})
+}
+
+func TestAPutThatWasGivenUpInTheQueueIsNotWrittenUnlessItIsARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		})), testDir)
+		put := func(number int, patience time.Duration, repair bool) (Key, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			key, raw := testShard(number, 2*bulkShardBytes)
+			return key, s.Put(ctx, raw, 1, repair)
+		}
+		var keys []Key
+		for number, repair := range []bool{false, false, true} { // the first is under way when it is given up
+			key, err := put(number+1, time.Second, repair)
+			require.Error(t, err)
+			keys = append(keys, key)
+		}
+		awaited, err := put(4, time.Hour, false)
+		require.NoError(t, err)
+		require.Equal(t, []bool{true, false, true, true}, []bool{s.Has(keys[0]), s.Has(keys[1]), s.Has(keys[2]), s.Has(awaited)})
 	})
 }

@@ -1,0 +1,34 @@
+# P23: On slow disks, many backups at once finished nothing
+
+Partly fixed. Backups finish on disks of 0.55 MB/s; at 0.3 MB/s the cell's log itself is held up for too long.
+
+**Who found it.** A tester, on throttled disks. A developer reproduced it on real processes.
+
+**How it showed.** Sixteen disks wrote 1 MB/s each, and 30 backups of 20 MiB began at once. The disks need two minutes for that. After 200 s each site had filled 1.4 GB, the two had stored 79 and 47 MiB, and no backup had finished.
+
+**Cause.** A pack's shards have 20 seconds, and the disks' queues were longer. Every write timed out and was sent again. The shards that had been given up stayed in the queues and were written, so these never got shorter.
+
+**Fix.**
+
+- A shard whose writer has given up is dropped from the queue, unless it is a repair.
+- After a timeout, a node stores its large packs one at a time, and one more for each that is quick (`packs/window.go`). The others wait where no deadline runs, for as long as any pack is stored within a minute.
+- If even a single pack times out, the next get two minutes, until one is quick.
+
+Small packs, groups of small backups and redactions do not wait. Nothing changes until a write has timed out.
+
+| Disks | Backups | The disks' own time | All had finished after |
+| --- | --- | --- | --- |
+| 1 MB/s, first two rules | 30 of 20 MiB | 118 s | 169 s |
+| 0.55 MB/s, first two rules | 30 of 12 MiB | 129 s | none in 400 s |
+| 0.55 MB/s | 30 of 12 MiB | 129 s | 225 s |
+
+Each is one run. An emptied site copies from its twin on such disks, by the first rule, at about a third of their speed.
+
+**Still open.** At 0.3 MB/s, one group of 8 MB of shards holds the log's sync up for over 20 seconds. The cell loses its leader, and backups exit 5.
+
+**Tried.** A random rest after each slow pack did not help there. A cure must bound a group by the time that it takes, from the first one on, or keep the log on another disk.
+
+**Tests.** `TestBackupsFinishOnDisksThatCannotTakeThemAllAtOnce`, `TestTheWindowNarrowsOnlyAfterATimeoutAndWidensAgain` and `TestAPutThatWasGivenUpInTheQueueIsNotWrittenUnlessItIsARepair`.
+`TestKnownBug_P23_NoBackupFinishesIfEachSyncOfTheLogTakesHalfAMinute` shows what is open.
+
+**Cost.** One field between nodes, which earlier versions ignore. After a stall, a node's large packs take a few rounds to reach full speed again. Where most disks of a cell hang, a backup may give up three minutes later than before.
