@@ -1,6 +1,6 @@
 # L42: The twin lists a backup whose removal is in doubt, and cannot restore it
 
-Open. It is the cost of [L32](bug-L32-twin-omits-unsettled-removal.md)'s fix; the answer is exit 5, and no data is lost.
+Open. It is the cost of [L32](bug-L32-twin-omits-unsettled-removal.md)'s fix; the answer is exit 5, no data is lost, and a fix that was built served erased data.
 
 **Who found it.** A developer, while fixing other bugs.
 
@@ -28,12 +28,16 @@ Cut the link in two runs: in one before the twin's reply arrives, and in the oth
 
 No rule at the twin meets both. A client that checks with the home does not help, since it may reach only the twin. So the home must withhold exit 4 until the twin has confirmed the outcome, which is a fourth step.
 
-**Left to try.** That step. It has not been built, and it changes three stored things:
+**Tried.** That step, in about 60 lines. The twin's doubt kept the key and the manifest, restores read them, and the home's word ended the doubt before the key was destroyed. The home gave exit 5 until the twin had finished.
+The twin then restored the row. To test it, the twin's disks were copied during the doubt, the erasure was finished and signed, and the twin started alone on the copies.
 
-- The twin's logged decision must keep the record, the key and the roots for cleanup. A further command removes them.
-- The marks must count those commands, and not decisions. Otherwise the twin's disks from between the two restore a backup whose erasure was acknowledged.
-- The home's tombstone needs a state that gives exit 5, which lasts until the twin is back or replaced.
+| The marks count | Its data folders go back | Its whole machines go back | Besides |
+| --- | --- | --- | --- |
+| Decisions, without the attempt | Nothing restores | Nothing restores | |
+| Decisions | **The erased backup restores** | Not run | |
+| Only removals that the twin has heard to be settled | Nothing restores | **The erased backup restores** | If the link fails just after the home has settled, the twin counts as behind, and lists nothing until it mends |
 
-Images of whole machines from the longer wait would then restore erased backups, as in [X1](bug-X1-whole-machines-go-back.md).
+The last fault might be mended. The one before it cannot be: a twin that restores during the doubt does so from any image of that time, since nothing in the image tells it that the doubt has ended.
+So any fix widens [X1](bug-X1-whole-machines-go-back.md), from images made before the twin logs an erasure to all made during a cut of any length. That trades an exit 5 for erased data being served, and the attempt was dropped.
 
 **Test.** `TestKnownBug_L42_TheTwinListsARemovalInDoubtAndCannotRestoreIt` in `changes`.
