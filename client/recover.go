@@ -126,7 +126,7 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options Recove
 			return nil, fmt.Errorf("forget the earlier tries: %w", errors.Join(err, r.journal.Close(false)))
 		}
 	}
-	r.journal.Share(options.OtherJournals, plan, !options.Restart)
+	r.journal.Share(options.OtherJournals, plan, r.Only, !options.Restart)
 	c.chooseBackups(ctx, r.tasks, r.journal)
 	result, err := r.run(ctx, func(t *task) (Restored, error) { return r.restoreUnlessBack(ctx, c, t) })
 	result.Unremembered = r.journal.Close(err == nil)

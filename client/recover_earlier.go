@@ -69,7 +69,7 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 }
 
 func (t *task) noteDone(journal *recovery.Journal) {
-	journal.NoteDone(t.Backup.ID, t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source), t.key)
+	journal.NoteDone(t.Source, t.Backup.ID, t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source), t.key)
 }
 
 func (t *task) noteChoice(journal *recovery.Journal, backup BackupID, stage recovery.Stage) {

@@ -1,6 +1,6 @@
 # C113: A resting recovery was not told of a source whose place was mended
 
-Fixed. Runs of one plan tell each other of every source that comes back.
+Fixed. Runs of one plan tell each other of their sources, wherever those go.
 
 **Who found it.** A tester of the fix of [C100](bug-C100-running-recovery-rolled-back-a-source.md).
 

@@ -86,6 +86,16 @@ func TestRecoveriesThatRestBesideOthersForgetNothing(t *testing.T) {
 		require.Equal(t, "good", string(must(os.ReadFile(out+"/mended/home/file"))))
 	})
 
+	t.Run("a part that failed holds up no other", func(t *testing.T) {
+		const step = "{sources: 'nightly*', to: 'OUT/{source}', delete: true}"
+		live, _, run := begin(t, "nightly")
+		require.Contains(t, run("all", step, "--only", "nightly-mistyped"), "0 of 1 source")
+		for range 2 {
+			c.Backup(live, "nightly")
+			require.Contains(t, run("all", step), "1 of 1 source")
+		}
+	})
+
 	t.Run("a refusal outlasts the recovery that it was learnt from", func(t *testing.T) {
 		const step = "{sources: used, to: OUT/web, delete: true}"
 		live, out, run := begin(t, "used")

@@ -57,7 +57,7 @@ type Journal struct {
 	records records // as they were at the start, or at the last Claim
 	learnt  records // from the others, at the start
 	folder  string  // of the others
-	plan    string  // the key that those of the same plan have
+	plan    string  // its file, if any
 	err     error
 }
 

@@ -21,15 +21,21 @@ import (
 const (
 	claimSuffix = ".lock"
 	claimPoll   = 50 * time.Millisecond
+	wholePlan   = "" // no source has this name
 )
 
 // Share links it with the journals in a folder: those of other recoveries that are unfinished, such as other parts of the plan.
 // They hear of each of their sources that comes back. If it is to learn, it also takes over those that they know to be back.
-func (j *Journal) Share(folder string, plan *Plan, learn bool) {
-	j.folder, j.learnt = folder, records{}
-	if plan.file != "" {
-		j.plan = fmt.Sprintf("%x", sha256.Sum256([]byte("plan "+plan.file)))
-		j.Want(j.plan)
+// only names the sources of its part of the plan, unless it runs all.
+func (j *Journal) Share(folder string, plan *Plan, only []string, learn bool) {
+	j.folder, j.plan, j.learnt = folder, plan.file, records{}
+	if only == nil {
+		only = []string{wholePlan}
+	}
+	for _, source := range only {
+		if key := j.partKey(source); key != "" {
+			j.Want(key)
+		}
 	}
 	if !learn {
 		return
@@ -38,12 +44,20 @@ func (j *Journal) Share(folder string, plan *Plan, learn bool) {
 		theirs := records{}
 		theirs.add(lines)
 		for key, r := range theirs {
-			if r.Stage == Done {
+			if r.Stage == Done || r.Stage == Redone {
 				j.learnt[key] = r
 			}
 		}
 		return nil
 	})
+}
+
+// partKey names a source's part of the plan, however that is mended. A plan that was read from no file has none.
+func (j *Journal) partKey(source string) string {
+	if j.plan == "" {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "part %q %q", j.plan, source)))
 }
 
 // eachOther reads the shared journals as they are now. Any may finish meanwhile.
@@ -93,8 +107,8 @@ func (j *Journal) Want(place string, keys ...string) {
 	}
 }
 
-// NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source or the plan.
-func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) {
+// NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source.
+func (j *Journal) NoteDone(source string, backup vault.BackupID, place string, keys ...string) {
 	r, keys := Record{backup, Done}, append(keys, place)
 	if j.file != nil {
 		j.keep(write(j.file, r, keys...))
@@ -103,7 +117,7 @@ func (j *Journal) NoteDone(backup vault.BackupID, place string, keys ...string) 
 		at := bytes.LastIndex(lines, []byte("\n"+journalVersion+" "+place))
 		has := func(key string) bool { return key != "" && bytes.Contains(lines, []byte(key)) }
 		// The same plan may have been mended since. A journal of 0.4.0 has only a step's Key.
-		if at < 0 && !has(j.plan) && !slices.ContainsFunc(keys, has) || at >= 0 && bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
+		if at < 0 && !slices.ContainsFunc(append([]string{j.partKey(wholePlan), j.partKey(source)}, keys...), has) || at >= 0 && bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
 			return nil
 		}
 		return tell(path, r, keys...)
@@ -124,12 +138,17 @@ func (j *Journal) NoteBegun(backup vault.BackupID, place string) {
 	})
 }
 
+// tell leaves a journal its age, so that one which nobody runs is forgotten in time.
 func tell(path string, r Record, keys ...string) error {
+	before, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(file, r, keys...), file.Close())
+	return errors.Join(write(file, r, keys...), file.Close(), os.Chtimes(path, time.Time{}, before.ModTime()))
 }
 
 // Claim waits until no other recovery is at work on a PlaceKey, and then reads what this one has been told.
