@@ -59,7 +59,8 @@ func TestAnEmptiedSiteOfAFullClusterFinishesItsCopy(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		saved := fillAndEmptyWest(t, s)
 		s.Boot(s.Site(1))
-		awaitCopies(t, s, saved, time.Minute)
+		time.Sleep(time.Minute - time.Second)
+		awaitCopies(t, s, saved, time.Second) // one look, after a minute
 	})
 }
 
