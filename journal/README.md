@@ -177,9 +177,17 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D65 | [A state disk that was mounted under a running node lost its marks](bug-D65-late-mount-lost-its-marks.md) | Fixed |
 | D66 | [A state disk that was mounted under a running node went unnoticed if its mark was equal, or it had none](bug-D66-mount-with-an-equal-mark.md) | Fixed |
 | D67 | [A twin that lacks the same lock opens a site that its names have closed](bug-D67-twin-opened-a-named-site.md) | Fixed |
-| D68 | [A copied trail passes the marks before its records have come](bug-D68-trail-passed-the-marks.md) | Partly fixed |
-| D69 | [An abandoned twin opens a site that has a lock's trail entry but not its record](bug-D69-abandoned-twin-ends-the-note.md) | Open |
-| D70 | [A half-rebuilt twin opens a site on old disks](bug-D70-half-rebuilt-twin-opens-a-site.md) | Open |
+| D68 | [A copied trail passes the marks before its records have come](bug-D68-trail-passed-the-marks.md) | Fixed |
+| D69 | [An abandoned twin opens a site that has a lock's trail entry but not its record](bug-D69-abandoned-twin-ends-the-note.md) | Fixed |
+| D70 | [A half-rebuilt twin opens a site on old disks](bug-D70-half-rebuilt-twin-opens-a-site.md) | Fixed |
+| D71 | [Data disks of an abandoned history outcount an erasure](bug-D71-abandoned-disks-outcount-an-erasure.md) | Fixed |
+| D72 | [Nodes that were removed during a commit took its key with them](bug-D72-removed-nodes-took-a-key.md) | Fixed |
+| D73 | [Replaced nodes took the only key of a backup that was held back](bug-D73-replaced-nodes-took-a-held-key.md) | Fixed |
+| D74 | [A loss of power takes the marks of the last second's backups](bug-D74-power-takes-the-last-marks.md) | Partly fixed |
+| D75 | [A case's entry came ahead of the case, and passed the marks](bug-D75-entry-ahead-of-its-case.md) | Fixed |
+| D76 | [A leaving node that restarted was dismissed with the only key of a backup that was held back](bug-D76-restart-took-a-held-key.md) | Fixed |
+| D77 | [A replaced site or cell took the only key of a backup that was held back](bug-D77-replacement-took-a-held-key.md) | Fixed |
+| D78 | [A redaction never ended once the twin had lost its copy's key](bug-D78-copys-key-was-not-revealed.md) | Fixed |
 
 ### Two whole copies, and space
 
@@ -225,11 +233,14 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | S38 | [With small chunks, a source far under its quota still needs a cell that is down](bug-S38-loose-bound-needs-the-cell.md) | Partly fixed |
 | S39 | [One failed `stat` had all of a file's shards rebuilt](bug-S39-one-failed-stat.md) | Fixed |
 | S40 | [A full cluster never took its dead space back by itself](bug-S40-full-cell-kept-dead-space.md) | Fixed |
-| S42 | [A site that lost its disks while the cluster was full never finished its copy](bug-S42-full-site-never-rebuilt.md) | Partly fixed |
+| S42 | [A site that lost its disks while the cluster was full never finished its copy](bug-S42-full-site-never-rebuilt.md) | Fixed |
 | S43 | [One host's outage left a cell full for good, with a quarter of its space free](bug-S43-outage-left-cell-full.md) | Fixed |
 | S44 | [`check --read-data` misses a lost key shard on a node that lags](bug-S44-check-misses-shard-on-lagging-node.md) | Fixed |
 | S45 | [`check --read-data` skips the key shards of a frozen node](bug-S45-check-skips-frozen-node.md) | Fixed |
-| S46 | [An emptied site in a full cluster stalls short of the end of its copy](bug-S46-emptied-site-stalls.md) | Open |
+| S46 | [An emptied site in a full cluster stalled short of the end of its copy](bug-S46-emptied-site-stalls.md) | Fixed |
+| S47 | [An erased chunk stayed on the disks, in the copy that an expired backup had left](bug-S47-expired-copy-outlasted-an-erasure.md) | Fixed |
+| S48 | [Cleanup at the other site failed a stream that it had yet to hear of](bug-S48-cleanup-before-the-join.md) | Fixed |
+| S49 | [A flaky sector kept restarting the hour of a bad one in the same file](bug-S49-flaky-sector-hid-a-bad-one.md) | Fixed |
 
 ### Locks, refusals, erasure, retention and listings
 
@@ -293,8 +304,13 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L56 | [`gc --wait` could exit 0 while the twin still listed an expired backup](bug-L56-gc-left-an-expired-row.md) | Fixed |
 | L57 | [A config without the map's lineage stopped `policy list` and `quota list` at a lone site](bug-L57-config-without-lineage-stopped-listings.md) | Fixed |
 | L58 | [A site on old images hid a hold on a source that the other site's other cell had](bug-L58-twins-other-cells-were-not-asked.md) | Fixed |
-| L59 | [Two maps near their limits merge into one that cannot be logged](bug-L59-merged-map-too-large.md) | Open |
+| L59 | [Maps near their limits merge into one that cannot be logged](bug-L59-merged-map-too-large.md) | Partly fixed |
 | L60 | [A read of key slots could use their file after it was closed](bug-L60-slots-read-after-close.md) | Fixed |
+| L61 | [Images of an abandoned history outcount the latest backup](bug-L61-abandoned-images-outcount-latest.md) | Fixed |
+| L62 | [A redacted top kept its attributes](bug-L62-redacted-top-kept-its-attributes.md) | Fixed |
+| L63 | [A case showed a damaged backup as due](bug-L63-damaged-backup-shown-as-due.md) | Fixed |
+| L64 | [A listing by label had neither a redacted backup nor its copy](bug-L64-label-filter-dropped-a-redacted-backup.md) | Fixed |
+| L65 | [A policy locked a period's second backup while its first was being redacted](bug-L65-redaction-passed-a-lock-on.md) | Fixed |
 
 ### The user's files
 
@@ -399,6 +415,25 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C97 | [A rollback deleted nothing in a volume that held only volumes](bug-C97-nothing-deleted-in-a-volume-of-volumes.md) | Fixed |
 | C98 | [A scrambled link was saved beside a file whose key was cached](bug-C98-scrambled-link-beside-a-cached-file.md) | Fixed |
 | C99 | [A rollback gave the real thing the mode or kind of a mask](bug-C99-real-folder-took-a-masks-mode.md) | Partly fixed |
+| C100 | [A running recovery rolled back a source that had come back meanwhile](bug-C100-running-recovery-rolled-back-a-source.md) | Fixed |
+| C101 | [A backup of several paths took an unfinished restore's place](bug-C101-unwalked-top-hid-a-restore.md) | Fixed |
+| C102 | [A recovery deleted its own journal](bug-C102-recovery-deleted-its-journal.md) | Fixed |
+| C103 | [A mended plan chose another backup](bug-C103-mended-plan-chose-anew.md) | Fixed |
+| C104 | [A folder that had turned empty was saved when the top had moved](bug-C104-moved-top-hid-an-emptied-folder.md) | Fixed |
+| C105 | [A resume left an entry beside its place](bug-C105-entry-left-beside-its-place.md) | Fixed |
+| C106 | [A rollback wiped a named folder under a mask whose bind lay deeper](bug-C106-rollback-wiped-folder-under-a-deep-mask.md) | Fixed |
+| C107 | [A user's rollback failed in a mount whose top is read-only](bug-C107-read-only-mount-top-refused.md) | Fixed |
+| C108 | [A recovery counted a source as back that another had half restored](bug-C108-half-restored-source-counted-as-back.md) | Fixed |
+| C109 | [A failed read was taken for a backup without a list of accounts](bug-C109-failed-read-taken-for-no-accounts.md) | Fixed |
+| C110 | [A disk that filled after the renames did not say that files were in place](bug-C110-full-disk-hid-that-files-were-placed.md) | Fixed |
+| C111 | [Another recovery's choice replaced a step's own](bug-C111-anothers-choice-bound-a-step.md) | Fixed |
+| C112 | [An emptied folder in another snapshot was saved](bug-C112-snapshot-hid-an-emptied-folder.md) | Fixed |
+| C113 | [A resting recovery was not told of a source whose place was mended](bug-C113-mended-place-was-not-told.md) | Fixed |
+| C114 | [A recovery forgot why it had refused a source](bug-C114-refusal-was-forgotten.md) | Fixed |
+| C115 | [A backup with a higher top took an unfinished restore's place](bug-C115-restore-rested-below-the-top.md) | Fixed |
+| C116 | [A journal of 0.4.0 was not told, and lost its choice](bug-C116-old-journal-was-not-told.md) | Fixed |
+| C120 | [After a stopped restart, a third recovery rolled a source back](bug-C120-third-recovery-missed-a-restart.md) | Fixed |
+| C121 | [One mistyped part made a nightly plan fail for good](bug-C121-mistyped-part-stopped-a-plan.md) | Fixed |
 
 ### Access, and requests from a faulty client
 
@@ -441,6 +476,8 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | A35 | [A config that was used only for rehearsals never renewed, nor learnt of a replaced site](bug-A35-config-never-renewed.md) | Fixed |
 | A36 | [`audit verify --since` reported tampering when only the link was cut](bug-A36-false-alarm-of-tampering.md) | Fixed |
 | A37 | [With `--site`, a config never learnt that the site's cell 0 had been replaced](bug-A37-silent-cell-0-never-renewed.md) | Fixed |
+| A38 | [A spent token enrols again after both sites go back with their state folders](bug-A38-token-enrols-on-old-machines.md) | Open |
+| A39 | [A renewal undid an enrolment](bug-A39-renewal-undid-an-enrolment.md) | Fixed |
 
 ### Partitions, stalls and real size
 
@@ -467,6 +504,8 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | P19 | [One stale node of a lost site stopped every listing at the other](bug-P19-straggler-stopped-listings.md) | Fixed |
 | P20 | [One node's hung disk made commands hang for good](bug-P20-hung-disk-hung-commands.md) | Fixed |
 | P21 | [A hung disk of keys stalled backups, and its node was never demoted](bug-P21-hung-key-disk.md) | Fixed |
+| P22 | [A listing by label tried only one site](bug-P22-labels-tried-one-site.md) | Fixed |
+| P23 | [On slow disks, many backups at once finished nothing](bug-P23-slow-disks-finished-nothing.md) | Partly fixed |
 
 ### Status, reports and tests
 
@@ -508,6 +547,13 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | T34 | [`status` said healthy while two cells of one site could not reach each other](bug-T34-cells-cut-off-from-each-other.md) | Fixed |
 | T35 | [With one cell full and the other down, a backup waited for minutes](bug-T35-full-cell-and-cell-down.md) | Fixed |
 | T36 | [`status` said that every backup could be restored, while restores needed a link that was down](bug-T36-status-overlooked-the-link.md) | Fixed |
+| T37 | [After `accept-old`, `status` called restorable backups unrestorable](bug-T37-lone-cell-called-unrestorable.md) | Fixed |
+| T38 | [With both sites on old disks, `status` said to wait](bug-T38-closed-sites-told-to-wait.md) | Fixed |
+| T39 | [A state disk that filled up was not reported](bug-T39-state-disk-fills-later.md) | Fixed |
+| T40 | [`status` counts duplicates that the site does not store](bug-T40-unstored-packs-count-as-duplicates.md) | Open |
+| T41 | [A quota counts only one cell of a source that a client up to 0.3.0 has split](bug-T41-quota-counts-one-cell.md) | Open |
+| T42 | [No alert told of a cut between a site's cells](bug-T42-cut-between-cells-raised-no-alert.md) | Fixed |
+| T43 | [The report calls a source new once its older backups have expired](bug-T43-old-source-passes-for-new.md) | Open |
 
 ### Broken promises that may have no fix
 
