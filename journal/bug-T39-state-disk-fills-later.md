@@ -11,7 +11,7 @@ The copies of spent tokens, recovery credentials and rehearsals fail in the same
 
 **Fix.** After such a file has failed, the node tries a write of its own every 5 seconds, and reports the error. Erasures go on, and the message does not say otherwise.
 
-**Limits.** A full disk is reported only once a file has failed. The copies of recovery credentials and rehearsals are written again only at their next change.
+**Limits.** A full disk is reported only once a file has failed. The copy of rehearsals is written again only at its next change. For the copies of credentials, see [T44](bug-T44-spent-tokens-on-a-full-disk.md).
 
 **Test.** `TestStatusNamesAStateFolderThatHasFilledUp`, which fails without the fix.
 

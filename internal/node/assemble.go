@@ -254,6 +254,7 @@ func (n *node) openEnrolment() error {
 	if n.mark != nil && n.peers.Self().Cell == 0 {
 		if mark, err = highwater.Open(n.host.FS, filepath.Join(n.stateDir(), recoveryDir)); err == nil {
 			n.closers = append(n.closers, mark.Close)
+			n.enrolMark.Store(mark)
 		} else {
 			n.warnInStatus("no mark of recovery credentials is kept, so old disks could bring a revoked one back: give a state_dir that can be written", "error", err)
 		}

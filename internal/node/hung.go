@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func (n *node) checkState() (problem string) {
 		}
 		return "It cannot write its state folder, so it confirms no erasure: " + err.Error()
 	}
-	if err := n.mark.CheckAnnexes(); err != nil {
+	if err := cmp.Or(n.mark.CheckAnnexes(), n.enrolMark.Load().CheckAnnexes()); err != nil {
 		return "Its state folder takes no new files, so what it keeps there against old disks is out of date: " + err.Error()
 	}
 	return ""

@@ -161,16 +161,27 @@ func (s *Service) Run(ctx context.Context) {
 	if s.config.Peers.Self().CellID() != registryCell || s.config.Mark == nil || s.seen() > 0 && !untilDone(ctx, s.handOver) {
 		return
 	}
-	for {
-		if err := s.keep(); err != nil {
+	for unsaved := false; ; {
+		err := s.keep()
+		if err != nil && !unsaved {
 			s.config.Logger.Warn("the mark of recovery credentials is out of date", "error", err)
 		}
+		unsaved = err != nil
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.toMark:
+		case <-retryIf(unsaved):
 		}
 	}
+}
+
+// retryIf says when to write a copy again, which is never unless it has failed.
+func retryIf(failed bool) <-chan time.Time {
+	if !failed {
+		return nil
+	}
+	return time.After(retryGap)
 }
 
 // keep writes the copy first, since a mark that is ahead of it ends the credentials. The mark is raised even if that fails.

@@ -86,7 +86,7 @@ func (s *Service) KeepSpent(ctx context.Context) {
 		rest := restFactor * time.Since(began)
 		if unsaved = unsaved || changed; unsaved {
 			err := s.writeAnnex(spentAnnex, &Kept{Credentials: all})
-			if unsaved = err != nil; unsaved {
+			if unsaved = err != nil; unsaved && changed {
 				s.config.Logger.Warn("the copy of the spent tokens is out of date", "error", err)
 			}
 		}
@@ -97,6 +97,7 @@ func (s *Service) KeepSpent(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.spent.grew:
+		case <-retryIf(unsaved):
 		}
 	}
 }

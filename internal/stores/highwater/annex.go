@@ -31,7 +31,12 @@ func (m *Mark) SetAnnex(name string, content []byte) (err error) {
 
 // CheckAnnexes returns why the folder takes no annex. A full disk still takes the mark, which is written in place.
 // It touches the disk only from a failure of SetAnnex until that has passed.
-func (m *Mark) CheckAnnexes() error { return m.annexes.Check(m.fs, m.dir) }
+func (m *Mark) CheckAnnexes() error {
+	if m == nil {
+		return nil
+	}
+	return m.annexes.Check(m.fs, m.dir)
+}
 
 // Annex returns what SetAnnex was last given, or nil if there is none.
 func (m *Mark) Annex(name string) ([]byte, error) {

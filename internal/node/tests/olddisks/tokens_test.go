@@ -2,9 +2,11 @@ package olddisks_test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -49,4 +51,33 @@ func TestR16_ATokenStaysSpentOnOldDataFolders(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestR16_ATokenThatIsSpentOnFullStateDisksIsReportedAndKept(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, dir := t.Context(), t.TempDir()
+		tokens, err := s.Client("").Invite(ctx, []client.Grant{{Name: "spent", Roles: client.RoleSource}}, time.Hour)
+		require.NoError(t, err)
+		enrol := func(machine string) error {
+			_, err := client.Enrol(ctx, tokens[0], filepath.Join(dir, machine), client.Options{Network: &s.Network})
+			return err
+		}
+		forgetting(s, func() error {
+			time.Sleep(nodetest.SettleTime)
+			s.Ail(&nodetest.Ailment{Full: nodetest.StateDir})
+			require.NoError(t, enrol("first"))
+			time.Sleep(nodetest.SettleTime)
+			status, err := s.Client("").Status(ctx)
+			require.NoError(t, err)
+			assert.Contains(t, strings.Join(status.Problems, "\n"), "Its state folder takes no new files")
+			s.Ail(nil)
+			s.Healthy()
+			time.Sleep(nodetest.SettleTime) // the nodes write their copies in the background
+			return nil
+		})(s.Machines)
+		s.Boot(s.Machines)
+		s.Healthy()
+		require.ErrorIs(t, enrol("second"), client.Denied)
+	})
 }
