@@ -65,12 +65,21 @@ func (s *Service) Release(ctx context.Context, nodes []uint32) (free []uint32, _
 	for i, node := range nodes {
 		if !slices.ContainsFunc(held[i], func(name secretName) bool {
 			b := catalog.GetBackup(state, name.backup)
-			return s.isOpen(state, name) && (b == nil || slices.Contains(s.wrapIn(b).GetNodes(), node))
+			return s.isOpen(state, name) && (b == nil || slices.Contains(s.wrapIn(b).GetNodes(), node) || s.maySwitch(b, name))
 		}) {
 			free = append(free, node)
 		}
 	}
 	return free, nil
+}
+
+// maySwitch reports whether a rewrite may yet make a secret the backup's. One that has failed leaves its secret open, and must keep no node for good.
+func (s *Service) maySwitch(b *catalog.Backup, name secretName) bool {
+	if name.secret != b.FreshSecret {
+		return false
+	}
+	seen, _ := s.freshSeen.LoadOrStore(name, time.Now())
+	return time.Since(seen.(time.Time)) < rewriteTime
 }
 
 // CheckHolders fails if a node that was given a shard has left the map since. The commit's next try stores another key.

@@ -26,6 +26,7 @@ const (
 	// leastStepTime is what a step counts for, however quick: its work falls on the whole cell.
 	leastStepTime = 100 * time.Millisecond
 	repairPause   = time.Second
+	rewriteTime   = 3 * callTimeout
 	// memberCheck is how often a leader looks for dead and leaving nodes.
 	memberCheck = 2 * time.Second
 	// deadGrace spares a node that is only restarting the rewrite of all its keys.
@@ -198,7 +199,7 @@ func (s *Service) urgent() bool {
 // Rewrite wraps a backup's key under a fresh secret at this site, and closes the
 // old one (R14). If this site cannot rebuild the key, it asks the twin, and if that cannot either, logs the loss.
 func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rewriteTime)
 	defer cancel()
 	read := s.StartRead(b)
 	key, err := s.recoverKey(ctx, read)
@@ -228,6 +229,9 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	}
 	if s.backup(b.ID()) == nil {
 		return catalog.NoSuchBackup(b.ID())
+	}
+	if err := s.CheckHolders([vault.Sites]*catalog.Wrap{wrap}); err != nil {
+		return err
 	}
 	_, err = s.Log.Propose(ctx, rsm.Catalog, catalog.SwitchSecretCommand(b.ID(), wrap))
 	return err

@@ -15,6 +15,8 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/claim"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -75,6 +77,109 @@ func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool) {
 	for _, name := range nodetest.SiteNames {
 		nodetest.Restores(t, s.Client(name), saved.ID, nodetest.NoiseBytes(7, 4<<20))
 	}
+}
+
+// withSpareNodes runs a test on cells of 16 nodes.
+func withSpareNodes(t *testing.T, test func(*testing.T, *nodetest.Steered)) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		for at := range vault.Site(vault.Sites) {
+			s.BootAndSettle(reshape(s, withNodes(s, new(client.Reshaping), at, 0, 8)))
+		}
+		s.Healthy()
+		test(t, s)
+	})
+}
+
+func TestR14_AGroupIsNotCommittedWithAKeyThatSilentNodesTookAway(t *testing.T) {
+	withSpareNodes(t, func(t *testing.T, s *nodetest.Steered) {
+		var holders sync.Map
+		var gateway, joiner atomic.Uint32
+		mayCommit := make(chan struct{})
+		s.Steer(func(h *nodetest.HeldCall) error {
+			switch h.Method {
+			case "keys.store":
+				holders.Store(uint32(h.Node), true)
+				if !h.FromSite(0) {
+					joiner.Store(uint32(h.From.Config.ID))
+				}
+			case "keys.leave":
+				return vault.Unavailable
+			case "gateway.joinGroup":
+				defer func() {
+					gateway.CompareAndSwap(0, uint32(h.From.Config.ID))
+					<-mayCommit
+				}()
+			}
+			return h.Send()
+		})
+		var saved *client.BackupResult
+		var backup sync.WaitGroup
+		backup.Go(func() {
+			var err error
+			saved, err = s.Client("east").Backup(t.Context(), client.FromFS(nodetest.Archive{Files: 1, FileBytes: 10}), client.BackupOptions{Source: "waits"})
+			assert.NoError(t, err)
+		})
+		s.Await("the group's join", func() bool { return gateway.Load() != 0 })
+		time.Sleep(time.Second)
+		change := new(client.Reshaping)
+		holders.Range(func(node, _ any) bool {
+			if node != gateway.Load() && node != joiner.Load() {
+				change.Drain = append(change.Drain, node.(uint32))
+			}
+			return true
+		})
+		reshape(s, change)
+		time.Sleep(site.CallTimeout - 5*time.Second)
+		close(mayCommit)
+		backup.Wait()
+		require.NotNil(t, saved)
+		s.Healthy()
+		for _, name := range nodetest.SiteNames {
+			require.NoError(t, s.ReadAt(name, saved.ID))
+		}
+	})
+}
+
+func TestR14_ANodeDoesNotLeaveWithTheKeyOfARewriteThatWaits(t *testing.T) {
+	withSpareNodes(t, func(t *testing.T, s *nodetest.Steered) {
+		id := s.Save("east", "records")
+		var wraps []*catalog.Wrap
+		s.ViewCurrent(s.Site(0)[0], func(r rsm.Reader) { wraps = catalog.GetBackup(r, id).Wraps })
+		const moved = vault.ParityShards + 2 // the node that rewrites may take one
+		var mu sync.Mutex
+		var takers [vault.Sites][]uint32
+		maySwitch := make(chan struct{})
+		s.Steer(func(h *nodetest.HeldCall) error {
+			err := h.Send()
+			if at, node := h.From.Config.Self().SiteID(), uint32(h.Node); h.Method == "keys.store" {
+				mu.Lock()
+				if h.Node != h.From.Config.ID && !slices.Contains(wraps[at].Nodes, node) && !slices.Contains(takers[at], node) {
+					takers[at] = append(takers[at], node)
+				}
+				mu.Unlock()
+				<-maySwitch
+			}
+			return err
+		})
+		reshape(s, &client.Reshaping{Drain: slices.Concat(wraps[0].Nodes[:moved], wraps[1].Nodes[:moved])})
+		change := new(client.Reshaping)
+		s.Await("both sites have stored a fresh secret", func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if min(len(takers[0]), len(takers[1])) > vault.ParityShards {
+				change.Drain = slices.Concat(takers[0][:vault.ParityShards+1], takers[1][:vault.ParityShards+1])
+			}
+			return change.Drain != nil
+		})
+		reshape(s, change)
+		time.Sleep(nodetest.SettleTime)
+		close(maySwitch)
+		s.Healthy()
+		for _, name := range nodetest.SiteNames {
+			require.NoError(t, s.ReadAt(name, id))
+		}
+	})
 }
 
 func TestR13_ANodeDoesNotLeaveWithAKeyThatIsHeldBack(t *testing.T) {
