@@ -1,12 +1,16 @@
 package cases
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
+
+// stagingName matches a restore's hidden folder. Any other name that stands in it does so by chance.
+var stagingName = regexp.MustCompile("^" + regexp.QuoteMeta(tree.StagingMark) + "[0-9a-f]{32}-[0-9a-f]+$")
 
 // blurred returns what a redacted copy keeps of the record of what its backup left out. Nothing in it has the last
 // name of one of the paths. It covers all that the record did, so a rollback to the copy spares no less.
@@ -42,7 +46,15 @@ func blurred(c *api.Coverage, paths []string) *api.Coverage {
 	kept.StopsAtNamed = c.StopsAtNamed
 	for _, path := range c.LeftOut {
 		parts := strings.Split(string(path), "/")
-		if at := slices.IndexFunc(parts, tells); at >= 0 {
+		at, name := slices.IndexFunc(parts, tells), parts[len(parts)-1]
+		if at >= 0 && stagingName.MatchString(name) && !slices.Contains(names, name) {
+			// A restore refuses to resume from a backup of its own unfinished work, which it knows by this name at any depth.
+			kept.LeftOut = append(kept.LeftOut, []byte(strings.Join(append(parts[:at:at], name), "/")))
+			if at == len(parts)-1 {
+				continue
+			}
+		}
+		if at >= 0 {
 			parts, kept.StopsAtNamed = parts[:at], false
 		}
 		kept.LeftOut = append(kept.LeftOut, []byte(strings.Join(parts, "/")))
