@@ -8,7 +8,7 @@ Fixed. A named folder on a mount with no files of its own is marked as a mask, h
 
 **Fix.** `inHollowMount` in `source/hollow.go` looks at the whole mount. Folders that lead to mounts do not count, nor does anything but a regular file in a tmpfs. `mayBeMasked` in `restore/prune.go` still tells a real volume of volumes from a mask (C97), now at any depth. If it cannot, each path that stays is named, with exit 1: that was exit 0 with a note, which `recover` did not show.
 
-**Limits.** A named mount with a regular file of its own counts as the real thing, as the manual says. So does a plain named folder in a mask that is not in memory. Backups made before this fix lack the mark.
+**Limits.** A named mount with a regular file of its own counts as the real thing, as the manual says. So does a plain named folder in a mask that is not in memory: see [C117](bug-C117-mask-with-a-file-of-its-own.md). Backups made before this fix lack the mark.
 
 **Tests.** `TestANamedFolderInAMaskThatLeadsToAMountIsMarked`, and `TestDeleteTellsAVolumeThatLedToVolumesFromAMask`, which needs root. `TestDeleteSparesATopThatAMountHidFromTheBackup` and `TestDeleteWorksInAVolumeThatHeldOnlyVolumes` now ask for the failure too.
 
