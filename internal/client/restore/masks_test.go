@@ -31,8 +31,8 @@ func TestDeleteWorksInAVolumeThatHeldOnlyVolumes(t *testing.T) {
 		return err
 	}
 	inode := statOf(t, dest).Ino
-	require.Error(t, rollBack(inode+1, "ana"))
-	require.Error(t, rollBack(inode, "bob"))
+	require.ErrorContains(t, rollBack(inode+1, "ana"), "may have hidden this")
+	require.ErrorContains(t, rollBack(inode, "bob"), "may have hidden this")
 	require.FileExists(t, dest+"/new", "those were other mounts")
 	require.NoError(t, rollBack(inode, "ana"))
 	require.NoFileExists(t, dest+"/new")

@@ -77,6 +77,7 @@ type Disk struct {
 	mountParents map[string]bool // the real paths of the folders that have mount points in them
 	mountWays    map[string]bool // likewise, at any depth
 	hollows      sync.Map        // by mount point: see inHollowMount
+	cache        string          // see IgnoreCache
 	expected     []*api.Mount    // kept for a further attempt, which may have no parent
 	further      *api.Coverage   // likewise
 	volumes      sync.Map        // by device

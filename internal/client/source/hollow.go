@@ -12,6 +12,14 @@ import (
 
 // A sandbox hides a folder under a mount that has nothing of its own, and binds what is needed into that, at any depth.
 
+// IgnoreCache names the client's own cache, before the walk. What the client writes into a mask does not make that real.
+func (d *Disk) IgnoreCache(folder string) { d.cache = folder }
+
+// isMasked reports whether a named folder counts as a mask. It has its own say, since the rest of its mount may be closed.
+func (d *Disk) isMasked(realDir string) bool {
+	return d.inHollowMount(realDir) && (d.mounts[realDir] != nil || d.isHollow(realDir, true))
+}
+
 // inHollowMount reports whether a named folder is the top of such a mount, or a folder in one that is in memory.
 func (d *Disk) inHollowMount(realDir string) bool {
 	point := d.mounts.holding(realDir)
@@ -61,5 +69,11 @@ func (d *Disk) isFiller(realPath string, inMemory bool) bool {
 		return d.mountWays[realPath] && d.isHollow(realPath, false)
 	}
 	info, err := os.Lstat(realPath)
-	return err == nil && !info.Mode().IsRegular() && (!info.IsDir() || d.isHollow(realPath, true))
+	return err == nil && !info.Mode().IsRegular() && (!info.IsDir() || d.isCache(info) || d.isHollow(realPath, true))
+}
+
+// isCache looks the cache up each time, since the client may make it during the walk.
+func (d *Disk) isCache(folder fs.FileInfo) bool {
+	cache, err := os.Stat(d.cache)
+	return err == nil && os.SameFile(cache, folder)
 }
