@@ -22,12 +22,14 @@ A refusal in an ordinary outage would be worse than the bug, so these cases refu
 | The twin is down, has no leader or does not answer | Nothing is compared. |
 | The twin is on disks from before an `accept-old` | The earlier era counts for nothing. |
 
-**Tests.** `TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure` fails without the fix in all four of its cases.
+**Tests.** `TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure` fails without the fix in all its cases.
 `TestR16_SitesThatRestartApartInTheMiddleOfAChangeBothList` cuts the link at each message of a change, and requires both sites to list.
 
 **Cost.** Two new fields in a node's answer to a client. While both sites have restarted and the link is cut, a client that reaches both fetches each page twice, and makes two more small calls.
 If the twin has just lost its quorum, a page can wait 4 seconds for it. A restore by ID is as it was.
 
 **What was rejected.** Naming each cell's last commit, as L48 does a protection. A commit has no entry in a trail, and it would stop the listings of sources on which the histories agree.
+
+**Attacked.** The first fix missed [L66](bug-L66-abandoned-lock-skipped-the-check.md) and [L67](bug-L67-by-name-gave-an-abandoned-backup.md).
 
 **Not covered.** A twin that has no quorum gives no listing, and is still compared by its counts. So are two rival lives that both call themselves current.

@@ -34,6 +34,7 @@ var ErrReplaced = vault.Errorf(vault.Unavailable, "the nodes that answered have 
 // hearsay is the most that any of a cell's nodes within reach knows.
 type hearsay struct {
 	heard, compared, serving bool
+	answers                  bool // it serves, whatever protections it lacks
 	decided, mapVersion      uint64
 	holdsRevision, accounted uint64 // the last counts its undecided changes too
 	protections              []*api.Protection
@@ -60,7 +61,7 @@ func (c *Cluster) hear(ctx context.Context, nodes []*site.Node, about *api.Backu
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if h.heard = true; !reply.LacksProtection {
+			if h.heard, h.answers = true, h.answers || reply.Serving; !reply.LacksProtection {
 				h.compared, h.serving = h.compared || reply.Compared, h.serving || reply.Serving
 			}
 			h.decided, h.holdsRevision = max(h.decided, reply.Decided), max(h.holdsRevision, reply.HoldsRevision)
@@ -228,7 +229,7 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
 	}
 	replaces := other.compared || other.serving && (old || unsure || other.holdsRevision > own.HoldsRevision)
-	if _, lists := reply.(*api.ListReply); replaces || lists && other.serving && !own.Compared {
+	if replaces || findsBackups(request) && other.answers && !own.Compared {
 		theirs := given{reply: reply.ProtoReflect().New().Interface().(answer)}
 		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error {
 			theirs.by = node
@@ -326,16 +327,21 @@ func (h *hearsay) outruns(own *api.Hearsay, more uint64) bool {
 	return h.decided > own.Decided+own.Undecided+more
 }
 
-func backupsIn(reply answer) (ids [][]byte) {
+func listedIn(reply answer) []*api.Backup {
 	switch reply := reply.(type) {
 	case *api.ListReply:
-		for _, b := range reply.Backups {
-			ids = append(ids, b.Id)
-		}
+		return reply.Backups
 	case *api.StreamReply:
 		if reply.Backup != nil {
-			ids = append(ids, reply.Backup.Id)
+			return []*api.Backup{reply.Backup}
 		}
+	}
+	return nil
+}
+
+func backupsIn(reply answer) (ids [][]byte) {
+	for _, b := range listedIn(reply) {
+		ids = append(ids, b.Id)
 	}
 	return ids
 }

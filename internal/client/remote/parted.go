@@ -16,10 +16,17 @@ type given struct {
 	by    wire.Caller
 }
 
+// findsBackups reports whether the answer is a listing of backups that are kept, or the newest of a name.
+func findsBackups(request wire.Message) bool {
+	list, lists := request.(*api.ListRequest)
+	_, byName := request.(*api.StreamRequest)
+	return lists && !list.Erased || byName
+}
+
 // misses reports whether a restarted cell's listing comes from a log that lacks a commit or a removal which its twin knows both to
 // have logged. So no outage and no change under way makes it true. Nor does what an operator has given up, or a node that cannot say.
 func (g given) misses(ctx context.Context, request wire.Message, twins given) bool {
-	if list, ok := request.(*api.ListRequest); !ok || list.Erased {
+	if !findsBackups(request) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, Patience)
@@ -36,7 +43,7 @@ func (g given) misses(ctx context.Context, request wire.Message, twins given) bo
 // confirmed returns the listed backups that both sites have committed, and that this one knows of no attempt to remove.
 func (g given) confirmed() *api.BackupIDs {
 	ids := new(api.BackupIDs)
-	for _, b := range g.reply.(*api.ListReply).Backups {
+	for _, b := range listedIn(g.reply) {
 		if !b.Unconfirmed {
 			ids.Ids = append(ids.Ids, b.Id)
 		}

@@ -18,15 +18,13 @@ import (
 )
 
 // abandonMore has both sites go back to images of whole machines. It returns the disks of the history that was
-// abandoned, which has more backups and erasures, and no lock, hold or case.
-func abandonMore(s *nodetest.Steered, erased ...client.BackupID) []*disktest.Disk {
+// abandoned, which has more backups and erasures, and whatever else was done first.
+func abandonMore(s *nodetest.Steered, first func() error) []*disktest.Disk {
 	before := s.CopyDisks(s.Machines)
+	require.NoError(s.T, first())
 	for range 3 {
 		s.Save("east", "records")
-		erased = append(erased, s.Save("east", "other"))
-	}
-	for _, id := range erased {
-		_, err := s.Client("").Erase(s.T.Context(), id)
+		_, err := s.Client("").Erase(s.T.Context(), s.Save("east", "other"))
 		require.NoError(s.T, err)
 	}
 	later := s.CopyDisks(s.Machines)
@@ -47,10 +45,14 @@ func startApart(s *nodetest.Steered, machines []*nodetest.Machine) {
 // anySite has several clients without a site, since each asks either first.
 var anySite = []string{"east", "west", "", "", "", "", "", "", "", ""}
 
+// anyName asks for the newest backup, and for the newest stream of the name that Save gives.
+var anyName = []string{"", "data"}
+
 func TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure(t *testing.T) {
-	for name, c := range map[string]struct{ twinRestarts, erases bool }{
+	for name, c := range map[string]struct{ twinRestarts, erases, holds bool }{
 		"a backup": {}, "a backup, and the twin restarts": {twinRestarts: true},
-		"an erasure": {erases: true}, "an erasure, and the twin restarts": {true, true},
+		"an erasure": {erases: true}, "an erasure, and the twin restarts": {twinRestarts: true, erases: true},
+		"a backup, beside an abandoned hold": {holds: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -58,7 +60,12 @@ func TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure(t *testing.T
 				ctx, east, west := t.Context(), s.Site(0), s.Site(1)
 				source, newest := "records", s.Save("east", "notes")
 				erased := s.Save("east", "notes")
-				later := abandonMore(s)
+				later := abandonMore(s, func() (err error) {
+					if c.holds {
+						_, err = s.Client("").Hold(ctx, s.Save("east", "held"), "court", "an order")
+					}
+					return err
+				})
 				if c.erases {
 					source = "notes"
 					_, err := s.Client("").Erase(ctx, erased)
@@ -74,10 +81,12 @@ func TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure(t *testing.T
 				}
 				startApart(s, starting)
 				for _, site := range anySite {
-					if latest, err := s.Client(site).Resolve(ctx, client.Latest, source); err == nil {
-						require.Equal(t, newest, latest, site)
-					} else {
-						require.ErrorIs(t, err, client.Unavailable, site)
+					for _, stream := range anyName {
+						if latest, err := s.Client(site).Newest(ctx, client.NewestOptions{Source: source, Stream: stream}); err == nil {
+							require.Equal(t, newest, latest.ID, "at %q, of %q", site, stream)
+						} else {
+							require.ErrorIs(t, err, client.Unavailable, site)
+						}
 					}
 				}
 				require.NoError(t, s.ReadAt("west", newest), "a restore by ID needs no listing")
@@ -138,8 +147,10 @@ func TestR16_SitesThatRestartApartInTheMiddleOfAChangeBothList(t *testing.T) {
 						require.True(t, slices.ContainsFunc(s.ListedAt(at), func(b *client.Listing) bool { return b.ID == kept }), site)
 					}
 					for _, site := range anySite {
-						_, err := s.Client(site).Resolve(ctx, client.Latest, "records")
-						require.NoError(t, err, site)
+						for _, stream := range anyName {
+							_, err := s.Client(site).Newest(ctx, client.NewestOptions{Source: "records", Stream: stream})
+							require.NoError(t, err, "at %q, of %q", site, stream)
+						}
 					}
 				})
 			})
@@ -162,7 +173,10 @@ func withOutcounted(t *testing.T, test func(t *testing.T, o *outcounted, erases 
 			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 				o := &outcounted{s, s.Save("east", "kept"), s.Save("east", "notes"), &nodetest.ErasedSince{Cluster: s.Cluster, Images: map[*nodetest.Machine]*disktest.Disk{}}}
 				twice := s.Save("west", "notes")
-				for i, disk := range abandonMore(s, twice) {
+				for i, disk := range abandonMore(s, func() error {
+					_, err := s.Client("").Erase(t.Context(), twice)
+					return err
+				}) {
 					o.later.Images[s.Machines[i]] = disk
 				}
 				if erases {
