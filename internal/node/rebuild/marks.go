@@ -172,6 +172,7 @@ func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished 
 		// The twin counts a change when it decides it. If it has lost that decision, it will be asked again.
 		soon, undecided := has, catalog.CountUndecided(state)
 		soon.Removed, soon.Committed = soon.Removed+undecided.Removals, soon.Committed+undecided.Copies
+		soon = lessMissed(soon, own.Max(theirs.level()), neverToCome(state, members.withTwin(theirs).missedIn(state)))
 		// Packs that the twin is short of are missing here too, unless this cell has a history and is short of none itself.
 		if soon.Packs = 0; established(state) {
 			soon.Packs = theirs.GetPacks()

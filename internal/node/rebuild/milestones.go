@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -97,6 +98,14 @@ func (all shown) missedIn(r rsm.Reader) []*Milestone {
 		return erasures
 	}
 	return append(erasures, commits...)
+}
+
+// neverToCome drops those of some missed milestones that an undecided change will bring. No other change makes up for the rest.
+func neverToCome(r rsm.Reader, missed []*Milestone) []*Milestone {
+	return slices.DeleteFunc(missed, func(m *Milestone) bool {
+		id := vault.BackupID(m.Backup)
+		return catalog.GetIntent(r, id) != nil || catalog.Swapping(r, id)
+	})
 }
 
 // lessMissed holds a log's level short of the marks by the milestones that it lacks.
