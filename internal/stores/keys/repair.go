@@ -69,6 +69,9 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 	var since time.Time
 	for pace.Sleep(ctx, memberCheck) {
 		now, dying := s.usableNodes()
+		if s.keylessFiled.Swap(false) {
+			clean = nil
+		}
 		if !maps.Equal(now, usable) {
 			usable, since = now, time.Now()
 		} else if maps.Equal(now, clean) && !slices.ContainsFunc(s.Peers.Members(), (*site.Node).GetLeaving) { // which may take shards yet
@@ -115,10 +118,11 @@ func (s *Service) usableNodes() (usable map[uint32]bool, dying bool) {
 func (s *Service) survey(usable map[uint32]bool) (stranded []vault.BackupID) {
 	state, release := s.Log.Snapshot()
 	defer release()
-	worst := 0
-	for id, wrap := range catalog.Wraps(state, s.Peers.Self().SiteID()) {
-		// A key with no shards is a rebuild's to fetch, and a lost one is sought apart.
-		if missingFrom(wrap, usable) > 0 && len(wrap.Nodes) > 0 && !catalog.KeyLost(state, id) {
+	worst, self, isWhole := 0, s.Peers.Self().SiteID(), s.trust() == whole
+	for id, wrap := range catalog.Wraps(state, self) {
+		// A key with no shards is a rebuild's to fetch, unless it came back by itself. A lost one is sought apart.
+		ours := len(wrap.Nodes) > 0 || isWhole && catalog.GetBackup(state, id).ReinstatedKeyless(self)
+		if missingFrom(wrap, usable) > 0 && ours && !catalog.KeyLost(state, id) {
 			stranded, worst = append(stranded, id), max(worst, unreachable(wrap, usable))
 		}
 	}
