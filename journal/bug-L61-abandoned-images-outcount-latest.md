@@ -26,10 +26,10 @@ A refusal in an ordinary outage would be worse than the bug, so these cases refu
 `TestR16_SitesThatRestartApartInTheMiddleOfAChangeBothList` cuts the link at each message of a change, and requires both sites to list.
 
 **Cost.** Two new fields in a node's answer to a client. While both sites have restarted and the link is cut, a client that reaches both fetches each page twice, and makes two more small calls.
-If the twin has just lost its quorum, a page can wait 4 seconds for it. A restore by ID is as it was.
+If the twin has no quorum, a page waits a quarter of a second for it, and now and then 4 ([P24](bug-P24-listings-waited-for-a-leaderless-twin.md)). A restore by ID is as it was.
 
 **What was rejected.** Naming each cell's last commit, as L48 does a protection. A commit has no entry in a trail, and it would stop the listings of sources on which the histories agree.
 
-**Attacked.** The first fix missed [L66](bug-L66-abandoned-lock-skipped-the-check.md) and [L67](bug-L67-by-name-gave-an-abandoned-backup.md).
+**Attacked.** The first fix missed [L66](bug-L66-abandoned-lock-skipped-the-check.md), [L67](bug-L67-by-name-gave-an-abandoned-backup.md) and [L68](bug-L68-commit-in-flight-skipped-the-check.md).
 
 **Not covered.** A twin that has no quorum gives no listing, and is still compared by its counts. So are two rival lives that both call themselves current.

@@ -34,7 +34,7 @@ var ErrReplaced = vault.Errorf(vault.Unavailable, "the nodes that answered have 
 // hearsay is the most that any of a cell's nodes within reach knows.
 type hearsay struct {
 	heard, compared, serving bool
-	answers                  bool // it serves, whatever protections it lacks
+	answering                int // the nodes that serve, whatever protections they lack
 	decided, mapVersion      uint64
 	holdsRevision, accounted uint64 // the last counts its undecided changes too
 	protections              []*api.Protection
@@ -61,7 +61,10 @@ func (c *Cluster) hear(ctx context.Context, nodes []*site.Node, about *api.Backu
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if h.heard, h.answers = true, h.answers || reply.Serving; !reply.LacksProtection {
+			if reply.Serving {
+				h.answering++
+			}
+			if h.heard = true; !reply.LacksProtection {
 				h.compared, h.serving = h.compared || reply.Compared, h.serving || reply.Serving
 			}
 			h.decided, h.holdsRevision = max(h.decided, reply.Decided), max(h.holdsRevision, reply.HoldsRevision)
@@ -229,12 +232,10 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
 	}
 	replaces := other.compared || other.serving && (old || unsure || other.holdsRevision > own.HoldsRevision)
-	if replaces || findsBackups(request) && other.answers && !own.Compared {
+	if replaces || findsBackups(request) && other.answering > 0 && !own.Compared {
 		theirs := given{reply: reply.ProtoReflect().New().Interface().(answer)}
-		err := r.At(from.Other()).With(Brief).Do(ctx, func(_ vault.Site, node wire.Caller) error {
-			theirs.by = node
-			return node.Call(ctx, method, request, theirs.reply)
-		})
+		hasty := !replaces && r.seemsLeaderless(from.Other(), other)
+		err := r.askTwin(ctx, from.Other(), hasty, method, request, &theirs)
 		// Either is a part of its cell that went on alone, or on disks that were given up. Nodes that give no answer may only lag.
 		if err == nil && other.compared && other.accounted < own.Decided {
 			return r.cluster.errBehind(from.Other())

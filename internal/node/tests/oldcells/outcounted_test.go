@@ -13,6 +13,9 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -42,6 +45,34 @@ func startApart(s *nodetest.Steered, machines []*nodetest.Machine) {
 	time.Sleep(nodetest.SettleTime)
 }
 
+// leaveUnconfirmed makes a backup that west logs, and of which east hears no more.
+func leaveUnconfirmed(s *nodetest.Steered, source string) client.BackupID {
+	logged := func() (backups uint64) {
+		s.ViewCurrent(s.Site(1)[0], func(r rsm.Reader) { backups, _ = catalog.Totals(r) })
+		return backups
+	}
+	before := logged()
+	var cut atomic.Bool
+	s.Steer(func(h *nodetest.HeldCall) error {
+		if !strings.HasPrefix(h.Method, "twin.") {
+			return h.Send()
+		}
+		if !cut.Load() {
+			if err := h.Send(); h.Method != "twin.relay" || logged() == before {
+				return err
+			}
+			cut.Store(true)
+		}
+		return vault.Errorf(vault.Unknown, "the link is cut")
+	})
+	_, err := s.Client("east").Backup(s.T.Context(), nodetest.Noise(1, 100), client.BackupOptions{Source: source})
+	require.Error(s.T, err)
+	listed := s.ListedAt(1)
+	last := listed[len(listed)-1]
+	require.True(s.T, last.Unconfirmed)
+	return last.ID
+}
+
 // anySite has several clients without a site, since each asks either first.
 var anySite = []string{"east", "west", "", "", "", "", "", "", "", ""}
 
@@ -49,10 +80,11 @@ var anySite = []string{"east", "west", "", "", "", "", "", "", "", ""}
 var anyName = []string{"", "data"}
 
 func TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure(t *testing.T) {
-	for name, c := range map[string]struct{ twinRestarts, erases, holds bool }{
+	for name, c := range map[string]struct{ twinRestarts, erases, holds, inFlight bool }{
 		"a backup": {}, "a backup, and the twin restarts": {twinRestarts: true},
 		"an erasure": {erases: true}, "an erasure, and the twin restarts": {twinRestarts: true, erases: true},
 		"a backup, beside an abandoned hold": {holds: true},
+		"a backup, and another in flight":    {inFlight: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -74,16 +106,21 @@ func TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure(t *testing.T
 					newest = s.Save("east", source)
 				}
 				time.Sleep(nodetest.SettleTime)
+				right := []client.BackupID{newest}
+				if c.inFlight {
+					right = append(right, leaveUnconfirmed(s, source))
+				}
 				starting := east
 				if s.PutBack(east, later[:len(east)]); c.twinRestarts {
 					s.Halt(west)
 					starting = s.Machines
 				}
+				s.Steer(nil)
 				startApart(s, starting)
 				for _, site := range anySite {
 					for _, stream := range anyName {
 						if latest, err := s.Client(site).Newest(ctx, client.NewestOptions{Source: source, Stream: stream}); err == nil {
-							require.Equal(t, newest, latest.ID, "at %q, of %q", site, stream)
+							require.Contains(t, right, latest.ID, "at %q, of %q", site, stream)
 						} else {
 							require.ErrorIs(t, err, client.Unavailable, site)
 						}
@@ -95,7 +132,7 @@ func TestR16_ImagesOfAnAbandonedHistoryOutcountNoBackupAndNoErasure(t *testing.T
 				for _, site := range nodetest.SiteNames {
 					s.Await("the histories have met at "+site, func() bool {
 						latest, err := s.Client(site).Resolve(ctx, client.Latest, source)
-						return err == nil && latest == newest
+						return err == nil && slices.Contains(right, latest)
 					})
 				}
 			})
@@ -156,6 +193,30 @@ func TestR16_SitesThatRestartApartInTheMiddleOfAChangeBothList(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestR16_ATwinWithoutAQuorumHoldsUpOneListingAtMost(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		kept := s.Save("east", "records")
+		s.Halt(s.Machines)
+		startApart(s, s.Machines)
+		took := func(c *client.Client) time.Duration { // in simulated time
+			began := time.Now()
+			latest, err := c.Resolve(t.Context(), client.Latest, "records")
+			require.NoError(t, err)
+			require.Equal(t, kept, latest)
+			return time.Since(began)
+		}
+		s.Halt(s.Site(1)[:4])
+		time.Sleep(nodetest.SettleTime)
+		c := s.Client("east")
+		took(c)
+		require.Less(t, took(c), remote.Patience, "the twin was waited for in vain a moment ago")
+
+		s.Halt(s.Site(1)[4:5])
+		require.Less(t, took(s.Client("east")), remote.Patience, "three nodes are no quorum")
+	})
 }
 
 // outcounted is a cluster without power, whose sites both went back to images of whole machines, and then made or erased a backup.
