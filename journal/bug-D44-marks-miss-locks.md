@@ -15,7 +15,7 @@ The node that acknowledges the change first has all but two nodes at each site s
 
 Holds on sources, revocations, quotas and policies are in the map, of which each state folder has a copy. They outlive the data folders with no operator.
 
-**Tests.** `protections_test.go` in `olddisks` cuts the power at the acknowledgement of a lock, a hold and a case, and puts back either site or both. All but its last test fail without the fix. That one shows what the map keeps.
+**Tests.** `protections_test.go` in `marks` cuts the power at the acknowledgement of a lock, a hold and a case, and puts back either site or both. All but its last test fail without the fix. That one shows what the map keeps.
 
 **Cost.** The mark's file has version 3, and the command for `accept-old` is 24 bytes longer. Such a change takes one more trip between the sites, and a sync on each node.
 A site that has forgotten only a lock now waits for its twin or for `accept-old`, as one that has forgotten a backup does.

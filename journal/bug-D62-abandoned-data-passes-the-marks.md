@@ -24,7 +24,7 @@ A site that stays closed wrongly would be worse than the bug, so these rules bou
 | A crash between the two writes | The earlier name stays true. One beyond a lowered mark counts for nothing. |
 | An annex that is missing, damaged, of another version or cannot be written | It proves nothing, and fails no lock. |
 
-**Tests.** `abandoned_test.go` in `olddisks` cuts the power as a lock, a hold or a case is acknowledged. Its three tests of data disks fail without the fix. The other two show sites that must stay open.
+**Tests.** `abandoned_test.go` in `marks` cuts the power as a lock, a hold or a case is acknowledged. Its three tests of data disks fail without the fix. The other two show sites that must stay open.
 `names_test.go` in `highwater` has the crashes and the annexes that cannot be read.
 
 **Cost.** A file `protections` of version 1 in the state folder, and a field in a node's answer about its mark. The mark's file and the log's commands are as they were.

@@ -12,7 +12,7 @@ Both sites opened by themselves, the backup was listed as unlocked, and `erase` 
 **Fix.** For each trail, a cell's marks carry the name that most of its nodes give, if at least three do and its log lacks the entry, or has it [without its record](bug-D68-trail-passed-the-marks.md).
 The twin heeds it as it would three of its own nodes. `accept-old` at either site covers it, and begins a new era. A cell that lacks nothing sends no name.
 
-**Test.** `named_test.go` in `olddisks` has both kinds of twin, and fails without the fix.
+**Test.** `named_test.go` in `marks` has both kinds of twin, and fails without the fix.
 
 **Cost.** A cell's answer to its twin now fills the field for names. If three nodes of a site name a protection that neither log has, and both sites start, both wait for `accept-old`, as they do for a number.
 

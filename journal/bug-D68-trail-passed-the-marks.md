@@ -12,7 +12,7 @@ East then served alone and listed the backup as unlocked, with exit 0, even afte
 **Fix.** The rule and its proof are under [D70](bug-D70-half-rebuilt-twin-opens-a-site.md).
 The first fix noted only the marked entries that a cell lacked, and took any twin with a long enough trail as a witness. That left [D69](bug-D69-abandoned-twin-ends-the-note.md) and D70.
 
-**Tests.** `midcopy_test.go` in `olddisks` kills the twin between the trails and the records. Two of its tests fail without the fix. The third shows a site that must stay open.
+**Tests.** `midcopy_test.go` in `marks` kills the twin between the trails and the records. Two of its tests fail without the fix. The third shows a site that must stay open.
 
 **Cost.** A site whose twin dies in mid-copy stays closed even if the record had come, until a node of the twin returns or an operator gives `accept-old`.
 

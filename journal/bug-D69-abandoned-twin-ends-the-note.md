@@ -13,4 +13,4 @@ The bare entry in east's own trail then passed the marks by both number and name
 
 **Fix.** The twin gives the hash of its last backed entry, and east counts its own entries that far only if it has the same one there. [D70](bug-D70-half-rebuilt-twin-opens-a-site.md) has the whole rule, its proof and its cost.
 
-**Test.** `TestR16_AnAbandonedTwinOpensNoSiteThatHasOnlyTheTrail` in `olddisks` fails without the fix. It also has west's latest disks open east with no operator.
+**Test.** `TestR16_AnAbandonedTwinOpensNoSiteThatHasOnlyTheTrail` in `marks` fails without the fix. It also has west's latest disks open east with no operator.

@@ -36,7 +36,7 @@ A kill between any two steps changes nothing, since the note is in the log that 
 **Why no cell stays closed.** What a log counts never shrinks, and each whole copy adds all that the twin counts. So if either log has a marked change, or each has a part, one whole comparison lets the first of them pass.
 That one is current, and opens the other. A half-made copy is no witness, but it can pass and become current itself.
 
-**Tests.** `halfcopied_test.go` in `olddisks` has empty and old twins at either site, with and without a leader, for locks, holds and cases, and a twin that changes its disks between two calls. Those tests fail without the fix.
+**Tests.** `halfcopied_test.go` in `marks` has empty and old twins at either site, with and without a leader, for locks, holds and cases, and a twin that changes its disks between two calls. Those tests fail without the fix.
 The last one shows a site that must stay open though its lock's entry has been moved. `backing_test.go` in `rebuild` has the late commands, and the notes of earlier builds.
 
 **Cost.** A [new command](../docs/formats/cell.md#the-state) in the log, at which an earlier build stops. A cell's start logs two to four of them, and takes one more trip to the twin.

@@ -11,6 +11,6 @@ West then starts alone on those disks, and its first answer lists no case. Or ea
 
 **Fix.** A cell makes such changes before it serves alone. Until then its outline calls none of the first site's trail backed.
 
-**Test.** `TestR16_AnEntryThatCameAheadOfItsCaseHidesNoCase` in `olddisks` fails at each site without the fix.
+**Test.** `TestR16_AnEntryThatCameAheadOfItsCaseHidesNoCase` in `marks` fails at each site without the fix.
 
 **Cost.** A first site that is behind its marks cannot catch up from such nodes until they have a leader.

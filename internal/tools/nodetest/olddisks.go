@@ -128,3 +128,26 @@ func (s *Steered) BootAndSettle(machines []*Machine) {
 	s.Boot(machines)
 	time.Sleep(SettleTime)
 }
+
+// Images restarts a site, and returns copies of its disks as they were in between.
+func Images(c *Cluster, machines []*Machine) (images []*disktest.Disk) {
+	c.CutPower(machines, 100, rand.New(rand.NewPCG(1, 1)))
+	for _, m := range machines {
+		images = append(images, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	c.Start(machines)
+	return images
+}
+
+// RestartCutOff starts east on images of whole machines, which no mark can show to be old, out of west's reach.
+func RestartCutOff(s *Steered, since func()) {
+	east := s.Site(0)
+	images := Images(s.Cluster, east)
+	s.Healthy()
+	since()
+	s.PutBack(east, images)
+	s.Prepare(east)
+	Split(east, s.Site(1))
+	s.Run(east)
+	time.Sleep(20 * time.Second)
+}

@@ -20,19 +20,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
-
-// images restarts a site, and returns copies of its disks as they were in between.
-func images(c *nodetest.Cluster, machines []*nodetest.Machine) (images []*disktest.Disk) {
-	c.CutPower(machines, 100, rand.New(rand.NewPCG(1, 1)))
-	for _, m := range machines {
-		images = append(images, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
-	}
-	c.Start(machines)
-	return images
-}
 
 // inDoubt starts an erasure at east, and returns once east has logged its intent and awaits the decision.
 func inDoubt(c *nodetest.Cluster, ctx context.Context, change func(context.Context, *client.Client)) {
@@ -69,7 +58,7 @@ func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) 
 				defer c.Close()
 				admin, east, west := c.Client(""), c.Site(0), c.Site(1)
 				require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
-				images := images(c, west)
+				images := nodetest.Images(c, west)
 				require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
 				for _, m := range west {
 					m.Process.Ailing.Store(&nodetest.Ailment{Delay: 20 * time.Millisecond})
@@ -113,7 +102,7 @@ func TestR16_AHomeOnOldDisksConfirmsNoRepeatedCommitThatItIsStillFetching(t *tes
 				defer c.Close()
 				admin, east := c.Client(""), c.Site(0)
 				require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
-				images := images(c, east)
+				images := nodetest.Images(c, east)
 				require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
 				time.Sleep(nodetest.SettleTime) // until west is in touch, or its listing below would wait for east's slow disks
 				for _, m := range east {
@@ -201,7 +190,7 @@ func TestR16_AChangeThatAPausedTwinHeldDoesNotOutliveItsHomesRollback(t *testing
 		require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
 		saved, err := c.Client(nodetest.SiteNames[0]).Backup(t.Context(), nodetest.Noise(1, 9<<10), client.BackupOptions{Source: "laptop"})
 		require.NoError(t, err)
-		images, paused := images(c, east), west[len(west)-1:]
+		images, paused := nodetest.Images(c, east), west[len(west)-1:]
 		c.CutPower(paused, 100, rand.New(rand.NewPCG(1, 1)))
 		c.Prepare(paused)
 		paused[0].Process.Network = hardOfHearing{&c.Network}

@@ -16,11 +16,11 @@ import (
 func TestR13_ALockedBackupSurvivesAnErasureInAnotherHistory(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		ctx, east, west, admin, id := t.Context(), s.Site(0), s.Site(1), s.Client(""), s.Save("east", "records")
-		before := images(s.Cluster, s.Machines)
+		before := nodetest.Images(s.Cluster, s.Machines)
 		s.Healthy()
 		_, err := admin.Lock(ctx, id, client.Span{Years: 7})
 		require.NoError(t, err)
-		locked := images(s.Cluster, east)
+		locked := nodetest.Images(s.Cluster, east)
 		s.PutBack(s.Machines, before)
 		s.Boot(s.Machines)
 		s.Healthy()

@@ -11,19 +11,6 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// restartCutOff starts east on images of whole machines, which no mark can show to be old, out of west's reach.
-func restartCutOff(s *nodetest.Steered, since func()) {
-	east := s.Site(0)
-	images := images(s.Cluster, east)
-	s.Healthy()
-	since()
-	s.PutBack(east, images)
-	s.Prepare(east)
-	nodetest.Split(east, s.Site(1))
-	s.Run(east)
-	time.Sleep(20 * time.Second)
-}
-
 // someClients returns enough clients that some will start at each site.
 func someClients(s *nodetest.Steered) (all []*client.Client) {
 	for range 12 {
@@ -36,7 +23,7 @@ func TestR16_AClientTakesTheCurrentSitesAnswer(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		ctx, monday := t.Context(), s.Save("east", "wal")
 		var tuesday, other client.BackupID
-		restartCutOff(s, func() {
+		nodetest.RestartCutOff(s, func() {
 			tuesday, other = s.Save("east", "wal"), s.Save("east", "other")
 			_, err := s.Client("").HoldSources(ctx, "wal", "court", "an order")
 			require.NoError(t, err)
@@ -86,7 +73,7 @@ func TestR16_AClientTakesTheCurrentSitesAnswer(t *testing.T) {
 func TestR16_ASiteThatHasForgottenALockDoesNotListItsBackupAsUnlocked(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		ctx, locked, untouched := t.Context(), s.Save("east", "records"), s.Save("east", "other")
-		restartCutOff(s, func() {
+		nodetest.RestartCutOff(s, func() {
 			_, err := s.Client("").Lock(ctx, locked, client.Span{Years: 7})
 			require.NoError(t, err)
 		})
@@ -107,7 +94,7 @@ func TestR16_ASiteThatHasForgottenACaseDoesNotDenyIt(t *testing.T) {
 		ctx := t.Context()
 		saved, err := s.Client("").Backup(ctx, nodetest.Text("patient"), client.BackupOptions{Source: "records"})
 		require.NoError(t, err)
-		restartCutOff(s, func() {
+		nodetest.RestartCutOff(s, func() {
 			_, err := s.Client("").OpenCase(ctx, "R1", []string{"patient"}, []string{"records"}, time.Time{})
 			require.NoError(t, err)
 		})

@@ -39,7 +39,7 @@ func pausedRestore(ctx context.Context, by *client.Client, id client.BackupID) (
 func TestR16_ARunningRestoreIsNotCalledErasedByASiteThatHasForgottenItsBackup(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		var finish func() error
-		restartCutOff(s, func() { finish = pausedRestore(t.Context(), s.Client("east"), s.Save("east", "forgotten")) })
+		nodetest.RestartCutOff(s, func() { finish = pausedRestore(t.Context(), s.Client("east"), s.Save("east", "forgotten")) })
 		require.ErrorIs(t, finish(), client.Unavailable)
 	})
 }
@@ -86,7 +86,7 @@ func TestR16_AnUploadThatOldDisksTimeOutIsNotCalledAbsent(t *testing.T) {
 			return open
 		})
 		var result *client.BackupResult
-		restartCutOff(s, func() {
+		nodetest.RestartCutOff(s, func() {
 			require.NoError(t, feed.Close())
 			result = <-saved
 			require.NotNil(t, result)
@@ -101,7 +101,7 @@ func TestR16_OldDisksAreNotTakenForARewriteOfTheTrail(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		ctx, id := t.Context(), s.Save("east", "records")
 		var earlier []client.AuditTrail
-		restartCutOff(s, func() {
+		nodetest.RestartCutOff(s, func() {
 			_, err := s.Client("").Hold(ctx, id, "court", "an order")
 			require.NoError(t, err)
 			earlier, err = s.Client("").VerifyAudit(ctx, nil)

@@ -1,4 +1,4 @@
-package olddisks_test
+package marks_test
 
 import (
 	"slices"
@@ -27,7 +27,7 @@ func TestR16_AFewNodesOfTheTwinShowOldImagesToLackAChangeToTheMap(t *testing.T) 
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		ctx, id := t.Context(), s.Save("east", "records")
-		restartCutOff(s, func() {
+		nodetest.RestartCutOff(s, func() {
 			admin := s.Client("")
 			_, err := admin.HoldSources(ctx, "records", "court", "an order")
 			require.NoError(t, err)

@@ -1,4 +1,4 @@
-package olddisks_test
+package marks_test
 
 import (
 	"math/rand/v2"
