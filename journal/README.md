@@ -188,6 +188,10 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D76 | [A leaving node that restarted was dismissed with the only key of a backup that was held back](bug-D76-restart-took-a-held-key.md) | Fixed |
 | D77 | [A replaced site or cell took the only key of a backup that was held back](bug-D77-replacement-took-a-held-key.md) | Fixed |
 | D78 | [A redaction never ended once the twin had lost its copy's key](bug-D78-copys-key-was-not-revealed.md) | Fixed |
+| D79 | [Silent leaving nodes took the key of a small backup with them](bug-D79-group-key-left-with-silent-nodes.md) | Fixed |
+| D80 | [Nodes that were removed during a key's rewrite took its new shards with them](bug-D80-rewritten-key-left-with-its-nodes.md) | Fixed |
+| D81 | [Undecided erasures on abandoned disks made up for one that the marks name](bug-D81-undecided-erasures-made-up-for-one.md) | Fixed |
+| D84 | [A reinstated backup stayed without its key at the other site](bug-D84-reinstated-without-its-key.md) | Fixed |
 
 ### Two whole copies, and space
 
@@ -311,6 +315,9 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | L63 | [A case showed a damaged backup as due](bug-L63-damaged-backup-shown-as-due.md) | Fixed |
 | L64 | [A listing by label had neither a redacted backup nor its copy](bug-L64-label-filter-dropped-a-redacted-backup.md) | Fixed |
 | L65 | [A policy locked a period's second backup while its first was being redacted](bug-L65-redaction-passed-a-lock-on.md) | Fixed |
+| L66 | [A lock in the abandoned history skipped the check of a restarted site's listing](bug-L66-abandoned-lock-skipped-the-check.md) | Fixed |
+| L67 | [`latest` by a stream's name gave an abandoned backup](bug-L67-by-name-gave-an-abandoned-backup.md) | Fixed |
+| L68 | [A commit in flight at the cut turned off the check of `latest`](bug-L68-commit-in-flight-skipped-the-check.md) | Fixed |
 
 ### The user's files
 
@@ -432,8 +439,12 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C114 | [A recovery forgot why it had refused a source](bug-C114-refusal-was-forgotten.md) | Fixed |
 | C115 | [A backup with a higher top took an unfinished restore's place](bug-C115-restore-rested-below-the-top.md) | Fixed |
 | C116 | [A journal of 0.4.0 was not told, and lost its choice](bug-C116-old-journal-was-not-told.md) | Fixed |
+| C117 | [A rollback removes what a named mask with a file of its own hid](bug-C117-mask-with-a-file-of-its-own.md) | Open |
+| C118 | [A redacted copy could forget that it was made during a restore](bug-C118-redaction-forgot-a-restores-folder.md) | Fixed |
+| C119 | [The client's own cache made a mask count as real](bug-C119-cache-made-a-mask-real.md) | Fixed |
 | C120 | [After a stopped restart, a third recovery rolled a source back](bug-C120-third-recovery-missed-a-restart.md) | Fixed |
 | C121 | [One mistyped part made a nightly plan fail for good](bug-C121-mistyped-part-stopped-a-plan.md) | Fixed |
+| C122 | [Real folders in a tmpfs were taken for masks, and not rolled back](bug-C122-real-tmpfs-taken-for-a-mask.md) | Partly fixed |
 
 ### Access, and requests from a faulty client
 
@@ -506,6 +517,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | P21 | [A hung disk of keys stalled backups, and its node was never demoted](bug-P21-hung-key-disk.md) | Fixed |
 | P22 | [A listing by label tried only one site](bug-P22-labels-tried-one-site.md) | Fixed |
 | P23 | [On slow disks, many backups at once finished nothing](bug-P23-slow-disks-finished-nothing.md) | Partly fixed |
+| P24 | [Every listing page waited 4 seconds for a twin without a quorum](bug-P24-listings-waited-for-a-leaderless-twin.md) | Fixed |
 
 ### Status, reports and tests
 
@@ -554,6 +566,7 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | T41 | [A quota counts only one cell of a source that a client up to 0.3.0 has split](bug-T41-quota-counts-one-cell.md) | Open |
 | T42 | [No alert told of a cut between a site's cells](bug-T42-cut-between-cells-raised-no-alert.md) | Fixed |
 | T43 | [The report calls a source new once its older backups have expired](bug-T43-old-source-passes-for-new.md) | Open |
+| T44 | [A token that was spent on full state disks could enrol twice](bug-T44-spent-tokens-on-a-full-disk.md) | Fixed |
 
 ### Broken promises that may have no fix
 

@@ -103,5 +103,8 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `badSector`, in the tests of shards | Its place is atomic, and it also spoils a file that is opened for writing. | As strict. `TestGoodReadsBesideABadSectorDoNotPutOffItsRot` has the same fault, times and demands. |
 | `seekingCell`, in the tests of shards | It waits for reads of parity that outlast the test, which made it panic once. | As strict. |
 | `TestR17_AFolderWithoutItsKeyIsNamedAndSpared` | It gains two links, which its backup with exclusions leaves out (C96). | As strict. The new part does not check that the link is named. |
+| The known bug S46 | It became an ordinary test, which polled for up to 61 s. | The reader found that a little looser. It now looks once after a minute, as before. |
+| The tests of the largest map, and the known bug L59 | The limit rose, and they demand room for two maps. | Stricter. |
+| `TestDeleteSparesATopThatAMountHidFromTheBackup`, `TestDeleteWorksInAVolumeThatHeldOnlyVolumes` | They expect C106's error. | The first is stricter. The second took any error, and now names it. |
 
 The changes to the recorded check have [a review of their own](recorded-check.md#a-second-authors-review).

@@ -16,9 +16,13 @@ Each bug's file has the costs that a night does not show.
 | 7104, 22f304f | Night 1, s | 19.03, 13.67, 11.14 | 16.93, 13.61, 13.03 |
 | | Night 5, s | 7.99, 5.75, 5.21 | 7.80, 6.60, 6.55 |
 | | The nodes' CPU in night 5, s | 110, 88, 82 | 124, 111, 112 |
+| 9201, 5dfdb0c | Night 1, s | 22.22, 13.72, 13.69 | 16.14, 16.19, 15.19 |
+| | Night 5, s | 7.71, 5.87, 6.31 | 8.49, 7.85, 7.77 |
+| | The nodes' CPU in night 5, s | 113, 90, 94 | 132, 127, 125 |
 
 In the first pairs of seeds 7101 and 7104, and the first run of 7103, the processors waited for their host. Without those, night 5 takes 1.2 times as long, and the nodes 1.3 times the CPU.
-They hold about 0.8 GiB more in all, and 7% more bytes cross between the sites. The first run of 2edb7d3 had 53 retries in its first night, which were not traced. With seed 7104, 0.4.0 had 111 and 15 in two first nights. No other run had any.
+With seed 9201 they waited in four of the six runs. By the medians, night 5 then takes 1.24 times as long and 1.35 times the CPU; by the two runs that did not wait, 1.3 and 1.4 times.
+The nodes hold about 0.8 GiB more in all, and 7% more bytes cross between the sites. The first run of 2edb7d3 had 53 retries in its first night, which were not traced. With seed 7104, 0.4.0 had 111 and 15 in two first nights, and with 9201 the fixed code had 13 in one. No other run had any.
 
 The cost was not split among the fixes. The likely parts are [asking every holding cell before a commit](bug-S3-saved-at-one-site.md), [one more crossing](bug-L12-uncommitted-backup-listed.md) and [the index's standby](bug-S16-chunks-stored-twice.md).
 

@@ -5,7 +5,7 @@ No limit that the manual admits excuses a `B` promise. Pages are under `docs/`, 
 "Acknowledged" means exit 0, or 7 for a backup.
 
 The verdicts are those of [the recorded check](recorded-check.md), which names the commits. **Held** means that it was tested and no violation was seen; a note says if only a part was.
-**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 109 held, 23 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
+**Broken** means that the check saw a violation, or that an open bug is one, and the note says which. On 0.5.0, 110 held, 22 are broken and 1 not checked; on 0.4.0 that was 69, 31 and 33.
 
 ## The brief
 
@@ -14,10 +14,10 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | B1 | "A backup is saved only once commit is acknowledged, and commit is acknowledged only after the backup's data is durable at both sites." | Promise 1 | At the acknowledgement, cut the power of (or destroy) either site; the other restores it. No backup exits 0 while a site is down or cut off. | broken | held |
 | B2 | "After that, every byte restores identically from any surviving site until its retention ends or it is erased." | Promise 1 | Restore every acknowledged backup from each site with the other dead, at any time and after any fault that a site survives; compare hashes. | broken | held |
 | B3 | "Crashed or uncommitted backups leave no visible trace." | Promise 1 | Kill clients, dumps and nodes midway. Such a backup is in no `list`, `find`, `latest`, report or restore, in any state. | held | **broken**. Only what is open of L11 and L12, which the check did not meet. `list`, `find` and `latest` were judged |
-| B4 | "No request can delete a locked backup or shorten its lock before the lock expires, even after allowing for the worst-case clock skew between nodes." | Promise 2 | Try erase, redact, case redact, policies, `--keep`, `gc` and shorter locks under every role and with wrong clocks; time the lock on a monotonic clock. | held | **broken**. Only D69 and D70, which a tester showed |
+| B4 | "No request can delete a locked backup or shorten its lock before the lock expires, even after allowing for the worst-case clock skew between nodes." | Promise 2 | Try erase, redact, case redact, policies, `--keep`, `gc` and shorter locks under every role and with wrong clocks; time the lock on a monotonic clock. | held | held |
 | B5 | "Such requests are refused, never queued." | Promise 2 | They exit 3, and the backup is still there after the lock ends, also if a copy of the request was held up on its way, or a site went back to old disks. | broken | held |
 | B6 | "Once an erasure is acknowledged, no restore ever returns that backup's data." | Promise 3 | No restore, `cat`, `--tar`, `recover` or `ls`, running, paused, resumed or new, at either site, on any disks, delivers a byte after `erase` exits 0. | broken | **broken**. Only X1 and X2, which the check did not meet |
-| B7 | "Erasing a locked backup is refused until its lock expires." | Promise 3 | `erase` exits 3 during the lock, and succeeds after it. | held | **broken**. Only D69 and D70, which a tester showed |
+| B7 | "Erasing a locked backup is refused until its lock expires." | Promise 3 | `erase` exits 3 during the lock, and succeeds after it. | held | held |
 | B8 | "Reclaiming the disk space may happen later." (It does happen.) | Promise 3 | After an erasure and cleanup, `chunk_bytes` and the bytes on disk fall. | held | held |
 | B9 | "Cleanup never removes a chunk that a committed or in-flight backup references." | Promise 4 | Run cleanup without pause beside backups that reuse dying chunks; every acknowledged backup restores from each site, and `check --read-data` passes. | held | held |
 | B10 | "A backup racing cleanup either commits completely or fails cleanly." | Promise 4 | In that race each backup exits 0 and restores whole, or fails and is never listed. | held | held |
@@ -62,7 +62,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M15 | A backup that fails is never listed as `committed`, and not at all once its client is told so. | promises 1 | Match listings against failed requests. | held | held |
 | M16 | What one site lists as `committed`, the other lists too, with no gap but for a redaction under way. | promises 5 | A listing at one site that starts after the other showed the ID has it, unless it may have ended. | broken | held. L32 omits a backup only while its erasure is under way |
 | M17 | No change is accepted while the sites are cut apart. | promises 5, README | No backup, lock, hold, release, erasure or redaction that starts and ends within a cut exits 0. | held | held |
-| M18 | `list` gives backups oldest first, without erased, expired and unfinished ones. | cli.md | Check order and membership of every listing. | held | **broken**. Only L54, in the order after a fast clock with several cells |
+| M18 | `list` gives backups oldest first, without erased, expired and unfinished ones. | cli.md | Check order and membership of every listing. | held | **broken**. Only L54, in the order after a fast clock with several cells, and what is open of D74 |
 | M19 | An `unconfirmed` backup can be restored. | promises, locks | Restore it at the site that lists it. | not checked | **broken**. L42, which is the cost of L32's fix |
 | M20 | A failed dump commits nothing. | promises, backup | A command that exits non-zero or is killed gives exit 1 and no listing. | held | **broken**. Only what is open of C58 and C67 |
 | M21 | A source that has turned empty is refused, unless `--allow-empty` is given. | promises, backup | Empty a folder or stream, also after `cell add`; exit 1. | held | held |
@@ -72,7 +72,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M25 | A file is taken as unchanged only if it is; writes through a memory map are saved. | backup | Change content under the same size and time; restore and compare. | not checked | **broken**. Only what is open of C54 |
 | M26 | Each member of a group of small backups has its own key, and one member's trouble never fails another. | architecture | Commit a crowd with over-quota and killed members; the rest exit 0, and erasing one leaves the others. | held | held |
 | M27 | An interrupted backup leaves nothing listed, and run again within 7 days sends only what had not arrived (and at most its last minute's work), unless a `gc`, an erasure or a commit came between. | backup, cleanup | Kill and repeat; compare `new_bytes`, and restore. | held | held. Not the bytes that the repeat sends |
-| M28 | A backup carries on through other nodes when one fails, and does not fail because nodes are slow or still starting while all but two of its cell run at each site. | backup, CHANGELOG | Kill, pause and restart up to two nodes of a cell under backups; none fails. | held | **broken**. Only what is open of L36, for a client that is frozen or cut off |
+| M28 | A backup carries on through other nodes when one fails, and does not fail because nodes are slow or still starting while all but two of its cell run at each site. | backup, CHANGELOG | Kill, pause and restart up to two nodes of a cell under backups; none fails. | held | **broken**. Only what is open of L36, for a client that is frozen or cut off, and of P23, on very slow disks |
 | M29 | A backup whose parent is erased meanwhile goes on, and is saved whole. | locks, CHANGELOG | Erase the last backup and clean up during the next. | held | held |
 | M30 | A backup finishes with its true exit code if its output is closed or its terminal is lost. | backup | Close its outputs. | not checked | held |
 | M31 | Exclusions match as documented, and a mount that is left out is never touched. | backup | Compare `--dry-run` and `ls` with the patterns; hang an excluded mount. | not checked | held |
@@ -84,10 +84,10 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 
 | ID | Promise | Where | Check from outside | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- | --- |
-| M35 | Nobody can erase a locked backup, let it expire or shorten its lock, and such a request is refused for good. | promises 2, locks | As B4 and B5. | broken | **broken**. Only D69 and D70, which a tester showed |
+| M35 | Nobody can erase a locked backup, let it expire or shorten its lock, and such a request is refused for good. | promises 2, locks | As B4 and B5. | broken | held |
 | M36 | A lock may end late, never early, whatever the clocks say, and its date never goes back. | promises, locks | Time each lock on a monotonic clock; `locked_until` never falls in any listing. | held | held |
 | M37 | A lock normally ends `max-skew` after its date, and a jump of years in the clocks adds none to it. | locks | Erase just after; lock under a ten-year skew and read the date. | held | held |
-| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | **broken**. Only D69 and D70, which a tester showed |
+| M38 | A legal hold blocks erasure, redaction and expiry until it is released. | promises 2, locks | Erase under a hold: exit 3; every listing shows the hold until its release. | held | held |
 | M39 | A hold on a source covers all its backups, future ones included. | promises, locks | Hold, back up with a short `--keep`, erase, redact and clean up; all stay until the release. | broken | held |
 | M40 | A lock over `max-lock` exits 2, and a `--lock` over `max-source-lock` needs the compliance role. | locks | Ask for each. | held | held |
 | M41 | A backup never expires before its `--keep`, whatever the clocks say, and with no `--keep` and no policy it stays. | promises, retention | Time each backup's life under skew. | held | held |
@@ -121,7 +121,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M59 | Data under repair, or at a site that is slow or stopped, is unavailable (exit 5), never called lost or damaged. | promises, restore, CHANGELOG | No restore or `check` exits 1, and `status` never says `data-lost`, while one site has the data. | broken | held |
 | M60 | Exit 0 from a restore means that the copy is whole and synced. | promises, restore | Compare; trace the syncs. | held | held |
 | M61 | `--overwrite` removes nothing until its replacement is in place, keeps other files, and changes nothing outside the folder. | promises, restore | Kill it midway: each file is old or new. | held | **broken**. Only C41, which the check did not meet |
-| M62 | `--delete` removes what did not exist at the backup, spares what the backup left out, and deletes nothing if a path could not be restored; `--dry-run` changes nothing. | promises, restore | Roll a changed folder back and compare. | broken | held |
+| M62 | `--delete` removes what did not exist at the backup, spares what the backup left out, and deletes nothing if a path could not be restored; `--dry-run` changes nothing. | promises, restore | Roll a changed folder back and compare. | broken | **broken**. Only C117, and what is open of C122 |
 | M63 | An interrupted restore is resumed by the same command. | restore | Kill it and repeat; the copy is whole. | held | **broken**. Only C42, which the check did not meet |
 | M64 | A `--tar` that fails midway never reads as a whole archive. | restore | Feed it to `tar`. | not checked | held |
 | M65 | `latest` and `--at` choose the newest backup up to that time, a prefix only a unique backup, and `--by-name` exits 4 only if no such stream exists. | restore, postgresql | Compare with acknowledged backups, during faults too. | broken | held |
@@ -142,7 +142,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M75 | Merging and compaction change no backup, and a site stores about 1.5 times its `chunk_bytes`. | storage | Thin and merge packs under restores and faults; measure. | broken | held |
 | M76 | A crashed client holds cleanup up for the upload timeout at most. | cleanup | Kill one, and time `gc --wait`. | not checked | held |
 | M77 | On a full cluster backups exit 5 and `status` is not healthy, while listing, restore, erasure, redaction, repair and cleanup go on. | storage, runbook | `dev up --capacity`. | not checked | held |
-| M78 | A backup that would pass its quota exits 5 and commits nothing (but for uploads that run at the same time), and lowering a quota removes no backup. | quotas | Sum a source's live data. | broken | held. A15 grows the trail, and no backup passes its quota by it |
+| M78 | A backup that would pass its quota exits 5 and commits nothing (but for uploads that run at the same time), and lowering a quota removes no backup. | quotas | Sum a source's live data. | broken | **broken**. Only T41, for a source that 0.3.0 split |
 
 ### Failures and repair
 
@@ -152,7 +152,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M80 | Such a death is meant to stall backups for 2 seconds at most. | promises | Time small backups on a machine with spare processors. | broken | held |
 | M81 | A cell of eight reads, and writes at full redundancy, with any two nodes down. | storage, install | Kill two; every request works. | held | held |
 | M82 | A slow node is demoted, and comes back by itself. | promises, cells | Slow a disk or link; read `nodes_slow`. | not checked | held |
-| M83 | The cluster repairs itself after lost, emptied and rotted disks, power failures and cuts. | promises, storage, runbook | `status --wait-healthy` returns 0 with no other command. | broken | **broken**. Only S46, in a full cluster |
+| M83 | The cluster repairs itself after lost, emptied and rotted disks, power failures and cuts. | promises, storage, runbook | `status --wait-healthy` returns 0 with no other command. | broken | held |
 | M84 | A node, cell or site on old or empty disks catches up by itself, even from a twin that was replaced since. | promises, runbook | Roll back or empty it; afterwards it alone restores everything, with every lock and hold. | broken | held |
 | M85 | A cell that has forgotten an erasure serves nothing until it has caught up, or `site accept-old` is run, as long as its high-water marks stand. | promises, runbook | Erase, roll back, keep the twin away; nothing is listed or restored. | held | held |
 | M86 | A cell that is alone on old disks exits 5, not 4, for an ID that it has no record of. | runbook | Ask it for a newer backup. | held | held |
@@ -171,14 +171,14 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | M94 | A machine's credential reaches only its own backups, and cannot erase them. | promises, credentials | Ask for another's, by every command. | held | **broken**. Only X3, which the check did not try |
 | M95 | Each role can do only its own job; anything else exits 8. | promises, credentials | Try each command under each role. | held | held |
 | M96 | A revocation is in force on every running node when the command returns, for open and resumed connections, and for credentials made with `--secrets`. | promises, credentials | Use the credential afterwards, at each site, and after old disks. | broken | held |
-| M97 | A token enrols once, and only within its life. | credentials | Spend it twice. | held | held |
+| M97 | A token enrols once, and only within its life. | credentials | Spend it twice. | held | **broken**. Only A38, when both sites go back whole |
 | M98 | A recovery credential can be had from the surviving site alone; it lists and restores one source and nothing else, for its stated life or until `revoke --recovery`. | credentials | Kill a site, invite, enrol, restore, overreach, revoke. | broken | **broken**. Only what is open of A25 and A4 |
 | M99 | Certificates of clients and nodes renew by themselves, and no wrong clock stops a backup or restore. | promises, credentials | Skew by ten years. | held | held. Wrong clocks, and the renewal of clients at a staged date |
 | M100 | Every connection is mutual TLS 1.3 under the cluster's authorities; a session resumes for 7 days at most, at one site. | credentials | Connect without a credential, and with another cluster's. | not checked | held. Not the life of a session |
 | M101 | Each lock, hold, release, erasure, redaction, expiry and restore, each refusal, and each change of a policy or credential is in a hash-chained trail at both sites, under the credential that asked. | promises, locks | Match `audit list` against the record (a destroyed site may take its last uncopied restores, refusals and expiries). | held | held. X4 is within the exception |
 | M102 | `audit verify` exits 1 on an edit or a gap, and only then; `--since` finds a rewrite at both sites. | locks | Run it through faults, and after tampering. | held | held; a forged entry was tried only in the project's own tests |
 | M103 | Logs, metrics, the cache, receipts and case exports hold no keys, plain data or names of files. | monitoring, client, erasure-requests | Search them for planted names. | not checked | held |
-| M104 | The report, dashboard and alerts show missed, incomplete, damaged and shrunk sources and erasure deadlines, and no old figure as good news. | monitoring | Stage each, and stop the cluster. | not checked | held. The report, the dashboard and its metrics; not the alert rules |
+| M104 | The report, dashboard and alerts show missed, incomplete, damaged and shrunk sources and erasure deadlines, and no old figure as good news. | monitoring | Stage each, and stop the cluster. | not checked | **broken**. Only T43. Testers judged the report, the dashboard and its metrics; not the alert rules |
 | M105 | The dashboard changes nothing, needs its password, and needs TLS off loopback. | monitoring | Request pages without a login. | not checked | held |
 
 ### Tools

@@ -39,6 +39,7 @@ A tester who had written neither the product nor the checker reviewed those chan
 | A read was excused for any backup that could have gone, even under a lock. | `strict.py` flags those. None has occurred. |
 | Holds on sources in listings, their order, `latest` after a skew, needless exits 3 and 4, and refusals in the trail went unjudged. | `strict.py` judges them, and found L40 and L41. |
 | Every clash of two policy changes is excused, though an activation causes some. It could hide a needless exit 1. | They are counted, and still excused. |
+| A later reader found that the end was not judged at all if the listings never stood still. | That is now a violation. |
 | A `copying` row's failed restore passes, as does one at a site that has lost three disks. | Accepted: both are beyond two lost disks. |
 
 ## Every run
