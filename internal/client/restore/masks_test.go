@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
@@ -129,6 +130,24 @@ func TestKnownBug_C99AFolderTakesTheModeOfAMaskWithAFile(t *testing.T) {
 	g := newGateways(t)
 	modes := modesAfter(t, g, t.TempDir(), nil, asMount(folder("home", 0o755)), g.file("home/scratch", []byte("a")))
 	knowntest.Expect(t, modes == modesLeft, "a rollback leaves the mode of a folder that a mount hid")
+}
+
+// The mask is marked, but not the mount in it, since that was named: see TestANamedFolderInAMaskThatLeadsToAMountIsMarked.
+func TestKnownBug_C123_TheWayToANamedMountTakesTheModesOfItsMask(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	coverage := g.madeOf("/srv")
+	coverage.Mounts = []*api.Mount{{Point: []byte("/srv/home/ana/bound")}}
+	manifest := g.manifest.Load()
+	manifest.Paths = append(manifest.Paths, []byte("/srv/home/ana/bound"))
+	id := g.save(asMount(folder("home", 0o755)), folder("home/ana", 0o755), folder("home/ana/bound", 0o755), g.file("home/ana/bound/file", []byte("a")))
+	write(t, dest, map[string]string{"home/ana/thesis": ""})
+	require.NoError(t, os.Chmod(dest+"/home", 0o750))
+	require.NoError(t, os.Chmod(dest+"/home/ana", 0o700))
+	_, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
+	require.NoError(t, err)
+	require.FileExists(t, dest+"/home/ana/thesis")
+	modes := [2]os.FileMode{modeOf(t, dest+"/home"), modeOf(t, dest+"/home/ana")}
+	knowntest.Expect(t, modes == modesLeft, "a rollback leaves the modes of the folders that led through a mask to another mount")
 }
 
 func TestAnEmptyFileDoesNotTakeTheModeOfAnEmptyFileThatHidIt(t *testing.T) {
