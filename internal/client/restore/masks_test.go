@@ -4,6 +4,7 @@ package restore_test
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -165,6 +166,21 @@ func TestAnEmptyFileDoesNotTakeTheModeOfAnEmptyFileThatHidIt(t *testing.T) {
 	_, err = g.rollBack(t, id, dest, client.RestoreOptions{Delete: true, ReadOptions: client.ReadOptions{Paths: []string{"flag"}}})
 	require.NoError(t, err)
 	require.EqualValues(t, 0o666, modeOf(t, dest+"/flag"))
+}
+
+func TestAnEmptyFileThatIsStillMountedIsNamedIfItsModeHasChanged(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.madeOf("/etc")
+	write(t, dest, map[string]string{"flag": ""})
+	require.NoError(t, os.Chmod(dest+"/flag", 0o666))
+	if err := syscall.Mount(dest+"/flag", dest+"/flag", "", syscall.MS_BIND, ""); err != nil {
+		t.Skip("this user may not mount a file system:", err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(dest+"/flag", syscall.MNT_DETACH)) })
+	saved := asMount(g.file("flag", nil))
+	saved.Mode = 0o600
+	_, err := g.client("").Restore(t.Context(), g.save(saved), dest, client.RestoreOptions{Overwrite: true})
+	require.ErrorContains(t, err, "a file system is mounted there")
 }
 
 func TestAnEmptyFileIsNotReplacedByAMaskOfAnotherKind(t *testing.T) {

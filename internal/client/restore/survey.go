@@ -130,7 +130,7 @@ func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 	if file, err := t.in.folder.openPresent(t.name); err == nil {
 		// Another name of the same inode would have to be kept or replaced with it.
 		keep := exact && !e.Linked && t.links == 1 && s.sameMetadata(e, t.status, &target{self: file})
-		keep = keep || exact && s.wasCovered(e) // both are empty, and the backup has only the mount's metadata
+		keep = keep || exact && s.wasCovered(e) && !t.mounted // both are empty, and the backup has only the mount's metadata
 		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.present, keep: keep})
 	}
 	return nil
