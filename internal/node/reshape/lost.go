@@ -48,8 +48,19 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 			}
 		})
 	}
+	kept := slices.DeleteFunc(m.OpenCells(), func(cell vault.CellID) bool { return slices.Contains(lost, cell) })
+	needs := make([]string, len(kept))
+	if slices.ContainsFunc(lost, func(cell vault.CellID) bool { return m.Cells[cell].TakesPacks() }) {
+		for i, cell := range kept {
+			all.Go(func() {
+				if err := s.remembered(ctx, cell, request.Ticket.GetRequest(), s.keptHoldsNothingBack); err != nil {
+					needs[i] = err.Error()
+				}
+			})
+		}
+	}
 	all.Wait()
-	loss := strings.Join(slices.DeleteFunc(lacks, func(lack string) bool { return lack == "" }), "; ")
+	loss := strings.Join(slices.DeleteFunc(slices.Concat(lacks, needs), func(lack string) bool { return lack == "" }), "; ")
 	loss = strings.ToValidUTF8(loss[:min(len(loss), maxLossBytes)], "")
 	if err := cmp.Or(cmp.Or(refusals...), ctx.Err()); err != nil || loss == "" {
 		return "", err
@@ -64,7 +75,7 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 // lackOf says why a cell of this site may not be a whole copy, or is empty.
 func (s *Service) lackOf(ctx context.Context, cell vault.CellID, request []byte) string {
 	here := s.Peers.Self().SiteID()
-	if err := s.mayBeLastCopy(ctx, cell, request); err != nil {
+	if err := s.remembered(ctx, cell, request, s.mayBeLastCopy); err != nil {
 		return err.Error()
 	}
 	err := pace.Retry(ctx, surveyPatience, func() error {
@@ -87,18 +98,22 @@ type verdict struct {
 	err     error
 }
 
-// mayBeLastCopy remembers a check that took so long that the request's ticket may have perished. It comes again with a new one.
-func (s *Service) mayBeLastCopy(ctx context.Context, cell vault.CellID, request []byte) error {
+func (s *Service) mayBeLastCopy(ctx context.Context, cell vault.CellID) error {
+	if err := s.Rebuild.MayBeLastCopy(ctx, cell); err != nil {
+		return err
+	}
+	return s.twinHoldsNothingBack(ctx, s.Peers.Self().SiteID(), cell)
+}
+
+// remembered keeps the verdict of a check that took so long that the request's ticket may have perished. It comes again with a new one.
+func (s *Service) remembered(ctx context.Context, cell vault.CellID, request []byte, check func(context.Context, vault.CellID) error) error {
 	if last, found := s.verdicts.Load(cell); found {
 		if last := last.(verdict); bytes.Equal(last.request, request) && time.Since(last.given) < requests.TicketLife {
 			return last.err
 		}
 	}
 	began := time.Now()
-	err := s.Rebuild.MayBeLastCopy(ctx, cell)
-	if err == nil {
-		err = s.twinHoldsNothingBack(ctx, cell)
-	}
+	err := check(ctx, cell)
 	if time.Since(began) > longCheck && ctx.Err() == nil {
 		s.verdicts.Store(cell, verdict{request, time.Now(), err})
 	}
