@@ -445,6 +445,8 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | C120 | [After a stopped restart, a third recovery rolled a source back](bug-C120-third-recovery-missed-a-restart.md) | Fixed |
 | C121 | [One mistyped part made a nightly plan fail for good](bug-C121-mistyped-part-stopped-a-plan.md) | Fixed |
 | C122 | [Real folders in a tmpfs were taken for masks, and not rolled back](bug-C122-real-tmpfs-taken-for-a-mask.md) | Partly fixed |
+| C123 | [The way to a named mount took the owner and mode of a mask](bug-C123-way-to-a-named-mount-took-a-masks-mode.md) | Open |
+| C124 | [An empty file that was still mounted kept a changed mode, with exit 0](bug-C124-mounted-empty-file-kept-its-mode.md) | Fixed |
 
 ### Access, and requests from a faulty client
 

@@ -18,3 +18,5 @@ Three sources backed up streams of 30 kB to 1.5 MB with shared parts, and erased
 At the end of each run so were all 149 that were left. Every erased one exited 4, and `check --read-data` and `audit verify` passed.
 
 **Not covered.** A device that loses or tears writes which it has confirmed, and btrfs or ZFS.
+
+On e155925 a tester cut the power of ext4 and XFS 49 more times, and nothing was lost. Pebble panicked a few times on an index whose disk had been cut.

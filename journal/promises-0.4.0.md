@@ -116,7 +116,7 @@ The verdicts are those of [the recorded check](recorded-check.md), which names t
 | ID | Promise | Where | Check from outside | 0.4.0 | 0.5.0 |
 | --- | --- | --- | --- | --- | --- |
 | M56 | Wrong bytes are never served, and a file that cannot be restored is absent and named. | promises, restore, storage | Rot shards; hash every file of every restore, whatever its exit. | held | held |
-| M57 | Bytes, holes, modes, owners, times, attributes, ACLs, links, devices and exact names come back. | restore, backup | Compare metadata of source and copy. | not checked | **broken**. Only what is open of C73, C81 and C99 |
+| M57 | Bytes, holes, modes, owners, times, attributes, ACLs, links, devices and exact names come back. | restore, backup | Compare metadata of source and copy. | not checked | **broken**. Only what is open of C73, C81 and C99, and C123 |
 | M58 | A restore that meets an erasure exits 4 and leaves nothing in its folder, but for what `--overwrite` has put in place already. | promises, restore | Look in the folder. | held | held |
 | M59 | Data under repair, or at a site that is slow or stopped, is unavailable (exit 5), never called lost or damaged. | promises, restore, CHANGELOG | No restore or `check` exits 1, and `status` never says `data-lost`, while one site has the data. | broken | held |
 | M60 | Exit 0 from a restore means that the copy is whole and synced. | promises, restore | Compare; trace the syncs. | held | held |

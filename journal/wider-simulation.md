@@ -21,8 +21,8 @@ Each fix was switched off in a build of its own.
 
 ## Totals
 
-The aim was 10,000 seeds and 1,000 faults on real processes. It was not reached: a seed takes 4 to 6 s of a core, and a fault 15 s of three.
-The code changed between the runs, and no row is of all the fixes.
+The aim was 10,000 seeds and 1,000 faults on real processes, all on the fixed code. It was not reached: a seed takes 4 to 10 s of a core, and a fault 15 s of three.
+The code changed between the runs, and only the last row has nearly all the fixes.
 
 | At or just before | Seeds | Failed |
 | --- | --- | --- |
@@ -39,7 +39,15 @@ The code changed between the runs, and no row is of all the fixes.
 | ee2ff73 | 250 | 0 |
 | f054d94 | 300 | 0 |
 | 5372a7a | 500 | 0 |
-| All | 6,371 | 19 |
+| e155925 | 500 | 0 |
+| 358a660 | 500 | 14 |
+| eef30d1 | 500 | 7 |
+| e39d5f6 and 4c85c3c | 280 | 1 |
+| 8fc5262 | 500 | 1 |
+| 9d3fa65 | 500 | 0 |
+| 21f2282 | 500 | 1 |
+| 7f86cf2 | 500 | 0 |
+| All | 10,151 | 43 |
 
 ## Seeds that failed
 
@@ -64,6 +72,12 @@ The code changed between the runs, and no row is of all the fixes.
 | `forward` 188050 | The checker's mistake. It let a twin that then lost its log omit a backup whose erasure was done or unknown, but not one that was refused in the end. |
 | `some` 300002, `keys` 306141 | [The watcher's mistake](simulation.md), by the traces. It asked whether the twin had heard of a backup, and not of the group that opened its secret. |
 | `forward` 190099 | The watcher's mistake. Old disks had a chunk as reclaimed, and the site fetched it again 0.6 s later, before it called itself whole. |
+| Nineteen from 323028 to 324468 | They ran into the limit on real time, at idle priority on a busy machine. At normal priority each passed within 23 s. |
+| `alone` 323358 | [D74](bug-D74-power-takes-the-last-marks.md), which is partly open. |
+| `mild` 324441 | [S48](bug-S48-cleanup-before-the-join.md). |
+| `forward` 325250 | [D78](bug-D78-copys-key-was-not-revealed.md). |
+| `forward` 7137 | The watcher's mistake, by the trace. A twin on old disks was given a redaction's upload again, and its pack 22 ms later, before the decision. The watcher looked in between, and is unchanged. |
+| `reshape` 327454 | The rig's mistake, by the trace. It took three nodes of a cell away for good within 2.7 s, one more than a site outlasts. The key came back from the twin 5 s later. The rig is unchanged. |
 
 `forward` 20 and 182 passed twice more at a64773c.
 
@@ -83,8 +97,13 @@ Most runs had 4 people and 2 machines, since they had two or three cores.
 | a88978d | 16 | `gc` | 20 forks | Passed. |
 | 3101437 | 16 | `gc` | 6 | Passed. |
 | 3101437 | 32 | Routine | 12 | Passed. |
+| e155925 | 16 | `gc` | 40 | Passed, with 24 people and 8 machines. |
+| 8fc5262 | 32 | Routine | 80 | Passed. |
+| 8fc5262 | 16 | `gc` | 80 | Passed, with 2 needless errors on a busy machine, which were not traced. |
+| 8fc5262 | 16 | Routine | 80 | Passed. |
+| 7057a06 | 32 | `gc` | 80 | Passed. |
 
-That is 133 faults. The waits of 100 s for health after old disks were [S22](bug-S22-pooling-slot-by-slot.md).
+That is 493 faults. The waits of 100 s for health after old disks were [S22](bug-S22-pooling-slot-by-slot.md).
 The short history test once ran for over three minutes on two cores, and failed. Its record was not kept: it had either the hang of the third row, or too many restores of every backup. Those are now limited.
 
 ## Allowances that are left

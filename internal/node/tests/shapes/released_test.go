@@ -73,20 +73,26 @@ func TestTheReleasesStoresOpenWhole(t *testing.T) {
 			require.Equal(t, []client.SiteCheck{{Site: checks[0].Site, Backups: uint64(len(sources))}}, checks)
 		})
 	})
-	// It has named changes, the marks of requests, and two lives. An export and the trails' ends lie beside it.
-	t.Run("release 0.5.0", func(t *testing.T) {
-		dir, sources := unpack(t, "store-0.5.0.tar.gz"), []string{"locked", "held", "plain", "redacted", "member-1", "member-2"}
-		requireValidExport(t, dir)
-		openStore(t, dir, "afdbb92ff5c98e28c4f5a9d345030000", sources, func(c *client.Client) {
-			requireRedacted(t, c, "0390b7bc750dddd3abf7a9d345030000", "DSR-1")
-			requireSettings(t, c)
-			requireTrailsGoOn(t, c, dir)
-			changeAHeldBackup(t, c)
-			checks, err := c.Check(t.Context(), true)
-			require.NoError(t, err)
-			require.Equal(t, []client.SiteCheck{{Site: checks[0].Site, Backups: uint64(len(sources))}}, checks)
+	// They have named changes, the marks of requests, and two lives. An export and the trails' ends lie beside them.
+	// The first has part of its state in tables. The second has the later files of the state folder, and the record of what its trails back.
+	for _, store := range []struct{ archive, erased, redacted string }{
+		{"store-0.5.0.tar.gz", "afdbb92ff5c98e28c4f5a9d345030000", "0390b7bc750dddd3abf7a9d345030000"},
+		{"store-0.5.0-final.tar.gz", "0188d618a61f40f5f8a69bd745030000", "17ea8b4bc2291e8f15ca9bd745030000"},
+	} {
+		t.Run(store.archive, func(t *testing.T) {
+			dir, sources := unpack(t, store.archive), []string{"locked", "held", "plain", "redacted", "member-1", "member-2"}
+			requireValidExport(t, dir)
+			openStore(t, dir, store.erased, sources, func(c *client.Client) {
+				requireRedacted(t, c, store.redacted, "DSR-1")
+				requireSettings(t, c)
+				requireTrailsGoOn(t, c, dir)
+				changeAHeldBackup(t, c)
+				checks, err := c.Check(t.Context(), true)
+				require.NoError(t, err)
+				require.Equal(t, []client.SiteCheck{{Site: checks[0].Site, Backups: uint64(len(sources))}}, checks)
+			})
 		})
-	})
+	}
 }
 
 func requireValidExport(t *testing.T, dir string) {
