@@ -191,6 +191,8 @@ One file for each bug of 0.4.0, and for each that was found in its fixes: how it
 | D79 | [Silent leaving nodes took the key of a small backup with them](bug-D79-group-key-left-with-silent-nodes.md) | Fixed |
 | D80 | [Nodes that were removed during a key's rewrite took its new shards with them](bug-D80-rewritten-key-left-with-its-nodes.md) | Fixed |
 | D81 | [Undecided erasures on abandoned disks made up for one that the marks name](bug-D81-undecided-erasures-made-up-for-one.md) | Fixed |
+| D82 | [Replacing another cell took the only chunks of a backup that was held back](bug-D82-another-cell-took-held-chunks.md) | Fixed |
+| D83 | [A cell did not tell of a backup that it held back while another cell was down](bug-D83-unsettled-cell-told-nothing.md) | Fixed |
 | D84 | [A reinstated backup stayed without its key at the other site](bug-D84-reinstated-without-its-key.md) | Fixed |
 
 ### Two whole copies, and space

@@ -12,5 +12,5 @@ Fixed. To replace any cell of that site takes `--accept-loss` until the backup h
 
 **Test.** `TestR13_ACellIsNotReplacedWhileAnotherHoldsABackupBack` fails without the fix. `TestR8_ACellIsReplacedWhileHalfOfAnotherIsDown` guards the ordinary case.
 
-**Cost.** A replacement reads every catalog cell's trail, may wait for a silent cell, and needs a leader in one half of each. It is refused even if the replaced cell has none of the chunks.
+**Cost.** A replacement reads every catalog cell's trail, may wait for a silent cell, and needs a leader in one half of each. With another cell paused it took 8 s in place of 0.2. It is refused even if the replaced cell has none of the chunks.
 An entry whose backup was given up stands against every cell of that site.

@@ -16,3 +16,5 @@ By the code this did not go unreported: such a compaction leaves the age of the 
 **Tests.** `TestAFlakySectorDoesNotPutOffTheRotOfABadOne` fails without the fix. `TestPassingErrorsThatTakeTurnsDoNotAddUpToRot` shows that D61 stays fixed.
 
 **Cost.** One more sector is read every five minutes. A file still stays while each try to copy it meets a passing error.
+
+**A race in the first fix.** Its test failed 98 times in 3,000. A good read of the flaky sector could be noted just after the bad one had failed again, and so end the wrong run. A recovery now counts only for the sector that it read. The test is unchanged.

@@ -106,5 +106,6 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The known bug S46 | It became an ordinary test, which polled for up to 61 s. | The reader found that a little looser. It now looks once after a minute, as before. |
 | The tests of the largest map, and the known bug L59 | The limit rose, and they demand room for two maps. | Stricter. |
 | `TestDeleteSparesATopThatAMountHidFromTheBackup`, `TestDeleteWorksInAVolumeThatHeldOnlyVolumes` | They expect C106's error. | The first is stricter. The second took any error, and now names it. |
+| The known bugs D71 and L61 | They became `outcounted_test.go`. | At least as strict: no exit but 5 will do. |
 
 The changes to the recorded check have [a review of their own](recorded-check.md#a-second-authors-review).

@@ -111,7 +111,7 @@ func (s *Store) noteRecovery(number uint64, read *salvage) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f, known := s.failures[number]; known {
+	if f, known := s.failures[number]; known && sameSector(read.bad, f.bad) { // another may have failed since the read began
 		f.over, f.total = true, false
 		s.failures[number] = f
 	}
