@@ -34,4 +34,11 @@ The cost was not split among the fixes. The likely parts are [asking every holdi
 | Nights 2 to 30, the median, s | 2.09, 1.68, 1.49 | 1.82, 1.76, 1.62 |
 | 640 restores, s | 53.0, 43.2, 39.0 | 46.2, 41.1, 39.5 |
 
-The difference lies within the spread between runs.
+| Seed 9202 | 0.4.0 | 7f86cf2 |
+| --- | --- | --- |
+| Night 1, s | 27.7, 30.5, 20.1 | 37.0, 25.3, 36.6 |
+| Nights 2 to 30, the median, s | 1.92, 1.66, 1.56 | 1.84, 1.76, 1.67 |
+| The slowest of those, s | 3.78, 3.81, 3.89 | 4.26, 3.98, 3.56 |
+| 640 restores, s | 48.5, 43.1, 47.5 | 45.1, 42.3, 42.5 |
+
+The later nights differ by less than the spread between runs. The first is decided by the disk, and with seed 9202 its median was a third longer. In that series the processors waited for their host in every run, and more for 0.4.0.
