@@ -106,7 +106,9 @@ Violations are as first judged, and no seed was repeated. Nodes and clients shar
 | 9007 | e155925 | `--nodes 16 --seconds 130 --network --only mild` | 9 | 5,057 | 0 | |
 | 9101 | 8fc5262 | `--nodes 16 --seconds 70 --network --overlap 1` | 6 | 2,967 | 1 | **The checker's:** by the trail, a backup expired lawfully between the last listings of the two sites. It now lists the first site again after the second |
 | 9102 | 7f86cf2 | `--nodes 32 --catalog-cells 2 --seconds 200 --only empty,roll_back,rebuild,replace --overlap 1 --network` | 10 | 7,056 | 2 | duplicates (S16) |
-| All | | | 843 | 413,841 | 156 | |
+| 9103 | c51d3fe | `--nodes 16 --seconds 200 --network --overlap 1 --key-dir` | 16 | 7,422 | 2 | duplicates (S16) |
+| 9104 | c51d3fe | `--nodes 64 --catalog-cells 3 --seconds 180 --overlap 1 --network --pace 3` | 8 | 5,824 | 2 | duplicates (S16) |
+| All | | | 867 | 427,087 | 160 | |
 
 Six earlier runs used another adapted copy, which was lost with their commits and totals. Four, on 16 and 32 nodes, showed only L11, S16 and L5.
 Seed 5104 found P13. Seed 5105 found D24, where a running restore called a live backup erased, and D25, where `audit verify` exited 1 for a side that had not compared itself.
