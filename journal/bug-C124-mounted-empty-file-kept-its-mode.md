@@ -2,7 +2,7 @@
 
 Fixed. It is named, with exit 1, like any other mounted file that differs from the backup.
 
-**How it showed.** An empty file was bind-mounted and backed up, and its mode was then changed. `restore --overwrite` left the new mode, and exited 0. Before the fix of [C99](bug-C99-real-folder-took-a-masks-mode.md), which caused this, it exited 1.
+**How it showed.** Found by a tester of the fix of C99. An empty file was bind-mounted and backed up, and its mode was then changed. `restore --overwrite` left the new mode, and exited 0. Before the fix of [C99](bug-C99-real-folder-took-a-masks-mode.md), which caused this, it exited 1.
 
 **Cause.** That fix keeps an empty file where the backup has an empty mount. It did not ask whether the file is a mount now.
 
