@@ -18,4 +18,4 @@ which is also what a compliance officer may have. The first reply carries a seal
 
 ## One change, two entries
 A site's disks had four locks that its twin's copy of the trail lacked. They were moved to the trail's end, the same disks were put back again, and the trail then had each lock twice, with its first date.
-Each set was followed by its `trail-moved`. We left that: no entry is lost or untrue, and `audit verify --since` needs every moved entry to chain them again ([A29](bug-A29-moved-entries-fail-since.md)).
+Each set was followed by its `trail-moved`. We left that: no entry is lost or untrue, and `audit verify --since` needs every moved entry to chain them again ([A29](bugs/A29-moved-entries-fail-since.md)).

@@ -14,7 +14,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The simulation's watcher, `checkKept` | After old disks, it never again looked at an erased parent's chunks. | It skips only uploads that began while the site was behind. |
 | `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | Once names were kept, nothing in its package failed if revocations lapsed at once. | It also revokes by serial, and demands that each keeps its room to the last day. Early lapsing now fails it. |
 | `TestPromisesHoldUnderTheWiderFaults` | It dealt every kind, and then only seven: `alone`, `keys`, `unmounted`, `reshape`, `regrow` and `replace` had left it. | Those are dealt again. Their earlier seeds were run once more, and pass. |
-| `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` | It drops the call that [L30](bug-L30-lost-map-change-returns.md) added, so that the numbers still collide. It fails without P18's fix, but no longer tried the faults as they were. | It runs both ways. With no call dropped the repeat is rightly told that the hold stands, and the erasure must be refused for it. |
+| `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` | It drops the call that [L30](bugs/L30-lost-map-change-returns.md) added, so that the numbers still collide. It fails without P18's fix, but no longer tried the faults as they were. | It runs both ways. With no call dropped the repeat is rightly told that the hold stands, and the erasure must be refused for it. |
 | The history check, `returnsAfter` and `beganAfterRemoval` | A twin could omit a backup, and a running restore exit 4, before the home had settled the removal. | Neither passes, but for a redaction's original in a listing. The twin may list the backup as `unconfirmed` until the erasure is acknowledged. |
 | The history check, `leaving` | After an expiry, or an erasure of unknown outcome, the twin could omit a backup and later list it as `unconfirmed` again. | Only a twin that has lost its log or is alone may. Two new scripts must fail. |
 
@@ -31,10 +31,10 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestDeleteEndsEqualToTheBackup...` | An empty `lost+found` below a volume's top is deleted. | It is no volume's own, and another test spares the one that is. |
 | `TestPatternFilesAsEditorsSaveThem` | UTF-16 without a mark is refused. | Guessing misread other files. The refusal is demanded. |
 | `TestOneFindIsOneEntryInTheTrail` | Reads are in the trail too. | The counts are exact, before and after. |
-| `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | A revoked name stays until its room is needed. | Dropping it was [a bug](bug-A21-revocation-misses-secrets-credential.md). The room must still come free. |
-| `TestR17_StampsProveNothing...` | On FAT, `--ignore-inode` proves nothing. | It demands more reading. That [costs](bug-C13-no-change-time.md) the one way to spare it on exFAT. |
+| `TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired` | A revoked name stays until its room is needed. | Dropping it was [a bug](bugs/A21-revocation-misses-secrets-credential.md). The room must still come free. |
+| `TestR17_StampsProveNothing...` | On FAT, `--ignore-inode` proves nothing. | It demands more reading. That [costs](bugs/C13-no-change-time.md) the one way to spare it on exFAT. |
 | The script `delete-removes-excluded-in-replaced-folder` | The dry run may exit 1. | The manual promises that, and the script took it for "could not tell". The dry run must now also name the file and exit as the real one does. Both versions fail on 0.4.0. |
-| The script `scopes.py links` | A rollback exits 1 where a link leads to a named path. | That is the fix of [C8](bug-C8-link-replaced-by-folder.md). Just those links must be named, and still nothing may change. Both versions fail for 15 of the same 40 seeds on 0.4.0. |
+| The script `scopes.py links` | A rollback exits 1 where a link leads to a named path. | That is the fix of [C8](bugs/C8-link-replaced-by-folder.md). Just those links must be named, and still nothing may change. Both versions fail for 15 of the same 40 seeds on 0.4.0. |
 | The known bugs L11 and X4 | Each has a harder scenario. | The earlier one now passes as an ordinary test. |
 | `TestR20_ARepeatSaysThatThereIsNoHoldOrQuota...` | The repeated release exits 5, not 6. | That request changes nothing. Exits 0 and 4 still fail. |
 | The history check's restores at a site alone | One may be unavailable if that site does not list the backup as committed. | The listing is itself judged, and the home now withholds a commit in doubt. |
@@ -60,7 +60,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | `TestLaterBackupsConvergeOnOneCopy...` | The standby index is off. | With it the fault makes too few duplicates to converge. A new test has it on. |
 | `TestAChunkThatTheTwinHasIsNotLostWithTheRestOfItsPack` | A chunk is really lost, where a flag was set. | No release sets that flag now. A whole-node test opens a store that has it. |
 | `TestBackupsSideBySideCannotHideFromTheSumForLong` | Its commits come from the twin. | The home's log now refuses them, which a new test demands. |
-| `TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` | A locked backup's tombstone may have 33 bytes, not 25. | It holds the lock that the removal was judged against. That is a cost of the [last guard](bug-D1-last-guard-for-locks.md). |
+| `TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` | A locked backup's tombstone may have 33 bytes, not 25. | It holds the lock that the removal was judged against. That is a cost of the [last guard](bugs/D1-last-guard-for-locks.md). |
 | The planted bug `TwinLetsGo` | It also has the commit matched by number. | The product now refuses the first half. The bug must still be caught. |
 | The simulation's watcher | It skips nodes that may have a history which the cell has left, and a redacted copy that waits for its key. | The first applies only to the new kinds of fault. The second is what it always did for commits. |
 | `TestAResumeTrustsNothingThatWasInPlaceForAWhile` | Its edits are made in the hidden folder, not in place. | What was edited in place now stays there, which other tests demand. The edits and demands are the same. Without C40's fix it fails for each of the seven entries. |
@@ -73,7 +73,7 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 
 | Checker | Change | Why it stands |
 | --- | --- | --- |
-| The simulation's `untidy` | After old disks, key shards may stay if neither site's log has heard of their upload. | Destroying such shards was [D5](bug-D5-old-data-destroys-keys.md). They open no backup. Any other leftover still fails, as does each in a run without old disks. |
+| The simulation's `untidy` | After old disks, key shards may stay if neither site's log has heard of their upload. | Destroying such shards was [D5](bugs/D5-old-data-destroys-keys.md). They open no backup. Any other leftover still fails, as does each in a run without old disks. |
 | The history check's model | A removal that is refused in the end may show, as `unconfirmed`, at a twin that then loses its log. | The twin decides first, and no client had been told. It needs a loss during that very request, and no lock or hold. |
 | The simulation's `checkKept` | Old disks may lack a chunk that they had reclaimed, until their site is whole. | Cleanup did not take it after the return, and the site must have it back before it says that it is whole. |
 | The history check's model | A twin that is alone, or has lost its log, may list as `unconfirmed` a backup that it had omitted, until an erasure is acknowledged. | It keeps the row until it hears from the home, and a client that reaches the home may drop it first. The last listings must still agree, with nothing unconfirmed. |

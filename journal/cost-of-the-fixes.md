@@ -24,7 +24,7 @@ In the first pairs of seeds 7101 and 7104, and the first run of 7103, the proces
 With seed 9201 they waited in four of the six runs. By the medians, night 5 then takes 1.24 times as long and 1.35 times the CPU; by the two runs that did not wait, 1.3 and 1.4 times.
 The nodes hold about 0.8 GiB more in all, and 7% more bytes cross between the sites. The first run of 2edb7d3 had 53 retries in its first night, which were not traced. With seed 7104, 0.4.0 had 111 and 15 in two first nights, and with 9201 the fixed code had 13 in one. No other run had any.
 
-The cost was not split among the fixes. The likely parts are [asking every holding cell before a commit](bug-S3-saved-at-one-site.md), [one more crossing](bug-L12-uncommitted-backup-listed.md) and [the index's standby](bug-S16-chunks-stored-twice.md).
+The cost was not split among the fixes. The likely parts are [asking every holding cell before a commit](bugs/S3-saved-at-one-site.md), [one more crossing](bugs/L12-uncommitted-backup-listed.md) and [the index's standby](bugs/S16-chunks-stored-twice.md).
 
 ## `lockvault bench night --real`
 

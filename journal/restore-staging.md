@@ -64,4 +64,4 @@ These programs are not part of the project. They ran against real clusters, once
 | `racing-twins.py` | 10, from 70040 and 72200 | Five sources at once; in half of the seeds a node was killed in each round |
 | `scopes.py` | 120, from 70100 and 72100 | Random paths, patterns, caches and mounts |
 
-None differed, nor did 12 more seeds of the first, four of them with large files. `scopes.py links` misjudges: see [C8](bug-C8-link-replaced-by-folder.md). Its replacement passed 80 seeds, and fails 6 of 20 on 0.4.0.
+None differed, nor did 12 more seeds of the first, four of them with large files. `scopes.py links` misjudges: see [C8](bugs/C8-link-replaced-by-folder.md). Its replacement passed 80 seeds, and fails 6 of 20 on 0.4.0.

@@ -1,7 +1,7 @@
 # The wider simulation
 
-The simulation put back whole sites only, once, and never put a disk forward again. So it passed on a release in which [one running node vouched for an old cell](bug-D2-running-node-vouched.md),
-and [an abandoned history was let back in](bug-D3-abandoned-history.md). It now has [wider kinds of fault](../docs/simulation.md#wider-kinds-of-fault).
+The simulation put back whole sites only, once, and never put a disk forward again. So it passed on a release in which [one running node vouched for an old cell](bugs/D2-running-node-vouched.md),
+and [an abandoned history was let back in](bugs/D3-abandoned-history.md). It now has [wider kinds of fault](../docs/simulation.md#wider-kinds-of-fault).
 
 On the code before those fixes, 170 seeds of `some` broke a promise 17 times. In most a node never rejoined (D3). In seed 71 a cell with a paused node never compared itself, and lacked a committed backup (D2).
 
@@ -53,18 +53,18 @@ The code changed between the runs, and only the last row has nearly all the fixe
 
 | Seeds | Cause |
 | --- | --- |
-| `forward` 4, 20, 160 | A group's commit came back with old disks after the twin had decided its abort, and was taken for decided: [D1](bug-D1-decision-by-number.md), before its fix. |
+| `forward` 4, 20, 160 | A group's commit came back with old disks after the twin had decided its abort, and was taken for decided: [D1](bugs/D1-decision-by-number.md), before its fix. |
 | `forward` 72, 128, `turns` 259 | A goroutine that read the state of a node which had stopped was blocked for ever. Now that a process outlives a node, that would keep the old node's memory. It ends after 5 s. |
 | `forward` 0 | The watcher's mistake. It let a twin on old disks lack the key of a commit that the home has yet to confirm, but not that of a redacted copy, which the home files only then. |
 | `forward` 184 | The rig's mistake. It never restarted a node that had crashed just before the others were put back. |
-| `forward` 0, again | [D26](bug-D26-redacted-copy-key-at-one-site.md). |
+| `forward` 0, again | [D26](bugs/D26-redacted-copy-key-at-one-site.md). |
 | `forward` 182, 1088 | The rig's mistake. A node had started just before the others were put back, and a late proof from the earlier era undid the newer, so it never counted as rejoined. |
 | `keys` 241, `forward` 20, and ten from 2008 to 2351 | The twin had begun to list an undecided commit as `unconfirmed`, and the checker's model did not yet allow that. |
 | `replace` 2264, `turns` 2378 | A hold on a source took effect, its cell lost its log, and the client's repeat was refused for its own hold. That was fixed with the tickets. |
 | `reshape` 291 | It ran into the limit on real time. Another seed and a script stood still for the same 110 s, so the machine had most likely stalled. |
-| `forward` 10551, 20064 | [D29](bug-D29-two-tries-of-one-removal.md). |
-| `short` 188043 | [L29](bug-L29-misspelt-release-exits-0.md). |
-| `cuts` 192007, `late` 193002 | [A24](bug-A24-revoke-exits-4-after-late-issue.md). |
+| `forward` 10551, 20064 | [D29](bugs/D29-two-tries-of-one-removal.md). |
+| `short` 188043 | [L29](bugs/L29-misspelt-release-exits-0.md). |
+| `cuts` 192007, `late` 193002 | [A24](bugs/A24-revoke-exits-4-after-late-issue.md). |
 | `mild` 6, 11, 16, 26, 20010, 20080, 20122 | The checker's mistake. It counted the errors of clients that it had interrupted itself. |
 | `cuts` 10 | The checker's mistake. It wanted an entry in the trail for a hold that stood already. |
 | `alone` 168 | The watcher's mistake. One node kept a shard of an upload that no log has heard of, as R14 now has it do. |
@@ -73,9 +73,9 @@ The code changed between the runs, and only the last row has nearly all the fixe
 | `some` 300002, `keys` 306141 | [The watcher's mistake](simulation.md), by the traces. It asked whether the twin had heard of a backup, and not of the group that opened its secret. |
 | `forward` 190099 | The watcher's mistake. Old disks had a chunk as reclaimed, and the site fetched it again 0.6 s later, before it called itself whole. |
 | Nineteen from 323028 to 324468 | They ran into the limit on real time, at idle priority on a busy machine. At normal priority each passed within 23 s. |
-| `alone` 323358 | [D74](bug-D74-power-takes-the-last-marks.md), which is partly open. |
-| `mild` 324441 | [S48](bug-S48-cleanup-before-the-join.md). |
-| `forward` 325250 | [D78](bug-D78-copys-key-was-not-revealed.md). |
+| `alone` 323358 | [D74](bugs/D74-power-takes-the-last-marks.md), which is partly open. |
+| `mild` 324441 | [S48](bugs/S48-cleanup-before-the-join.md). |
+| `forward` 325250 | [D78](bugs/D78-copys-key-was-not-revealed.md). |
 | `forward` 7137 | The watcher's mistake, by the trace. A twin on old disks was given a redaction's upload again, and its pack 22 ms later, before the decision. The watcher looked in between, and is unchanged. |
 | `reshape` 327454 | The rig's mistake, by the trace. It took three nodes of a cell away for good within 2.7 s, one more than a site outlasts. The key came back from the twin 5 s later. The rig is unchanged. |
 
@@ -103,19 +103,19 @@ Most runs had 4 people and 2 machines, since they had two or three cores.
 | 8fc5262 | 16 | Routine | 80 | Passed. |
 | 7057a06 | 32 | `gc` | 80 | Passed. |
 
-That is 493 faults. The waits of 100 s for health after old disks were [S22](bug-S22-pooling-slot-by-slot.md).
+That is 493 faults. The waits of 100 s for health after old disks were [S22](bugs/S22-pooling-slot-by-slot.md).
 The short history test once ran for over three minutes on two cores, and failed. Its record was not kept: it had either the hang of the third row, or too many restores of every backup. Those are now limited.
 
 ## Allowances that are left
 
 | The checker lets | Why |
 | --- | --- |
-| An `unconfirmed` copy vanish with its twin's log, and its original return | [L11](bug-L11-redaction-splits-listings.md). The product needs the home to restart too, which the record does not show. |
-| A commit that a home listed alone vanish with its log | [L12](bug-L12-uncommitted-backup-listed.md) shows that no product can avoid it. |
-| A restore or a refusal be missing from the trail, amid other faults | [X4](bug-X4-trail-of-cut-off-site.md) shows the same. |
+| An `unconfirmed` copy vanish with its twin's log, and its original return | [L11](bugs/L11-redaction-splits-listings.md). The product needs the home to restart too, which the record does not show. |
+| A commit that a home listed alone vanish with its log | [L12](bugs/L12-uncommitted-backup-listed.md) shows that no product can avoid it. |
+| A restore or a refusal be missing from the trail, amid other faults | [X4](bugs/X4-trail-of-cut-off-site.md) shows the same. |
 | Errors and stalls under mild faults pass, on real processes | An overloaded machine causes them. In simulated time the kind `mild` allows no error, and `TestAFailedNodeStallsBackupsTwoSecondsAtMost` no longer stall. |
 
-A twin may no longer omit a backup and list it again: [L32](bug-L32-twin-omits-unsettled-removal.md).
+A twin may no longer omit a backup and list it again: [L32](bugs/L32-twin-omits-unsettled-removal.md).
 
 ## The short history's limit
 

@@ -1,11 +1,0 @@
-# A38: A spent token enrols again after both sites go back with their state folders
-
-Open. No fix is possible, since nothing that is left knows that the token was spent.
-
-**Who found it.** A developer who tried a limit that [A34](bug-A34-spent-token-enrolled-again.md) states.
-
-**How it shows.** A token is spent, and both sites start on images of whole machines from before that. Until it expires, the token enrols a second key.
-
-**Why there is no fix.** As for [X1](bug-X1-whole-machines-go-back.md): the disks and the second machine are the same as in a run in which both sites only lost power, and the token was never spent. In that run it must work.
-
-**Test.** `TestKnownBug_A38_ATokenEnrolsAgainOnOldMachines`.

@@ -1,15 +1,0 @@
-# C48: A lost terminal committed a cut-off dump
-
-Partly fixed. The cut-off dump is not committed and `nohup` reaches a command after `--`, but without `nohup` a hang-up still fails that command.
-
-**How it showed.** Found by a tester of the clients. In `dump | lockvault backup --stdin-name`, SIGHUP killed the dump, and its first part became `latest` with exit 0. A command after `--` was killed, even under `nohup`.
-
-**Cause.** The backup caught SIGHUP and dropped it, whatever its input. A caught signal goes back to its default in a child, even if the parent was started with it ignored.
-
-**Fix.** [C70](bug-C70-trapped-hang-up-cuts-dump.md) gives the rule. Under `nohup`, the command inherits the ignored signal.
-
-**Open.** A hang-up fails a command that runs without `nohup`, as in 0.4.0. It also fails a job under `nohup` in which a program starts or ends at that moment, since that cannot be told from a death. Both exit 1 and commit nothing.
-
-**Failed attempts.** Having the command always ignore SIGHUP let a shell hide its child's death ([C67](bug-C67-hang-up-still-cut-a-dump.md)). A session of its own kept `timeout` from stopping it ([C71](bug-C71-timeout-misses-a-commands-programs.md)).
-
-**Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestAJobUnderNohupOutlivesHangUps` and `TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn`.

@@ -1,13 +1,0 @@
-# C75: A stopped restore dropped a folder that it could not rehouse
-
-Fixed. The folder returns to `DEST`, whole, and is named.
-
-**How it showed.** Found by reading. A stopped restore moves the files of a folder that it takes back into new folders ([C41](bug-C41-stopped-restore-lost-writes.md)). If that failed, as on a full disk, it removed the folder, with whatever a program had written since the last look.
-
-**Cause.** The failure was taken to cost only another fetch.
-
-**Fix.** `restore/rehouse.go` puts back what it has moved, and the folder returns as a changed one does. If it cannot be put together, both parts stay in the hidden folder, and the error says so.
-
-**Test.** `TestAFolderThatCannotBeRehousedReturnsWithItsLateWrites`.
-
-**Cost.** Such a folder stays in `DEST` even if nobody wrote to it, and a later erasure does not reach it.

@@ -1,21 +1,0 @@
-# L36: Closing a case fails a slow small backup of its sources
-
-Partly fixed. A closing now waits for a slow small backup, unless that cannot open an upload within the closing's 2 seconds.
-
-**Who found it.** A developer who attacked fixes that others had written.
-
-**How it showed.** In the recorded check (seed 6005), a slow node held a small backup up for 4 s while a case on its source closed. The backup exited 5.
-
-**Cause.** It is the cost of [L6](bug-L6-case-closes-over-small-backup.md)'s fix. The case's paths are gone once it has closed, so a backup that outlasts the closing cannot be searched for them, and gives up.
-
-**Fix.** A small try that has lasted a second opens a stand-in upload at another node (`backup/standin.go`). The closing waits for it. If the try is turned away and may not start afresh, the backup goes on with that upload, and is searched. Otherwise the upload is ended unused.
-
-**Tests.** `standin_test.go` in `casework`. L6's two tests held a backup up until the closing had ended, which would now wait for ever. They also cut its client off meanwhile, and demand what they did before.
-
-**Cost.** One field in `BeginReply`. A slow small backup takes one more connection, and an upload's opening and end. A node's Hello allows that to 30 tries a second, and 100 at once, so a flood does not feed itself: three saturated nights took 9, 21 and 13 s with it and 13, 16 and 19 s without, on a noisy machine.
-A small backup whose source hangs now holds a closing up, as a large one does, and one that is killed does so until its upload times out.
-
-**Still open.** A client that is frozen or cut off, or whose cell has no leader, or that is allowed no stand-in in a flood, still exits 5: `TestKnownBug_L36_AClosingFailsASmallBackupThatNoNodeHearsFromMeanwhile`. Nothing can tell the closing of such a backup.
-
-**Rejected.** Refusing stand-ins only as they arrive: their connections alone made a saturated night take half as long again (17 and 19 s, against 10 and 13).
-Keeping the paths, or hashes of them, for a while after the closing, to search the late backup. Its success or failure would let any machine of those sources test a guess at the paths.

@@ -1,0 +1,13 @@
+# C69: A folder that returned after a stop had lost its metadata
+
+Fixed. Each new folder gets the owner, mode, time and attributes of the one that it replaces.
+
+**How it showed.** Found by a tester of the client. A program wrote into a placed folder just as a stopped restore took it back. The folder returned to `DEST` with the write, and the resume exited 0. It and all folders under it were root's, with mode 0700 and no attributes.
+
+**Cause.** The fix of [C41](C41-stopped-restore-lost-writes.md) moves the files into new folders, and counted on the resume to finish those. But a resume touches nothing that is in place.
+
+**Fix.** `makeLike` in `restore/rehouse.go` copies the metadata from the disk, since the backup may be out of reach. If that fails, as on a full disk, a changed folder does not return: it stays in the hidden folder, and the error says so.
+
+**Test.** `TestAFolderThatReturnsWithALateWriteKeepsItsMetadata`.
+
+**Cost.** About ten more system calls for each folder that is taken back.

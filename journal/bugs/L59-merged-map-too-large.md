@@ -1,0 +1,24 @@
+# L59: Maps near their limits merge into one that cannot be logged
+
+Partly fixed. The merge of any two maps within the limits fits in a command, but that of three full ones does not.
+
+**Who found it.** A developer, by following up [L50](L50-too-many-policies-after-a-merge.md).
+
+**How it shows.** Parted histories each fill the map with their own policies, quotas, holds on sources and revocations. Two maps of 3.6 MB merge into one of 6.9 MB, and a command held 6.3 MB.
+Each node keeps the merged map and goes by it, so nothing that either history protects is lost. But every change to the map first logs the merged one, so each is refused, even one that would shrink it.
+Whole nodes that were started with a map of over 6.3 MB refused a hold with "past the limit". By reading, a cell that must void a deposit for the map as it compares itself would not get past that.
+
+**Cause.** The command's limit had room for one map with every part at its limit, and a merge may double each part but the nodes.
+Most of the size is policies: 64 of them, each with 64 patterns of the greatest length and a pending change.
+
+**Fix.** A command for the map, or a deposit, holds 9 MiB. Whole nodes with a map of 8.3 MB then took two holds and the removal of a quota, with a loss of power in between.
+That run needs 7 GB of memory, so it is not among the tests.
+
+**Still open.** A third full history, or a second merge before the first has been pruned, can pass the limit. It cannot rise much further: a node queues 10 MiB for another.
+
+**Left to try.** Logging the map in parts, which needs a new command.
+
+**Tests.** `TestTwoFullMapsMergeIntoOneThatCanBeLogged`, `TestTwoOfTheLargestMapsFitInACommand` and `TestTheLargestMapCanBeLogged` fail without the fix.
+`TestTheLargestMapsReachEveryMemberAndOutlastPowerLoss` sends commands of the full size. `TestKnownBug_L59_*` shows the rest.
+
+**Cost.** None for a map under 6 MiB.

@@ -1,0 +1,483 @@
+# Bugs
+
+One file for each bug: how it showed, the cause, the fix, the test and the cost.
+
+## Found in 0.5.0
+
+| ID | Bug | State |
+| --- | --- | --- |
+
+## Old, empty and mistaken disks
+
+| ID | Bug | State |
+| --- | --- | --- |
+| D1 | [A decision was matched to an intent by its number](D1-decision-by-number.md) | Fixed |
+| D1 | [Nothing stood behind the protocol when it removed a locked backup](D1-last-guard-for-locks.md) | Fixed |
+| D2 | [One node that kept running vouched for a cell that had lost part of its log](D2-running-node-vouched.md) | Fixed |
+| D3 | [A node with a history that its cell had given up was let back in](D3-abandoned-history.md) | Fixed |
+| D4 | [Two cells whose disks were not mounted started afresh](D4-empty-cells-start-afresh.md) | Fixed |
+| D5 | [A start on old data destroyed the keys of later backups](D5-old-data-destroys-keys.md) | Fixed |
+| D6 | [Starting a running node again zeroed part of its log](D6-second-start-corrupts-log.md) | Fixed |
+| D7 | [The previous release started on upgraded folders](D7-old-release-on-new-folders.md) | Fixed |
+| D8 | [A replacement shut out the only whole copy](D8-replace-drops-last-copy.md) | Fixed |
+| D9 | [An empty twin opened a site that its marks had closed](D9-empty-twin-opens-old-site.md) | Fixed |
+| D10 | [A replaced site that still ran restored erased backups](D10-replaced-site-restores-erased.md) | Fixed |
+| D11 | [A site alone on old disks gave an old `latest`, short listings and exit 4](D11-old-site-gives-stale-answers.md) | Fixed |
+| D12 | [A site that lost nothing called itself an unfinished copy](D12-dead-packs-made-an-unfinished-copy.md) | Fixed |
+| D13 | [A cell that was half added stopped cleanup and `site replace` for good](D13-half-added-cell.md) | Fixed |
+| D14 | [One backup with a long history kept its home from ever catching up](D14-long-history.md) | Fixed |
+| D15 | [A forced start that was begun could be neither finished nor given up](D15-half-forced-start.md) | Fixed |
+| D16 | [An erasure was acknowledged while running nodes held its key](D16-erasure-acknowledged-before-wipe.md) | Fixed |
+| D17 | [A home that was alone said "no backup was made" of one that was committed](D17-commit-denied-by-old-home.md) | Fixed |
+| D18 | [A site that was catching up listed as `committed` what it could not restore](D18-site-lists-what-it-has-not-copied.md) | Fixed |
+| D19 | [A cell with exactly three replaced voters never started from old disks](D19-three-replaced-voters.md) | Fixed |
+| D20 | [A current learner kept a lone site from electing a leader](D20-current-learner.md) | Fixed |
+| D21 | [A second cluster, or a second cell, took over folders in use](D21-folders-taken-over.md) | Fixed |
+| D22 | [A client that lost its cache could not find replaced sites](D22-lost-cache-strands-client.md) | Fixed |
+| D23 | [Commands failed at random while a new cell waited for a host](D23-waiting-cell-fails-commands.md) | Fixed |
+| D24 | [A running restore was told that its live backup had been erased](D24-running-restore-called-erased.md) | Fixed |
+| D25 | [`audit verify` took old disks for tampering](D25-old-disks-called-tampering.md) | Fixed |
+| D26 | [A redaction could be confirmed while the twin had lost the copy's key](D26-redacted-copy-key-at-one-site.md) | Fixed |
+| D27 | [A replaced site that still ran denied the backups made since](D27-replaced-site-denies-new-backups.md) | Fixed |
+| D28 | [A lock or hold that 0.4.0 had left at one site stayed there](D28-one-sided-changes-outlived-upgrade.md) | Fixed |
+| D29 | [Disks that returned with another try of a removal spoilt its receipt, or brought a cancelled copy back](D29-two-tries-of-one-removal.md) | Fixed |
+| D30 | [A running cell never learnt that its twin had got ahead of it](D30-twin-ahead-of-running-cell.md) | Fixed |
+| D31 | [A backup that returned to a site lacked the chunks that cleanup had taken there](D31-returned-backup-lacks-chunks.md) | Fixed |
+| D32 | [Repairs on the wrong disks lost old backups](D32-repairs-on-the-wrong-disks.md) | Fixed |
+| D33 | [A cell that was made again dropped shards that its twin could not give](D33-rebuilt-cell-dropped-last-shards.md) | Fixed |
+| D34 | [Unfinished removals could keep the leader from all later intents](D34-removals-starve-other-intents.md) | Fixed |
+| D35 | [A cell kept a map that its lost cell 0 had never passed on](D35-stray-map-outlives-cell-0.md) | Fixed |
+| D36 | [A client took the twin's unconfirmed removal for final](D36-unconfirmed-removal-taken-for-final.md) | Fixed |
+| D37 | [A site with only its old configs was never found by a twin that had been replaced](D37-expired-site-never-found.md) | Fixed |
+| D38 | [A node that 0.4.0 had let back in with another history kept it after the upgrade](D38-stray-state-outlived-upgrade.md) | Fixed |
+| D39 | [A hold or release that 0.3.0 had half made took effect with no audit entry](D39-half-made-hold-not-audited.md) | Fixed |
+| D40 | [A config without its `key_dir` left key shards behind](D40-key-dir-dropped.md) | Fixed |
+| D41 | [The start after an upgrade destroyed the last copy of a backup that 0.4.0 had wrongly erased at its home](D41-upgrade-destroyed-last-copy.md) | Fixed |
+| D42 | [After both sites went back, a returning map lifted a hold, and a returning case stayed at one site](D42-parted-maps-and-cases.md) | Fixed |
+| D43 | [A lawful replacement was refused just after nodes had come back](D43-replace-refused-on-old-count.md) | Fixed |
+| D44 | [Old disks that lacked only locks, holds or cases passed the marks](D44-marks-miss-locks.md) | Fixed |
+| D45 | [`site accept-old` exited 5, and had opened some cells](D45-accept-old-acted-in-part.md) | Fixed |
+| D46 | [A rebuilt cell's older disks passed the marks by their higher count of packs](D46-older-disks-counted-more-packs.md) | Fixed |
+| D47 | [Disks of a history that had been given up passed the marks, and restored an erased backup](D47-given-up-history-passed-the-marks.md) | Fixed |
+| D48 | [A twin's node with a longer log of an old history hid another's erasure](D48-longer-old-log-hid-a-witness.md) | Fixed |
+| D49 | [A site that woke from suspension thought itself in touch with its twin](D49-suspended-site-thought-itself-in-touch.md) | Fixed |
+| D50 | [A node's config brought back a removed policy, and backups expired](D50-config-brought-back-a-policy.md) | Fixed |
+| D51 | [Given-up disks and an old copy of the present history passed the marks together](D51-two-histories-added-up.md) | Fixed |
+| D52 | [A site's own whole disks were called short after one start without them](D52-own-disks-called-short.md) | Fixed |
+| D53 | [Formats changed their meaning and kept their versions](D53-versions-not-raised.md) | Fixed |
+| D54 | [A lock that was acknowledged as the link failed was never marked](D54-lock-acknowledged-unmarked.md) | Fixed |
+| D55 | [Beside a twin that had restarted, an old site listed a backup without its lock](D55-restarted-twin-vouched-for-no-lock.md) | Fixed |
+| D56 | [A passing error at a start let repair destroy a node's pieces of a missing chunk](D56-repair-beside-an-unread-file.md) | Fixed |
+| D57 | [Packs that a cell had copied raised no mark, so a replacement dropped their last copies](D57-copied-packs-raised-no-mark.md) | Fixed |
+| D58 | [A restarted node that had missed a lock's marking let a rival life pass for current](D58-unmarked-node-trusted-a-rival.md) | Fixed |
+| D59 | [After a rebuild on emptied machines, a cell's older disks pass for whole](D59-older-disks-outcount-new-marks.md) | Fixed |
+| D60 | [A node that had stopped for good started again](D60-retired-node-started-again.md) | Fixed |
+| D61 | [Read errors that passed added up to rot, and a compaction destroyed sound shards](D61-passing-errors-added-up.md) | Fixed |
+| D62 | [Data disks of an abandoned history pass the marks, and hide a lock](D62-abandoned-data-passes-the-marks.md) | Fixed |
+| D63 | [A config from an abandoned history undid `node replace`](D63-config-undid-a-replacement.md) | Fixed |
+| D65 | [A state disk that was mounted under a running node lost its marks](D65-late-mount-lost-its-marks.md) | Fixed |
+| D66 | [A state disk that was mounted under a running node went unnoticed if its mark was equal, or it had none](D66-mount-with-an-equal-mark.md) | Fixed |
+| D67 | [A twin that lacks the same lock opens a site that its names have closed](D67-twin-opened-a-named-site.md) | Fixed |
+| D68 | [A copied trail passes the marks before its records have come](D68-trail-passed-the-marks.md) | Fixed |
+| D69 | [An abandoned twin opens a site that has a lock's trail entry but not its record](D69-abandoned-twin-ends-the-note.md) | Fixed |
+| D70 | [A half-rebuilt twin opens a site on old disks](D70-half-rebuilt-twin-opens-a-site.md) | Fixed |
+| D71 | [Data disks of an abandoned history outcount an erasure](D71-abandoned-disks-outcount-an-erasure.md) | Fixed |
+| D72 | [Nodes that were removed during a commit took its key with them](D72-removed-nodes-took-a-key.md) | Fixed |
+| D73 | [Replaced nodes took the only key of a backup that was held back](D73-replaced-nodes-took-a-held-key.md) | Fixed |
+| D74 | [A loss of power takes the marks of the last second's backups](D74-power-takes-the-last-marks.md) | Partly fixed |
+| D75 | [A case's entry came ahead of the case, and passed the marks](D75-entry-ahead-of-its-case.md) | Fixed |
+| D76 | [A leaving node that restarted was dismissed with the only key of a backup that was held back](D76-restart-took-a-held-key.md) | Fixed |
+| D77 | [A replaced site or cell took the only key of a backup that was held back](D77-replacement-took-a-held-key.md) | Fixed |
+| D78 | [A redaction never ended once the twin had lost its copy's key](D78-copys-key-was-not-revealed.md) | Fixed |
+| D79 | [Silent leaving nodes took the key of a small backup with them](D79-group-key-left-with-silent-nodes.md) | Fixed |
+| D80 | [Nodes that were removed during a key's rewrite took its new shards with them](D80-rewritten-key-left-with-its-nodes.md) | Fixed |
+| D81 | [Undecided erasures on abandoned disks made up for one that the marks name](D81-undecided-erasures-made-up-for-one.md) | Fixed |
+| D82 | [Replacing another cell took the only chunks of a backup that was held back](D82-another-cell-took-held-chunks.md) | Fixed |
+| D83 | [A cell did not tell of a backup that it held back while another cell was down](D83-unsettled-cell-told-nothing.md) | Fixed |
+| D84 | [A reinstated backup stayed without its key at the other site](D84-reinstated-without-its-key.md) | Fixed |
+
+## Two whole copies, and space
+
+| ID | Bug | State |
+| --- | --- | --- |
+| S1 | [Compaction wrote files longer than the loader read](S1-segment-outgrew-its-reader.md) | Fixed |
+| S2 | [Repair overwrote whole shards with partial ones](S2-repair-overwrote-pieces.md) | Fixed |
+| S3 | [A backup was acknowledged while its older chunks were at one site](S3-saved-at-one-site.md) | Fixed |
+| S4 | [Repair gave up dead chunks, and a later backup reused them](S4-given-up-chunks-reused.md) | Fixed |
+| S5 | [A rebuilt site gave up on chunks, and was healthy](S5-rebuilt-site-lacked-data.md) | Fixed |
+| S6 | [Backups were confirmed into a key file or log that had been removed](S6-removed-files-go-unnoticed.md) | Fixed |
+| S7 | [Lost keys had no state](S7-lost-keys-had-no-state.md) | Fixed |
+| S8 | [One lost chunk counted against a whole merged pack](S8-loss-was-a-bit-on-a-pack.md) | Fixed |
+| S9 | [`check --read-data` called data under repair damaged](S9-check-called-repair-damage.md) | Fixed |
+| S10 | [Erased chunks stayed on disk beside lost ones](S10-dead-bytes-beside-lost-chunks.md) | Fixed |
+| S11 | [One upload that never took a checkpoint stopped cleanup](S11-upload-without-checkpoints.md) | Fixed |
+| S12 | [A hung or interrupted backup kept erased data past the deadline](S12-uploads-kept-erased-data.md) | Fixed |
+| S13 | [An erased chunk's ID stayed in the index's files](S13-erased-ids-in-the-index.md) | Fixed |
+| S14 | [Chunks under repair counted as nothing](S14-chunks-under-repair-counted-as-nothing.md) | Fixed |
+| S15 | [With different cells down at each site, a restore failed](S15-crossed-cells.md) | Fixed |
+| S16 | [Chunks were stored twice for as long as a lock lasted](S16-chunks-stored-twice.md) | Partly fixed |
+| S17 | [A bad sector in the table of places kept a node down](S17-bad-sector-in-places.md) | Fixed |
+| S18 | [Dead nodes held up repair and cleanup for good](S18-silent-nodes-held-up-repair.md) | Fixed |
+| S19 | [A shard was dropped just after it had got a place](S19-placed-shard-dropped.md) | Fixed |
+| S20 | [Two lacks passed for healthy](S20-lacks-that-passed-for-healthy.md) | Fixed |
+| S21 | [The index's refill never ended beside a cell that was half added](S21-refill-beside-half-added-cell.md) | Fixed |
+| S22 | [One pack could hold up a node's repairs for minutes](S22-pooling-slot-by-slot.md) | Fixed |
+| S23 | [A node that was restarting itself lost a SIGTERM, and ran on](S23-restart-lost-a-stop.md) | Fixed |
+| S24 | [Key slots that failed their reads were never repaired, and `status` said healthy](S24-unreadable-key-slots.md) | Fixed |
+| S25 | [On a full cluster, repair took the room of redactions](S25-repair-takes-redactions-room.md) | Fixed |
+| S26 | [A quota counted backups that had been erased or had expired as failed ones](S26-removed-backups-counted-as-failed.md) | Fixed |
+| S27 | [`check --read-data` read only four of a key's six shards](S27-check-read-four-key-shards.md) | Fixed |
+| S28 | [Segment files that failed to open were vouched for, and never repaired](S28-files-that-fail-to-open.md) | Fixed |
+| S29 | [Key slots that failed their writes stopped all backups, and `status` said healthy](S29-unwritable-key-slots.md) | Fixed |
+| S30 | [On a small full disk, `gc --wait` filled the rest and killed nodes](S30-gc-fills-a-small-disk.md) | Fixed |
+| S31 | [One source at its quota blocked other sources' large backups](S31-one-quota-blocks-all-backups.md) | Fixed |
+| S32 | [A backup with no recorded charge counted as its logical size, so the next passed the quota](S32-quota-undercounted-trees.md) | Fixed |
+| S33 | [With three pieces and a silent node at each site, the sites never pooled them](S33-sites-waited-for-their-fourth-piece.md) | Fixed |
+| S34 | [After a passing error at a start, sound shards stayed unreadable for ten minutes](S34-start-outlasted-its-error.md) | Fixed |
+| S35 | [A source far under its quota could not back up while a cell of packs was down](S35-quota-needed-every-cell.md) | Fixed |
+| S36 | [With very small chunks, a source could pass its quota](S36-bound-missed-tree-nodes.md) | Fixed |
+| S37 | [`reinstate` could exit 0 while one site lacked the backup's key](S37-reinstated-key-dropped.md) | Fixed |
+| S38 | [With small chunks, a source far under its quota still needs a cell that is down](S38-loose-bound-needs-the-cell.md) | Partly fixed |
+| S39 | [One failed `stat` had all of a file's shards rebuilt](S39-one-failed-stat.md) | Fixed |
+| S40 | [A full cluster never took its dead space back by itself](S40-full-cell-kept-dead-space.md) | Fixed |
+| S42 | [A site that lost its disks while the cluster was full never finished its copy](S42-full-site-never-rebuilt.md) | Fixed |
+| S43 | [One host's outage left a cell full for good, with a quarter of its space free](S43-outage-left-cell-full.md) | Fixed |
+| S44 | [`check --read-data` misses a lost key shard on a node that lags](S44-check-misses-shard-on-lagging-node.md) | Fixed |
+| S45 | [`check --read-data` skips the key shards of a frozen node](S45-check-skips-frozen-node.md) | Fixed |
+| S46 | [An emptied site in a full cluster stalled short of the end of its copy](S46-emptied-site-stalls.md) | Fixed |
+| S47 | [An erased chunk stayed on the disks, in the copy that an expired backup had left](S47-expired-copy-outlasted-an-erasure.md) | Fixed |
+| S48 | [Cleanup at the other site failed a stream that it had yet to hear of](S48-cleanup-before-the-join.md) | Fixed |
+| S49 | [A flaky sector kept restarting the hour of a bad one in the same file](S49-flaky-sector-hid-a-bad-one.md) | Fixed |
+
+## Locks, refusals, erasure, retention and listings
+
+| ID | Bug | State |
+| --- | --- | --- |
+| L1 | [A late copy of a request acted after its answer](L1-late-copies.md) | Fixed |
+| L2 | [Replacing a policy expired what both the old and the new one kept](L2-policy-swap.md) | Fixed |
+| L3 | [A shrunk backup expired the only whole one](L3-shrunk-displaces-whole.md) | Fixed |
+| L4 | [`erase PREFIX --source` erased another backup, or called an unfinished erasure complete](L4-prefix-with-source.md) | Fixed |
+| L5 | [A case closed while its file could still be restored](L5-case-closes-over-a-file.md) | Partly fixed |
+| L6 | [A case closed over a small backup that was running](L6-case-closes-over-small-backup.md) | Fixed |
+| L7 | [Erased bytes came out after the acknowledgement](L7-bytes-after-erasure.md) | Fixed |
+| L8 | [The client's clock shortened a lock given in months](L8-months-by-client-clock.md) | Fixed |
+| L9 | [A waiting policy never started after a rebuild](L9-policy-waits-on-lost-log.md) | Fixed |
+| L10 | [A policy's lock went to the wrong backup, or came an hour late](L10-policy-lock-misplaced-or-late.md) | Fixed |
+| L11 | [A cut in mid-redaction split the listings, and a committed copy could vanish](L11-redaction-splits-listings.md) | Partly fixed |
+| L12 | [An uncommitted backup was listed, served as `latest`, and then vanished](L12-uncommitted-backup-listed.md) | Partly fixed |
+| L13 | [Holds on sources, cases and policies changed with no audit entry, or at one site only](L13-interrupted-changes.md) | Fixed |
+| L14 | [Restores and expiries were missing from the trail after a site's loss](L14-trail-loses-restores.md) | Fixed |
+| L15 | [Exit 8 was given for an erasure that was done](L15-denied-repeat.md) | Fixed |
+| L16 | [Beside a redaction, `list` had both backups and `find` searched neither](L16-listing-beside-redaction.md) | Fixed |
+| L17 | [`find` missed a backup of the very file or folder that was sought](L17-find-misses-the-top.md) | Fixed |
+| L18 | [A restore returned an open case's files without naming the case](L18-restore-hides-open-case.md) | Fixed |
+| L19 | [`--at DATE` lost the day's last hour where summer time starts at midnight](L19-day-cut-short.md) | Fixed |
+| L20 | [A shorter lock exited 0](L20-shorter-lock-exits-0.md) | Fixed |
+| L21 | [A redaction exited 3 for a hold that had been released](L21-redaction-refused-for-released-hold.md) | Fixed |
+| L22 | [An emptied copy kept labels that named the patient](L22-emptied-copy-keeps-labels.md) | Fixed |
+| L23 | [The shrunk mark was missed in a cell that 0.3.0 added](L23-shrunk-mark-after-upgrade.md) | Fixed |
+| L24 | [Clocks that were slewed fast shortened locks and leases](L24-slewed-clocks.md) | Fixed |
+| L25 | [A glob for sources matched nothing, and exited 0](L25-globs-match-nothing.md) | Fixed |
+| L26 | [Redacting a symlink destroyed what it pointed to](L26-redaction-took-a-symlinks-target.md) | Fixed |
+| L27 | [A case still closed over its file in four ways](L27-case-closes-in-four-more-ways.md) | Fixed |
+| L28 | [The last whole backup before a shrunk one went before its 30 days](L28-whole-backup-goes-before-its-month.md) | Fixed |
+| L29 | [The release of a hold that never stood could exit 0](L29-misspelt-release-exits-0.md) | Fixed |
+| L30 | [A change to the map that was lost with its disks acted when they returned](L30-lost-map-change-returns.md) | Fixed |
+| L31 | [A cancelled lock returns with the twin's disks](L31-cancelled-lock-returns.md) | Open |
+| L32 | [A twin omitted a backup whose removal could still be undone](L32-twin-omits-unsettled-removal.md) | Fixed |
+| L33 | [A change to a case that was lost with its disks acted when they returned](L33-lost-case-change-returns.md) | Fixed |
+| L34 | [The trail recorded a change to the map that never acted](L34-trail-records-a-lost-change.md) | Fixed |
+| L35 | [A restore was recorded twice just after a start](L35-restore-recorded-twice.md) | Fixed |
+| L36 | [Closing a case fails a slow small backup of its sources](L36-closing-fails-slow-backup.md) | Partly fixed |
+| L37 | [A cell that began under wrong clocks kept their date for a week after they were put right](L37-new-cell-kept-a-wrong-calendar.md) | Fixed |
+| L38 | [Under fast clocks, a short lock took the place of a policy's longer one](L38-short-lock-hid-a-policys.md) | Fixed |
+| L39 | [Fast clocks ended a running backup whose parent was erased](L39-fast-clocks-ended-an-upload.md) | Fixed |
+| L40 | [A site that had just caught up listed backups without the hold on their source](L40-caught-up-site-omits-source-hold.md) | Fixed |
+| L41 | [With two catalog cells, `list` was out of order after one backup under a fast clock](L41-listing-out-of-order.md) | Fixed |
+| L42 | [The twin lists a backup whose removal is in doubt, and cannot restore it](L42-row-in-doubt-does-not-restore.md) | Open |
+| L43 | [Merging two maps dropped a policy's removal, and backups expired](L43-merge-dropped-a-policys-removal.md) | Fixed |
+| L44 | [After both sites went back, a client listed policies and quotas from its cache](L44-client-listed-a-lost-map.md) | Fixed |
+| L45 | [A repeated hold that exited 5 undid a later release](L45-repeated-hold-undid-a-release.md) | Fixed |
+| L46 | [A case that two histories had closed could never be exported](L46-case-closed-twice-had-no-export.md) | Fixed |
+| L47 | [A site on old images hides a hold on a source from a client that reaches a few nodes of the twin](L47-old-images-hide-a-sources-hold.md) | Fixed |
+| L48 | [Images of a parted history hide a lock that the client can see at the twin](L48-parted-history-hides-a-lock.md) | Fixed |
+| L49 | [Closing a case wiped nothing, so the chunks of its expired backups stayed on the disks](L49-closing-wiped-nothing.md) | Fixed |
+| L50 | [After a merge had left over 64 policies, none could be set again](L50-too-many-policies-after-a-merge.md) | Fixed |
+| L51 | [A late copy of `accept-old` covered a loss that had shown since](L51-late-accept-old.md) | Fixed |
+| L52 | [`case redact` said that nothing had changed, after it had redacted backups](L52-case-redact-said-nothing-changed.md) | Fixed |
+| L53 | [`case open` exited 5 for a case that was open](L53-open-case-said-not-open.md) | Fixed |
+| L54 | [With several catalog cells, a backup that is dated ahead puts `list` out of order](L54-row-dated-ahead.md) | Open |
+| L55 | [An erasure that was under way at the upgrade exited 1, though the backup was erased](L55-old-client-told-nothing-changed.md) | Fixed |
+| L56 | [`gc --wait` could exit 0 while the twin still listed an expired backup](L56-gc-left-an-expired-row.md) | Fixed |
+| L57 | [A config without the map's lineage stopped `policy list` and `quota list` at a lone site](L57-config-without-lineage-stopped-listings.md) | Fixed |
+| L58 | [A site on old images hid a hold on a source that the other site's other cell had](L58-twins-other-cells-were-not-asked.md) | Fixed |
+| L59 | [Maps near their limits merge into one that cannot be logged](L59-merged-map-too-large.md) | Partly fixed |
+| L60 | [A read of key slots could use their file after it was closed](L60-slots-read-after-close.md) | Fixed |
+| L61 | [Images of an abandoned history outcount the latest backup](L61-abandoned-images-outcount-latest.md) | Fixed |
+| L62 | [A redacted top kept its attributes](L62-redacted-top-kept-its-attributes.md) | Fixed |
+| L63 | [A case showed a damaged backup as due](L63-damaged-backup-shown-as-due.md) | Fixed |
+| L64 | [A listing by label had neither a redacted backup nor its copy](L64-label-filter-dropped-a-redacted-backup.md) | Fixed |
+| L65 | [A policy locked a period's second backup while its first was being redacted](L65-redaction-passed-a-lock-on.md) | Fixed |
+| L66 | [A lock in the abandoned history skipped the check of a restarted site's listing](L66-abandoned-lock-skipped-the-check.md) | Fixed |
+| L67 | [`latest` by a stream's name gave an abandoned backup](L67-by-name-gave-an-abandoned-backup.md) | Fixed |
+| L68 | [A commit in flight at the cut turned off the check of `latest`](L68-commit-in-flight-skipped-the-check.md) | Fixed |
+
+## The user's files
+
+| ID | Bug | State |
+| --- | --- | --- |
+| C1 | [A rollback of /home deleted the rest of the machine](C1-destination-above-top.md) | Fixed |
+| C2 | [A backup during one long write stayed wrong in every later one](C2-long-write-stays-stale.md) | Fixed |
+| C3 | [A rollback removed files that the backup had left out](C3-delete-removed-what-was-left-out.md) | Fixed |
+| C4 | [A backup saved an unfinished restore, and became the latest](C4-unfinished-restore-saved.md) | Fixed |
+| C5 | [Two spellings were taken for two files, or one for another](C5-folded-case.md) | Fixed |
+| C6 | [A restore without --overwrite replaced files](C6-replaced-without-overwrite.md) | Fixed |
+| C7 | [A second restore emptied a running one](C7-second-restore-empties-first.md) | Fixed |
+| C8 | [A rollback turned a link such as /lib into a folder](C8-link-replaced-by-folder.md) | Fixed |
+| C9 | [Recover rolled back a source that was in use](C9-recover-rolled-back-live-source.md) | Fixed |
+| C10 | [Recover let two sources into one folder](C10-recover-two-names-one-folder.md) | Fixed |
+| C11 | [A resume put a half-fetched file over a good one](C11-resume-placed-unfinished-file.md) | Fixed |
+| C12 | [Files that could not be read were called deleted](C12-unreadable-called-deleted.md) | Fixed |
+| C13 | [On a volume with no change time, an edit that kept its time was never saved](C13-no-change-time.md) | Fixed |
+| C14 | [Patterns left out files that they did not name](C14-patterns-drop-other-files.md) | Fixed |
+| C15 | [A second PostgreSQL recovery stopped early](C15-second-recovery-stops-early.md) | Fixed |
+| C16 | [Recover said that an empty volume had come back](C16-recover-called-empty-volume-back.md) | Fixed |
+| C17 | [Recover took a pattern for a name](C17-recover-pattern-taken-as-name.md) | Fixed |
+| C18 | [A missing mount went unnoticed](C18-missing-mount-unnoticed.md) | Fixed |
+| C19 | [--delete exited 0 and deleted nothing](C19-delete-did-nothing.md) | Fixed |
+| C20 | [One zero byte turned a file of patterns into nonsense](C20-zero-byte-in-exclude-file.md) | Fixed |
+| C21 | [A file that moved between mounts was missed](C21-move-between-mounts.md) | Fixed |
+| C22 | [Hard links came back as separate files](C22-hard-links-split.md) | Fixed |
+| C23 | [--tar lacked mount points, and failed on large attributes](C23-tar-lacked-mount-points.md) | Fixed |
+| C24 | [Credentials and key shards got into backups](C24-secrets-in-backups.md) | Fixed |
+| C25 | [One sparse file stopped all backups](C25-huge-sparse-file.md) | Fixed |
+| C26 | [Memory had no bound for extended attributes](C26-attributes-exhaust-memory.md) | Fixed |
+| C27 | [A named path pulled in the cache around it](C27-named-path-pulls-in-cache.md) | Fixed |
+| C28 | [Diff called equal bytes modified](C28-diff-called-holes-modified.md) | Fixed |
+| C29 | [SIGTERM and Close did not end what was waiting](C29-stop-ignored.md) | Fixed |
+| C30 | [A restore into FUSE synced only 64 files](C30-fuse-never-synced.md) | Fixed |
+| C31 | [A rollback deleted what had lain behind a link](C31-link-saved-as-folder.md) | Fixed |
+| C32 | [A name came back with another file's bytes](C32-links-with-other-bytes.md) | Fixed |
+| C33 | [A rollback left a newer ACL in place](C33-rollback-left-an-acl.md) | Fixed |
+| C34 | [A dry run differed from the real run](C34-dry-run-differed.md) | Fixed |
+| C35 | [A full disk passed for a refusal](C35-full-disk-taken-for-refusal.md) | Fixed |
+| C36 | [A restored ACL could let in another account](C36-acl-numbers.md) | Fixed |
+| C37 | [The package's units could cost a machine its backups](C37-timer-loses-nights.md) | Fixed |
+| C38 | [A pattern such as ~mail/ left out an account's home](C38-tilde-pattern.md) | Fixed |
+| C39 | [A restore of files with attributes could hang for good](C39-restore-hung-on-attributes.md) | Fixed |
+| C40 | [A resume kept bytes that were not the backup's](C40-resume-kept-foreign-bytes.md) | Fixed |
+| C41 | [A stopped restore lost what programs had written](C41-stopped-restore-lost-writes.md) | Partly fixed |
+| C42 | [After a kill at its very end, the same restore is refused](C42-kill-after-last-rename.md) | Partly fixed |
+| C43 | [One of thousands of mounts could go missing unnoticed after a stream](C43-mounts-forgotten-after-stream.md) | Fixed |
+| C44 | [A long file came back with another's bytes](C44-long-links-with-other-bytes.md) | Fixed |
+| C45 | [A subvolume or a folder of hard links that was renamed during a backup was left out](C45-moved-subvolume-missed.md) | Fixed |
+| C46 | [A resume after a kill in the final renames placed unchecked files](C46-resume-placed-unchecked-files.md) | Fixed |
+| C47 | [A rollback reset the metadata of a folder that the backup had not read](C47-rollback-strips-unread-folder.md) | Fixed |
+| C48 | [A lost terminal committed a cut-off dump](C48-hang-up-cuts-dump.md) | Partly fixed |
+| C49 | [A restored stream went to whichever account had its old number](C49-stream-owner-by-number.md) | Fixed |
+| C50 | [An archive of some paths lacked the folders that lead to them](C50-tar-path-omits-folders.md) | Fixed |
+| C51 | [An incremental backup parted two hard links](C51-older-link-comes-later.md) | Fixed |
+| C52 | [A pattern with `[!...]` left out files that it did not name](C52-class-matches-slash.md) | Fixed |
+| C53 | [`find --json` printed none of its matches after a failure](C53-json-rows-lost-on-failure.md) | Fixed |
+| C54 | [Every later backup saved another file's bytes](C54-twin-taken-as-unchanged.md) | Partly fixed |
+| C55 | [A file that moved on an overlay or between bind mounts was missed](C55-move-copies-on-one-device.md) | Partly fixed |
+| C56 | [A new plan restored the backup that another plan had chosen days before](C56-recovery-takes-another-plans-choice.md) | Fixed |
+| C57 | [A killed `restore --tar` left an archive that tar took for whole](C57-killed-tar-reads-as-whole.md) | Fixed |
+| C58 | [The Go package went on reading a stream after `Backup` had returned](C58-read-outlives-backup.md) | Partly fixed |
+| C59 | [`find '{/a,/b}'` matched nothing](C59-find-choice-with-a-slash.md) | Fixed |
+| C60 | [An absolute path could name another file](C60-absolute-path-taken-as-relative.md) | Fixed |
+| C61 | [`--delete` into a folder that the backup had left out wiped it](C61-delete-into-a-left-out-folder.md) | Fixed |
+| C62 | [A dry run missed the attributes of symlinks and special files](C62-dry-run-misses-special-files-attributes.md) | Fixed |
+| C63 | [A file that was longer than its stated size was cut, with no error](C63-file-cut-to-its-size.md) | Fixed |
+| C64 | [A file on tmpfs that was written through a memory map while it was read was not marked as torn](C64-mapped-write-in-memory-not-torn.md) | Fixed |
+| C65 | [A resume after a kill in the final renames parted hard links](C65-resume-parted-hard-links.md) | Fixed |
+| C66 | [A cut-off `restore --tar > FILE` passed for whole](C66-cut-tar-file-reads-as-whole.md) | Fixed |
+| C67 | [A lost terminal still committed a cut-off stream](C67-hang-up-still-cut-a-dump.md) | Partly fixed |
+| C68 | [A read-only overlay over a twin volume was saved with the other's bytes](C68-read-only-overlay-over-a-twin.md) | Fixed |
+| C69 | [A folder that returned after a stop had lost its metadata](C69-rehoused-folders-lost-metadata.md) | Fixed |
+| C70 | [A lost terminal committed a cut-off stream from a command after `--`](C70-trapped-hang-up-cuts-dump.md) | Fixed |
+| C71 | [`timeout` did not stop a command's programs](C71-timeout-misses-a-commands-programs.md) | Fixed |
+| C72 | [A plain logout failed a whole dump](C72-logout-fails-a-whole-dump.md) | Fixed |
+| C73 | [A resume left a read-only folder writable](C73-resume-left-folder-unlocked.md) | Partly fixed |
+| C74 | [A resume changed the mode of a placed hard link that had been renamed](C74-resume-changed-renamed-link.md) | Fixed |
+| C75 | [A stopped restore dropped a folder that it could not rehouse](C75-failed-rehousing-dropped-folder.md) | Fixed |
+| C76 | [After a power cut on the source, a write was never backed up](C76-crash-loses-a-writes-times.md) | Fixed |
+| C77 | [Root's backups lacked the attributes that an earlier backup could not see](C77-root-inherits-missing-attributes.md) | Fixed |
+| C78 | [A restore to XFS gave default ACLs to the wrong account](C78-xfs-copy-replaces-acl.md) | Fixed |
+| C79 | [A rollback emptied an encrypted folder that the backup could not read](C79-rollback-wipes-folder-without-key.md) | Fixed |
+| C80 | [A file that was renamed twice was missed with exit 0](C80-file-eludes-second-look.md) | Partly fixed |
+| C81 | [A restore parted hard links inside a quota project](C81-links-parted-in-quota-project.md) | Partly fixed |
+| C82 | [A resume left hidden folders inside a quota project](C82-resume-leaves-hidden-folders.md) | Fixed |
+| C83 | [A blank ext4 disk passed the check for an empty source](C83-lost-and-found-hides-empty-disk.md) | Fixed |
+| C84 | [A rollback emptied a folder that a mount had hidden from the backup](C84-rollback-wipes-hidden-folder.md) | Fixed |
+| C85 | [A folder that was restored into an overlay got the present time](C85-overlay-resets-folder-time.md) | Fixed |
+| C86 | [A restore into an overlay exited 0 though its writes had failed](C86-overlay-hides-failed-writes.md) | Fixed |
+| C87 | [Backups of block snapshots kept one night's half-written file](C87-snapshots-keep-half-written-file.md) | Fixed |
+| C88 | [An archive gave ACLs to the wrong account](C88-tar-acls-by-number.md) | Fixed |
+| C89 | [A missing mount of one file went unnoticed](C89-missing-mount-of-one-file.md) | Fixed |
+| C90 | [A file that an `FS` listed and then denied was dropped without an error](C90-fs-denies-a-listed-file.md) | Fixed |
+| C91 | [A time that the destination cannot hold was changed in silence](C91-time-out-of-range.md) | Fixed |
+| C92 | [A restore of many folders all but stopped where each is synced singly](C92-synced-folders-fill-the-pool.md) | Fixed |
+| C93 | [A copy that was deleted at once was taken for a moved file](C93-deleted-copy-taken-for-moved.md) | Fixed |
+| C94 | [A rollback emptied a named folder that a mount had hidden](C94-rollback-empties-named-folder-under-mount.md) | Fixed |
+| C95 | [Restores into quota projects and overlays ran out of descriptors](C95-restores-run-out-of-descriptors.md) | Fixed |
+| C96 | [Scrambled link targets were saved as good](C96-scrambled-link-targets-saved.md) | Fixed |
+| C97 | [A rollback deleted nothing in a volume that held only volumes](C97-nothing-deleted-in-a-volume-of-volumes.md) | Fixed |
+| C98 | [A scrambled link was saved beside a file whose key was cached](C98-scrambled-link-beside-a-cached-file.md) | Fixed |
+| C99 | [A rollback gave the real thing the mode or kind of a mask](C99-real-folder-took-a-masks-mode.md) | Partly fixed |
+| C100 | [A running recovery rolled back a source that had come back meanwhile](C100-running-recovery-rolled-back-a-source.md) | Fixed |
+| C101 | [A backup of several paths took an unfinished restore's place](C101-unwalked-top-hid-a-restore.md) | Fixed |
+| C102 | [A recovery deleted its own journal](C102-recovery-deleted-its-journal.md) | Fixed |
+| C103 | [A mended plan chose another backup](C103-mended-plan-chose-anew.md) | Fixed |
+| C104 | [A folder that had turned empty was saved when the top had moved](C104-moved-top-hid-an-emptied-folder.md) | Fixed |
+| C105 | [A resume left an entry beside its place](C105-entry-left-beside-its-place.md) | Fixed |
+| C106 | [A rollback wiped a named folder under a mask whose bind lay deeper](C106-rollback-wiped-folder-under-a-deep-mask.md) | Fixed |
+| C107 | [A user's rollback failed in a mount whose top is read-only](C107-read-only-mount-top-refused.md) | Fixed |
+| C108 | [A recovery counted a source as back that another had half restored](C108-half-restored-source-counted-as-back.md) | Fixed |
+| C109 | [A failed read was taken for a backup without a list of accounts](C109-failed-read-taken-for-no-accounts.md) | Fixed |
+| C110 | [A disk that filled after the renames did not say that files were in place](C110-full-disk-hid-that-files-were-placed.md) | Fixed |
+| C111 | [Another recovery's choice replaced a step's own](C111-anothers-choice-bound-a-step.md) | Fixed |
+| C112 | [An emptied folder in another snapshot was saved](C112-snapshot-hid-an-emptied-folder.md) | Fixed |
+| C113 | [A resting recovery was not told of a source whose place was mended](C113-mended-place-was-not-told.md) | Fixed |
+| C114 | [A recovery forgot why it had refused a source](C114-refusal-was-forgotten.md) | Fixed |
+| C115 | [A backup with a higher top took an unfinished restore's place](C115-restore-rested-below-the-top.md) | Fixed |
+| C116 | [A journal of 0.4.0 was not told, and lost its choice](C116-old-journal-was-not-told.md) | Fixed |
+| C117 | [A rollback removes what a named mask with a file of its own hid](C117-mask-with-a-file-of-its-own.md) | Open |
+| C118 | [A redacted copy could forget that it was made during a restore](C118-redaction-forgot-a-restores-folder.md) | Fixed |
+| C119 | [The client's own cache made a mask count as real](C119-cache-made-a-mask-real.md) | Fixed |
+| C120 | [After a stopped restart, a third recovery rolled a source back](C120-third-recovery-missed-a-restart.md) | Fixed |
+| C121 | [One mistyped part made a nightly plan fail for good](C121-mistyped-part-stopped-a-plan.md) | Fixed |
+| C122 | [Real folders in a tmpfs were taken for masks, and not rolled back](C122-real-tmpfs-taken-for-a-mask.md) | Partly fixed |
+| C123 | [The way to a named mount took the owner and mode of a mask](C123-way-to-a-named-mount-took-a-masks-mode.md) | Open |
+| C124 | [An empty file that was still mounted kept a changed mode, with exit 0](C124-mounted-empty-file-kept-its-mode.md) | Fixed |
+
+## Access, and requests from a faulty client
+
+| ID | Bug | State |
+| --- | --- | --- |
+| A1 | [One malformed Save killed a cell's nodes in turn](A1-save-kills-nodes.md) | Fixed |
+| A2 | [A small tree took gigabytes of a node's memory at commit](A2-tree-exhausts-memory.md) | Fixed |
+| A3 | [A request decoded to 37 times its size, outside the memory budget](A3-requests-decode-large.md) | Fixed |
+| A4 | [A revoked or expired recovery credential restored again](A4-recovery-credential-returns.md) | Partly fixed |
+| A5 | [A node that was paused served a revoked credential as it woke](A5-paused-node-serves-revoked.md) | Fixed |
+| A6 | [A reused nonce released a legal hold with no audit entry](A6-reused-nonce.md) | Fixed |
+| A7 | [Credentials that were made in bulk were missing from the trail](A7-bulk-credentials-unnamed.md) | Fixed |
+| A8 | [`verify-receipt` passed altered receipts and exports](A8-altered-export-verifies.md) | Fixed |
+| A9 | [A backup's files could be read with no audit entry](A9-read-without-entry.md) | Fixed |
+| A10 | [One long name stopped a site's trail being copied](A10-long-name-stops-trail.md) | Fixed |
+| A11 | [One small backup made `check` endless, or every case take gigabytes](A11-one-backup-stops-check-and-cases.md) | Fixed |
+| A12 | [A `list` pattern spun a node after its client had gone](A12-list-pattern-spins.md) | Fixed |
+| A13 | [A wrong key for a root got a sound backup marked damaged](A13-wrong-root-key-damages-good-backup.md) | Fixed |
+| A14 | [A padded chunk spent other sources' quotas](A14-padded-chunk.md) | Fixed |
+| A15 | [Quotas missed what a source put in the log, and backups that ran side by side](A15-quota-misses-log-and-parallel-backups.md) | Fixed |
+| A16 | [A full map blocked revocations and holds on sources](A16-full-map.md) | Fixed |
+| A17 | [A trail that was rewritten at one site replaced the true one, and verified](A17-rewritten-trail-adopted.md) | Fixed |
+| A18 | [A title line was invited as a machine](A18-title-line-invited.md) | Fixed |
+| A19 | [A cell that holds only packs served a revoked credential](A19-cell-of-packs-serves-revoked.md) | Fixed |
+| A20 | [A machine's hard link drew another source's file into a case](A20-hard-link-draws-in-other-source.md) | Fixed |
+| A21 | [A revocation missed credentials that were made from the secrets file](A21-revocation-misses-secrets-credential.md) | Fixed |
+| A22 | [A few sparse backups made the report's sums wrap](A22-report-sums-wrap.md) | Fixed |
+| A23 | [A crowd of small requests from one machine took gigabytes](A23-crowd-of-small-requests.md) | Fixed |
+| A24 | [`credential revoke` exited 4 for a credential that it had just revoked](A24-revoke-exits-4-after-late-issue.md) | Fixed |
+| A25 | [A good recovery credential ended when its site started on old disks](A25-recovery-credential-ends-early.md) | Partly fixed |
+| A26 | [`credential revoke --recovery` exited 0 while the live credential's site was away](A26-recovery-revocation-misses-other-site.md) | Fixed |
+| A27 | [`enrol` exited 5 with the second site down, yet spent the token](A27-failed-enrolment-spends-token.md) | Fixed |
+| A28 | [One restore's uncopied entry had another recorded twice](A28-restore-recorded-twice.md) | Fixed |
+| A29 | [`audit verify --since` reported a rewrite for entries that were only moved](A29-moved-entries-fail-since.md) | Fixed |
+| A30 | [Refused holds on a source, and refused changes to a case, left no audit entry](A30-refusals-on-sources-and-cases-unaudited.md) | Fixed |
+| A31 | [A source's searches still grew the audit trail without limit](A31-searches-escape-the-ration.md) | Fixed |
+| A32 | [A copy of the trail stayed without a seal, and later failed `audit verify`](A32-whole-copy-without-a-seal.md) | Fixed |
+| A33 | [`credential revoke --recovery` exited 5 though it had revoked](A33-recovery-revocation-exits-5.md) | Fixed |
+| A34 | [A spent token enrolled a second machine after both sites' data folders went back](A34-spent-token-enrolled-again.md) | Fixed |
+| A35 | [A config that was used only for rehearsals never renewed, nor learnt of a replaced site](A35-config-never-renewed.md) | Fixed |
+| A36 | [`audit verify --since` reported tampering when only the link was cut](A36-false-alarm-of-tampering.md) | Fixed |
+| A37 | [With `--site`, a config never learnt that the site's cell 0 had been replaced](A37-silent-cell-0-never-renewed.md) | Fixed |
+| A38 | [A spent token enrols again after both sites go back with their state folders](A38-token-enrols-on-old-machines.md) | Open |
+| A39 | [A renewal undid an enrolment](A39-renewal-undid-an-enrolment.md) | Fixed |
+
+## Partitions, stalls and real size
+
+| ID | Bug | State |
+| --- | --- | --- |
+| P1 | [A cell that was cut from cell 0 acted on a map of any age](P1-removal-on-old-map.md) | Fixed |
+| P2 | [A backup could be erased before its policy's lock was set](P2-policy-lock-lost-to-timing.md) | Fixed |
+| P3 | [Nodes died once their log's reader had gone](P3-closed-log-kills-nodes.md) | Fixed |
+| P4 | [A blocked log hung a node, and its clients](P4-blocked-log-hangs-node.md) | Fixed |
+| P5 | [Two cut-off nodes failed a quarter of all changes, and one cut link hung cleanup](P5-cut-off-nodes-fail-changes.md) | Fixed |
+| P6 | [A planned handover stopped a cell for up to 40 s](P6-handover-stalls.md) | Fixed |
+| P7 | [The index's refill fed itself for ever](P7-index-refill-never-ends.md) | Fixed |
+| P8 | [With one node down, a large cell's leader read every pack for each status](P8-status-reads-every-pack.md) | Fixed |
+| P9 | [Each start of cell 0 logged every backup of every case again, one at a time](P9-start-logs-every-case.md) | Fixed |
+| P10 | [No case could be opened for a hard-linked file with over 1,024 versions](P10-case-refused-for-long-history.md) | Fixed |
+| P11 | [Replies that were paged by count outgrew a message](P11-pages-outgrow-a-message.md) | Fixed |
+| P12 | [The manual's own installation could not be planned, and its map not logged](P12-sized-cluster-does-not-fit.md) | Fixed |
+| P13 | [A node that had lost its leader refused a change for its whole cell](P13-cut-off-node-refuses-for-its-cell.md) | Fixed |
+| P14 | [A repeated release or removal of a quota exited 4 too soon](P14-repeated-release-ends-early.md) | Fixed |
+| P15 | [One failure stopped the policies for other sources](P15-one-failure-stops-all-policies.md) | Fixed |
+| P16 | [A change was refused for good while the twin held a slow election](P16-change-refused-during-slow-election.md) | Fixed |
+| P17 | [A leader handed over although all disks were equally slow](P17-leader-blamed-when-all-are-slow.md) | Fixed |
+| P18 | [A stray map passed for the current one](P18-stray-map-passed-for-current.md) | Fixed |
+| P19 | [One stale node of a lost site stopped every listing at the other](P19-straggler-stopped-listings.md) | Fixed |
+| P20 | [One node's hung disk made commands hang for good](P20-hung-disk-hung-commands.md) | Fixed |
+| P21 | [A hung disk of keys stalled backups, and its node was never demoted](P21-hung-key-disk.md) | Fixed |
+| P22 | [A listing by label tried only one site](P22-labels-tried-one-site.md) | Fixed |
+| P23 | [On slow disks, many backups at once finished nothing](P23-slow-disks-finished-nothing.md) | Partly fixed |
+| P24 | [Every listing page waited 4 seconds for a twin without a quorum](P24-listings-waited-for-a-leaderless-twin.md) | Fixed |
+
+## Status, reports and tests
+
+| ID | Bug | State |
+| --- | --- | --- |
+| T1 | [A test of cleanup failed on busy cores](T1-cleanup-test-flakes.md) | Fixed |
+| T2 | [Backups were refused, and no critical alert fired](T2-no-critical-alert.md) | Fixed |
+| T3 | [A backup whose countdown still ran was shown as unlocked, and as due](T3-countdown-shown-as-unlocked.md) | Fixed |
+| T4 | [Overdue cases were shown as retained](T4-overdue-shown-as-retained.md) | Fixed |
+| T5 | [The window's use left out the backups' running time](T5-window-left-out-running-time.md) | Fixed |
+| T6 | [The dashboard misstated holds, counts and "Latest"](T6-dashboard-misstated.md) | Fixed |
+| T7 | [A rehearsal at one site ended the other's alert](T7-rehearsal-ends-other-alert.md) | Fixed |
+| T8 | [`status` said that data was at risk after `cell add`](T8-new-cell-called-at-risk.md) | Fixed |
+| T9 | [An expired credential was listed as enrolled](T9-expired-listed-as-enrolled.md) | Fixed |
+| T10 | [The simulation's watcher called an uncopied parent reclaimed](T10-watcher-blames-uncopied-parent.md) | Fixed |
+| T11 | [A site that had started alone gave no report](T11-no-report-on-outage-day.md) | Fixed |
+| T12 | [Folders that failed their writes stopped all backups, and no alert fired](T12-failing-folders-called-healthy.md) | Fixed |
+| T13 | [`status` gave a cut-off node's view as the cell's](T13-status-from-a-cut-off-node.md) | Fixed |
+| T14 | [`audit list --source` left out the holds on patterns](T14-audit-list-omits-holds-on-patterns.md) | Fixed |
+| T15 | [One site's wrong clocks still set the time of `status` and the report](T15-one-sites-clocks-set-the-time.md) | Fixed |
+| T16 | [A case was shown as retained while a later hard link was due](T16-retained-while-a-later-link-is-due.md) | Fixed |
+| T17 | [Replacing three running nodes stopped all backups, while `status` said that they worked](T17-leaving-nodes-stopped-backups.md) | Fixed |
+| T18 | [A site alone on old disks denied an open case](T18-old-site-denied-a-case.md) | Fixed |
+| T19 | [`status` said that erasures worked while each exited 6](T19-erasures-said-to-work.md) | Fixed |
+| T20 | [A source that had stopped backing up left the report once its last backup expired](T20-report-forgets-expired-source.md) | Fixed |
+| T21 | [`ErasedBytesOverdue` could not fire while cleanup was stalled](T21-overdue-bytes-uncounted.md) | Fixed |
+| T22 | [`cell add` with read-only secrets could be repeated on the same folders](T22-cell-added-twice-on-the-same-folders.md) | Fixed |
+| T23 | [`status` called data unreadable while three running nodes were leaving](T23-leaving-nodes-called-unreadable.md) | Fixed |
+| T24 | [A cell that waited for a host held up audits, cases and previews](T24-half-added-cell-held-up-audits.md) | Fixed |
+| T25 | [State folders that failed stopped erasures, while `status` said "Healthy"](T25-failing-state-folders.md) | Fixed |
+| T26 | [After `cell add`, a full cluster still refused backups](T26-added-cell-left-cluster-full.md) | Fixed |
+| T27 | [`accept-old` exited 0 and left a cell closed that the client's config lacked](T27-accept-old-missed-an-added-cell.md) | Fixed |
+| T28 | [Two `node add` at once both exited 0 and added one node](T28-two-node-adds-at-once.md) | Fixed |
+| T29 | [After a state disk was mounted again, erasures failed while `status` said "Healthy"](T29-remounted-state-disk.md) | Fixed |
+| T30 | [A full state disk made `status` say that erasures would fail](T30-full-state-disk.md) | Fixed |
+| T31 | [A test of exFAT failed now and then](T31-remount-keeps-old-cache.md) | Fixed |
+| T32 | [A running backup or restore never learnt of new nodes](T32-running-job-missed-new-nodes.md) | Fixed |
+| T33 | [A site that lost its cell 0 forgot a failed rehearsal](T33-failed-rehearsal-forgotten.md) | Fixed |
+| T34 | [`status` said healthy while two cells of one site could not reach each other](T34-cells-cut-off-from-each-other.md) | Fixed |
+| T35 | [With one cell full and the other down, a backup waited for minutes](T35-full-cell-and-cell-down.md) | Fixed |
+| T36 | [`status` said that every backup could be restored, while restores needed a link that was down](T36-status-overlooked-the-link.md) | Fixed |
+| T37 | [After `accept-old`, `status` called restorable backups unrestorable](T37-lone-cell-called-unrestorable.md) | Fixed |
+| T38 | [With both sites on old disks, `status` said to wait](T38-closed-sites-told-to-wait.md) | Fixed |
+| T39 | [A state disk that filled up was not reported](T39-state-disk-fills-later.md) | Fixed |
+| T40 | [`status` counts duplicates that the site does not store](T40-unstored-packs-count-as-duplicates.md) | Open |
+| T41 | [A quota counts only one cell of a source that a client up to 0.3.0 has split](T41-quota-counts-one-cell.md) | Open |
+| T42 | [No alert told of a cut between a site's cells](T42-cut-between-cells-raised-no-alert.md) | Fixed |
+| T43 | [The report calls a source new once its older backups have expired](T43-old-source-passes-for-new.md) | Open |
+| T44 | [A token that was spent on full state disks could enrol twice](T44-spent-tokens-on-a-full-disk.md) | Fixed |
+
+## Broken promises that may have no fix
+
+| ID | Bug | State |
+| --- | --- | --- |
+| X1 | [A site that goes back together with its marks restores erased backups](X1-whole-machines-go-back.md) | Open |
+| X2 | [A frozen restore finishes one write or rename after an erasure](X2-frozen-restore.md) | Open |
+| X3 | [A machine can find another's short, predictable content by guessing](X3-guessing-content.md) | Partly fixed |
+| X4 | [What a site recorded while cut off is lost with it](X4-trail-of-cut-off-site.md) | Partly fixed |
