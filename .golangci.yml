@@ -69,8 +69,12 @@ linters:
           files: ["!$test", &tools "!**/{internal/tools,cmd/lockvault,e2e}/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/tools
+        operator:
+          files: ["!$test", *tools, &operator "!**/internal/operator/**.go"]
+          deny:
+            - pkg: github.com/lockvault/lockvault/internal/operator
         client:
-          files: ["!$test", *tools, &client "!**/client/**.go"]
+          files: ["!$test", *tools, *operator, &client "!**/client/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/client
             - pkg: github.com/lockvault/lockvault/internal/client
@@ -79,7 +83,7 @@ linters:
           deny:
             - pkg: github.com/lockvault/lockvault/internal/node$
         node:
-          files: ["!$test", *tools, &node "!**/internal/node/**.go"]
+          files: ["!$test", *tools, *operator, &node "!**/internal/node/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/node
         stores:
@@ -99,11 +103,11 @@ linters:
             - pkg: github.com/cockroachdb/pebble
             - pkg: go.etcd.io/raft
         protocol:
-          files: ["!$test", *tools, *client, *node, *stores, *log, &protocol "!**/internal/protocol/**.go"]
+          files: ["!$test", *tools, *operator, *client, *node, *stores, *log, &protocol "!**/internal/protocol/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/protocol
         formats:
-          files: ["!$test", *tools, *client, *node, *stores, *log, *protocol, "!**/internal/formats/**.go"]
+          files: ["!$test", *tools, *operator, *client, *node, *stores, *log, *protocol, "!**/internal/formats/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/formats
   exclusions:

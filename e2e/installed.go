@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/tools/install"
+	"github.com/lockvault/lockvault/internal/operator/install"
 )
 
 // FreePorts returns the first of a run of free ports, below those of development clusters. No other test gets them until

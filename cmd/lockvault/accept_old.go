@@ -24,7 +24,7 @@ again with nothing, and cleanup then frees the data of its backups in all other 
 	}
 	reason, yes := command.Flags().String("reason", "", "why, as `TEXT` for the audit trail"), yesFlag(command)
 	// Gains a start for cells that are empty at both sites (not measured). Off, since unmounted disks look the same, and all their backups
-	// are given up. Turn it on when the disks are gone for good. See journal/bug-D4-empty-cells-start-afresh.md.
+	// are given up. Turn it on when the disks are gone for good. See journal/bugs/D4-empty-cells-start-afresh.md.
 	afresh := command.Flags().Bool("afresh", false, "give up all that was in the cells that are empty at both sites")
 	cobra.CheckErr(command.MarkFlagRequired("reason"))
 	command.RunE = func(command *cobra.Command, args []string) error {

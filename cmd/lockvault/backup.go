@@ -65,7 +65,7 @@ output is committed only if the command exits 0.`,
 	flags.StringArrayVar(&f.Exclude, "exclude", nil, "leave out what matches `PATTERN`; may be repeated")
 	flags.StringArrayVar(&f.excludeFiles, "exclude-file", nil, "read such patterns from `FILE`, one a line; may be repeated")
 	// Gains smaller backups (not measured). Off, since a stray tag would leave a folder out. Turn it on when the tagged folders can be made
-	// again. See journal/bug-C27-named-path-pulls-in-cache.md.
+	// again. See journal/bugs/C27-named-path-pulls-in-cache.md.
 	flags.BoolVar(&f.ExcludeCaches, "exclude-caches", false, "leave out the contents of folders that have a CACHEDIR.TAG")
 	// Gains a backup that stays out of shares and other volumes (not measured). Off, since their files would go unsaved. Turn it on when
 	// other backups cover those mounts. See journal/reading-the-source.md.
@@ -74,10 +74,10 @@ output is committed only if the command exits 0.`,
 	// when the loss is meant, and then once. See journal/reading-the-source.md.
 	flags.BoolVar(&f.AllowEmpty, "allow-empty", false, "accept that the source has turned empty, or that a mount in it is gone")
 	// Gains a backup that trusts no file's stamps (not measured). Off, since it reads the whole source. Turn it on when the stamps may have
-	// been forged. See journal/bug-C2-long-write-stays-stale.md.
+	// been forged. See journal/bugs/C2-long-write-stays-stale.md.
 	flags.BoolVar(&f.Reread, "reread", false, "read every file, even those that look unchanged")
 	// Gains fewer files read again (not measured). Off, since a changed inode is one sign of a replaced file. Turn it on when a share
-	// renumbers its files at each mount. See journal/bug-C13-no-change-time.md.
+	// renumbers its files at each mount. See journal/bugs/C13-no-change-time.md.
 	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed")
 	// Gains a listing that needs no cluster (not measured). Off, since it saves nothing. Turn it on when trying out exclusions. It has no
 	// journal entry.

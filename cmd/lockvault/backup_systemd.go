@@ -19,7 +19,7 @@ type lifeSigns struct{ last time.Time }
 // give does nothing unless the unit asks: the socket may be that of a database which runs backups. See sd_notify(3).
 func (l *lifeSigns) give() {
 	// LOCKVAULT_NOTIFY gains a time limit that ends only a backup that hangs (not measured). Off, since the socket may be another service's.
-	// Turn it on when a unit runs the backup itself, as the package's does. See journal/bug-C37-timer-loses-nights.md.
+	// Turn it on when a unit runs the backup itself, as the package's does. See journal/bugs/C37-timer-loses-nights.md.
 	socket := os.Getenv("NOTIFY_SOCKET")
 	if socket == "" || os.Getenv("LOCKVAULT_NOTIFY") == "" || time.Since(l.last) < lifeSignsEvery {
 		return

@@ -103,7 +103,7 @@ The reference stays in the audit trail for good, so it should not name the perso
 	sources := command.Flags().StringArray("sources", []string{"*"}, "a source's `NAME`, or the start of several followed by *; may be repeated")
 	received := command.Flags().Time("received", time.Time{}, []string{time.DateOnly, time.RFC3339}, "the `DATE` on which the request arrived (default: now)")
 	// Gains a case on a path that no backup holds (not measured). Off, since a mistyped path would close with nothing erased. Turn it on when
-	// the path is right, and is not backed up. See journal/bug-L5-case-closes-over-a-file.md.
+	// the path is right, and is not backed up. See journal/bugs/L5-case-closes-over-a-file.md.
 	allowAbsent := command.Flags().Bool("allow-absent", false, "open it although no backup holds some of the paths")
 	cobra.CheckErr(command.MarkFlagRequired("path"))
 	command.RunE = func(command *cobra.Command, args []string) error {

@@ -16,10 +16,10 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node/enrol"
+	"github.com/lockvault/lockvault/internal/operator/install"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
-	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
 const (
@@ -288,7 +288,7 @@ func (a *app) revokeCommand() *cobra.Command {
 		}, true),
 	}
 	// Gains a revocation while a site is down (not measured). Off, since it leaves the name's other credentials working. Turn it on when a
-	// recovery credential must end early. See journal/bug-A4-recovery-credential-returns.md.
+	// recovery credential must end early. See journal/bugs/A4-recovery-credential-returns.md.
 	command.Flags().BoolVar(&recovery, "recovery", false, "only recovery credentials; this works while a site is down")
 	return command
 }

@@ -15,10 +15,10 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/operator/dashboard"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/human"
-	"github.com/lockvault/lockvault/internal/tools/dashboard"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 func (a *app) dashboardCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/operator/install"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/human"
-	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
 const initAdvice = `

@@ -49,11 +49,11 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 	flags.StringArrayVar(&options.Only, "only", nil, "run only the part of the source with this `NAME`; may be repeated")
 	flags.StringVar(&at, "at", "", "take the newest backups up to this `TIME`, whatever the plan says")
 	// Gains a fresh choice of backups (not measured). Off, since it restores again over sources that are back in use. Turn it on when an
-	// earlier try chose wrongly. See journal/bug-C9-recover-rolled-back-live-source.md.
+	// earlier try chose wrongly. See journal/bugs/C9-recover-rolled-back-live-source.md.
 	flags.BoolVar(&options.Restart, "restart", false, "forget earlier tries, and choose the backups anew")
 	// Gains a rollback to backups that lack a full record of what they left out (not measured). Off, since it can delete files that were only
 	// excluded. Turn it on when a dry run of the restore shows nothing that must stay. See
-	// journal/bug-C3-delete-removed-what-was-left-out.md.
+	// journal/bugs/C3-delete-removed-what-was-left-out.md.
 	yes := flags.Bool("yes", false, `let "delete" go by backups that have no full record of what they left out`)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		plan, err := client.ReadRecoveryPlan(args[0])

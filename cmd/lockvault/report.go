@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/tools/report"
+	"github.com/lockvault/lockvault/internal/operator/report"
 )
 
 const windowHelp = "when each source should have a backup: set hours such as 20:00-06:00, or the last so long"

@@ -61,7 +61,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 	flags.BoolVar(&options.NumericOwners, "numeric-owner", false, "set owners and groups by their saved numbers, not by name")
 	yes := yesFlag(command)
 	// Gains a restore that needs no folder (not measured). Off, since what it has written cannot be taken back at an erasure. Turn it on when
-	// another program takes the files. See journal/bug-X2-frozen-restore.md.
+	// another program takes the files. See journal/bugs/X2-frozen-restore.md.
 	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)

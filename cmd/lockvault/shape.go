@@ -70,7 +70,7 @@ its data. If both have lost data for good, --accept-loss gives up what only the 
 // replacing completes a command that shuts lost cells out.
 func (a *app) replacing(command *cobra.Command, intend func(m *site.Map, args []string) (*intention, error)) *cobra.Command {
 	// Gains a replacement that would be refused (not measured). Off, since it gives up all that only the replaced nodes had. Turn it on when
-	// their disks are gone for good. See journal/bug-D8-replace-drops-last-copy.md.
+	// their disks are gone for good. See journal/bugs/D8-replace-drops-last-copy.md.
 	acceptLoss := command.Flags().Bool("accept-loss", false, acceptLossHelp)
 	return a.reshaping(command, true, func(m *site.Map, args []string) (*intention, error) {
 		want, err := intend(m, args)
@@ -145,7 +145,7 @@ If nodes that are already leaving are gone for good, and their shards cannot be 
 		return want, nil
 	})
 	// Gains a change that would be refused (not measured). Off, since it gives up all that only these nodes had. Turn it on when their disks
-	// are gone for good. See journal/bug-D8-replace-drops-last-copy.md.
+	// are gone for good. See journal/bugs/D8-replace-drops-last-copy.md.
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, acceptLossHelp)
 	return command
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/operator/install"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
 func TestAConfigMadeAgainDiffersOnlyInItsKey(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/operator/install"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
 // TestInstallToDisaster follows docs/install.md, from a plan to the loss of a site.

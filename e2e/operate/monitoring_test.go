@@ -23,11 +23,11 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/operator/install"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/tools/install"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 const alertRules = "../../packaging/prometheus/alerts.yml"

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/tools/report"
+	"github.com/lockvault/lockvault/internal/operator/report"
 )
 
 func TestOneSitesSlowClocksHideNoDeadlineAndNoBackup(t *testing.T) {

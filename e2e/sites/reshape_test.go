@@ -17,11 +17,11 @@ import (
 
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/operator/install"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/tools/install"
 )
 
 // reshape runs a command that changes a development cluster's shape, to its end.

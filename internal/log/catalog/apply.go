@@ -15,7 +15,7 @@ import (
 
 // formatVersion is the first byte of a command, and of the cell's counters. Earlier versions have the same
 // layout, but a release that writes one would pass over fields that later ones rely on.
-const formatVersion = 4
+const formatVersion = 5
 
 // plainVersion is the last whose removals leave no row and no lapse. Replicas had applied different amounts of
 // their log when they were upgraded, so its commands must go on writing just what they did.

@@ -1,6 +1,6 @@
 // Package knowntest marks a test as expected to fail, because it shows a bug that is still open. Only tests import it.
 //
-// Such a test is named TestKnownBug, an underscore and the bug's ID, and the README lists it under "Known issues".
+// Such a test is named TestKnownBug, an underscore and the bug's ID, and docs/known-issues.md lists it.
 package knowntest
 
 import "testing"

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 func TestASourceIsStillMissedOnceItsLastBackupHasExpired(t *testing.T) {

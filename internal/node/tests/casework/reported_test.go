@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 func reportAt(o nodetest.Office, site string) *report.Report {

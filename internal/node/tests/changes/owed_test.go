@@ -11,9 +11,9 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 func TestR20_ASearchShowsALockThatAPolicyOwes(t *testing.T) {

@@ -23,7 +23,7 @@ import (
 )
 
 // Gains all 960 orders in place of 20. Off, since it takes an hour of one core. Turn it on when the two-site protocol has changed. See
-// journal/bug-D1-decision-by-number.md.
+// journal/bugs/D1-decision-by-number.md.
 var everyMix = flag.Bool("every-mix", false, "interrupt each change at each crossing with each mix of disks, which takes an hour of one core")
 
 // A mix interrupts a change whose home is east, and then deals disks to the sites, in steps between which the cluster heals.

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/human"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 const (

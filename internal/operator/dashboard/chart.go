@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/human"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 // A chart's coordinates run from 0 to 100 both ways, and the page stretches them.

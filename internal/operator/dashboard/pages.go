@@ -14,9 +14,9 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/health"
 	"github.com/lockvault/lockvault/internal/protocol/human"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/tools/report"
+	"github.com/lockvault/lockvault/internal/operator/report"
 )
 
 // clinic is a made-up cluster with just the backups and cases that a test gives it.

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/lockvault/lockvault/internal/node/status"
-	"github.com/lockvault/lockvault/internal/tools/report"
+	"github.com/lockvault/lockvault/internal/operator/report"
 )
 
 const (

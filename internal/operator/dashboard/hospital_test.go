@@ -16,8 +16,8 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/health"
-	"github.com/lockvault/lockvault/internal/tools/report"
 )
 
 const (

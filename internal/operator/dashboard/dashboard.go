@@ -21,7 +21,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node/status"
-	"github.com/lockvault/lockvault/internal/tools/report"
+	"github.com/lockvault/lockvault/internal/operator/report"
 )
 
 const (
