@@ -40,17 +40,6 @@ func (c Cycles) AtLeast(floor Cycles) bool { return c[0] >= floor[0] && c[1] >= 
 // Min returns the earlier cycle for each site.
 func (c Cycles) Min(o Cycles) Cycles { return Cycles{min(c[0], o[0]), min(c[1], o[1])} }
 
-// Erasure-code geometry of new packs and of key secrets.
-const (
-	DataShards   = 4
-	ParityShards = 2
-	TotalShards  = DataShards + ParityShards
-)
-
-// Voters is how many of a cell's nodes vote, if it has that many. With seven, a whole
-// cell restarts safely with two nodes dead and a third rolled back (R16).
-const Voters = 7
-
 // BackupID names an upload and the backup that it becomes.
 //
 // Its bytes are the cell (2), the creation time in milliseconds with the home

@@ -14,7 +14,7 @@ import (
 
 // Packs are coded in parallel, so each call keeps to one goroutine.
 var coder = sync.OnceValue(func() reedsolomon.Encoder {
-	code, err := reedsolomon.New(vault.DataShards, vault.ParityShards, reedsolomon.WithMaxGoroutines(1))
+	code, err := reedsolomon.New(vault.PackDataShards, vault.PackParityShards, reedsolomon.WithMaxGoroutines(1))
 	mustCode(err)
 	return code
 })
@@ -27,11 +27,11 @@ func mustCode(err error) {
 }
 
 // Split codes the chunks, one for each of the slots in order, into a pack's shards.
-func Split(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [vault.TotalShards][]byte) {
+func Split(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [vault.PackShards][]byte) {
 	total := allPieceBytes(chunks)
 	var (
-		drafts          [vault.TotalShards]draft
-		entries, pieces [vault.TotalShards][]byte
+		drafts          [vault.PackShards]draft
+		entries, pieces [vault.PackShards][]byte
 	)
 	for index := range drafts {
 		drafts[index] = newDraft(into, id, index, slots, total)
@@ -41,7 +41,7 @@ func Split(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) (s
 	for i := range chunks {
 		rest, name := chunks[i].Sealed, chunks[i].ID[:]
 		size := pieceBytes(len(rest))
-		for index := range vault.DataShards {
+		for index := range vault.PackDataShards {
 			piece := pieces[index][at : at+size]
 			copied := copy(piece, rest)
 			clear(piece[copied:])
@@ -82,7 +82,7 @@ func allPieceBytes(chunks []Chunk) (total int) {
 }
 
 // Shards holds what was read of one pack, by index; nil is a shard that was not.
-type Shards [vault.TotalShards]*Shard
+type Shards [vault.PackShards]*Shard
 
 // Holding counts the shards that have the slot.
 func (s *Shards) Holding(slot uint16) (count int) {
@@ -105,11 +105,11 @@ func (s *Shards) JoinInto(into *Buffer, yield func(slot uint16, chunk Chunk)) {
 			largest = max(largest, len(shard.pieces))
 		}
 	}
-	out, pieces := into.Take(largest * vault.DataShards)[:0], make([][]byte, vault.TotalShards)
+	out, pieces := into.Take(largest * vault.PackDataShards)[:0], make([][]byte, vault.PackShards)
 	s.walk(pieces, func(slot uint16, id vault.ChunkID, length int) {
 		size := pieceBytes(length)
-		if cap(out) < size*vault.DataShards {
-			out = into.Take(size * vault.DataShards)[:0]
+		if cap(out) < size*vault.PackDataShards {
+			out = into.Take(size * vault.PackDataShards)[:0]
 		}
 		out = assemble(out, pieces, size)
 		yield(slot, Chunk{ID: id, Sealed: out[:length:length]})
@@ -124,14 +124,14 @@ func (s *Shards) List(yield func(slot uint16, id vault.ChunkID, length int)) { s
 func (s *Shards) walk(pieces [][]byte, yield func(slot uint16, id vault.ChunkID, length int)) {
 	var (
 		all     refset.Slots
-		cursors [vault.TotalShards]Shard
+		cursors [vault.PackShards]Shard
 	)
 	for index, shard := range s.withData(pieces != nil) {
 		if shard != nil {
 			all, cursors[index] = all.Or(shard.Slots), *shard
 		}
 	}
-	names, name := make([][]byte, vault.TotalShards), make([]byte, 0, len(vault.ChunkID{}))
+	names, name := make([][]byte, vault.PackShards), make([]byte, 0, len(vault.ChunkID{}))
 	for slot := range all.All() {
 		if length, ok := advance(&cursors, slot, names, pieces); ok {
 			yield(slot, vault.ChunkID(assemble(name, names, entryBytes-idPieceAt)), length)
@@ -146,12 +146,12 @@ const smallPieceBytes = 2 << 10
 // is several times faster than rebuilding small chunks one by one.
 func (s *Shards) withData(withPieces bool) Shards {
 	filled := *s
-	if !slices.Contains(s[:vault.DataShards], nil) {
+	if !slices.Contains(s[:vault.PackDataShards], nil) {
 		return filled
 	}
 	var (
 		model           *Shard
-		entries, pieces [vault.TotalShards][]byte
+		entries, pieces [vault.PackShards][]byte
 		count           int
 	)
 	for index, shard := range s {
@@ -163,14 +163,14 @@ func (s *Shards) withData(withPieces bool) Shards {
 		}
 		entries[index], pieces[index], count = shard.entries, shard.pieces, count+1
 	}
-	if count < vault.DataShards || len(model.entries) == 0 || len(model.pieces) > len(model.entries)/entryBytes*smallPieceBytes {
+	if count < vault.PackDataShards || len(model.entries) == 0 || len(model.pieces) > len(model.entries)/entryBytes*smallPieceBytes {
 		return filled
 	}
 	mustCode(coder().ReconstructData(entries[:]))
 	if withPieces && len(model.pieces) > 0 {
 		mustCode(coder().ReconstructData(pieces[:]))
 	}
-	for index, shard := range s[:vault.DataShards] {
+	for index, shard := range s[:vault.PackDataShards] {
 		if shard != nil {
 			continue
 		}
@@ -183,7 +183,7 @@ func (s *Shards) withData(withPieces bool) Shards {
 }
 
 // advance takes the slot's pieces off the shards that have it, and reports whether they suffice.
-func advance(cursors *[vault.TotalShards]Shard, slot uint16, names, pieces [][]byte) (length int, ok bool) {
+func advance(cursors *[vault.PackShards]Shard, slot uint16, names, pieces [][]byte) (length int, ok bool) {
 	found, agreed := 0, true
 	clear(pieces)
 	for index := range cursors {
@@ -200,13 +200,13 @@ func advance(cursors *[vault.TotalShards]Shard, slot uint16, names, pieces [][]b
 			pieces[index], c.pieces = c.pieces[:e.pieceBytes()], c.pieces[e.pieceBytes():]
 		}
 	}
-	return length, agreed && found >= vault.DataShards
+	return length, agreed && found >= vault.PackDataShards
 }
 
 // assemble puts the four data pieces into the empty dst, which has room, rebuilding absent ones in place.
 func assemble(dst []byte, pieces [][]byte, size int) []byte {
-	dst, whole := dst[:size*vault.DataShards], true
-	for index, piece := range pieces[:vault.DataShards] {
+	dst, whole := dst[:size*vault.PackDataShards], true
+	for index, piece := range pieces[:vault.PackDataShards] {
 		place := dst[index*size : (index+1)*size]
 		if copy(place, piece) < size {
 			pieces[index], whole = place[:0], false

@@ -12,23 +12,23 @@ import (
 func (s *Shards) Uneven() (uneven refset.Slots) {
 	var (
 		all     refset.Slots
-		cursors [vault.TotalShards]Shard
+		cursors [vault.PackShards]Shard
 	)
 	for index, shard := range s {
 		if shard != nil {
 			all, cursors[index] = all.Or(shard.Slots), *shard
 		}
 	}
-	names, pieces := make([][]byte, vault.TotalShards), make([][]byte, vault.TotalShards)
+	names, pieces := make([][]byte, vault.PackShards), make([][]byte, vault.PackShards)
 	for slot := range all.All() {
 		length, even := advance(&cursors, slot, names, pieces)
 		holding := s.Holding(slot)
-		if even && holding == vault.TotalShards && length > 0 {
+		if even && holding == vault.PackShards && length > 0 {
 			var err error
 			even, err = coder().Verify(pieces)
 			mustCode(err)
 		}
-		if !even && holding >= vault.DataShards {
+		if !even && holding >= vault.PackDataShards {
 			uneven = uneven.With(slot)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 var testPack = vault.NewPackID(1, 2, 3)
 
-func split(sizes ...int) ([]Chunk, [vault.TotalShards][]byte) {
+func split(sizes ...int) ([]Chunk, [vault.PackShards][]byte) {
 	random, chunks := rand.NewChaCha8([32]byte{}), make([]Chunk, len(sizes))
 	for i, size := range sizes {
 		chunks[i].Sealed = make([]byte, size)
@@ -49,7 +49,7 @@ func TestAnyFourPiecesGiveBackAChunk(t *testing.T) {
 		joined := map[uint16]Chunk{}
 		shards.Join(func(slot uint16, chunk Chunk) { joined[slot] = chunk })
 		for slot := range firstSlots(len(chunks)).All() {
-			if shards.Holding(slot) < vault.DataShards {
+			if shards.Holding(slot) < vault.PackDataShards {
 				require.NotContains(t, joined, slot)
 			} else {
 				require.Equal(t, chunks[slot], joined[slot])
@@ -65,10 +65,10 @@ func TestAnyFourPiecesGiveBackAChunk(t *testing.T) {
 func TestAnyFourWholeShardsGiveBackThePack(t *testing.T) {
 	for _, sizes := range [][]int{{0}, {1, 0, 4097, 30}} {
 		chunks, raws := split(sizes...)
-		for gone := range vault.TotalShards * vault.TotalShards {
+		for gone := range vault.PackShards * vault.PackShards {
 			var shards Shards
 			for index, raw := range raws {
-				if index != gone%vault.TotalShards && index != gone/vault.TotalShards {
+				if index != gone%vault.PackShards && index != gone/vault.PackShards {
 					shards[index], _ = Parse(raw)
 				}
 			}

@@ -66,14 +66,16 @@ func (e entry) vouchesFor(piece []byte) bool {
 	return binary.BigEndian.Uint32(e[4:]) == Checksum(piece)
 }
 
-func pieceBytes(chunkBytes int) int { return (chunkBytes + vault.DataShards - 1) / vault.DataShards }
+func pieceBytes(chunkBytes int) int {
+	return (chunkBytes + vault.PackDataShards - 1) / vault.PackDataShards
+}
 
 // draft is a shard being filled in. What is not filled in yet holds anything.
 type draft struct{ raw, entries, pieces []byte }
 
 func newDraft(from *Buffer, id vault.PackID, index int, slots refset.Slots, allPieceBytes int) draft {
 	var scratch [64]byte
-	head := append(scratch[:0], formatVersion, vault.DataShards, vault.ParityShards, byte(index), 0, 0, 0, 0)
+	head := append(scratch[:0], formatVersion, vault.PackDataShards, vault.PackParityShards, byte(index), 0, 0, 0, 0)
 	head = slots.Append(append(head, id[:]...))
 	table := len(head) + slots.Len()*entryBytes + sumBytes
 	binary.BigEndian.PutUint32(head[4:], uint32(table))
@@ -112,12 +114,12 @@ func ParseTable(raw []byte) (*Shard, error) {
 	if len(raw) < length || binary.BigEndian.Uint32(raw[end:]) != Checksum(raw[:end]) {
 		return nil, damaged("its table fails its checksum")
 	}
-	if raw[0] != formatVersion && raw[0] != wipedVersion || raw[1] != vault.DataShards || raw[2] != vault.ParityShards {
+	if raw[0] != formatVersion && raw[0] != wipedVersion || raw[1] != vault.PackDataShards || raw[2] != vault.PackParityShards {
 		return nil, vault.Errorf(vault.Invalid, "shard format %d, coded %d+%d, is not known to this release", raw[0], raw[1], raw[2])
 	}
 	s := &Shard{Pack: vault.PackID(raw[8:]), Index: int(raw[3]), raw: raw, pieces: raw[length:]}
 	s.Slots, s.entries, err = s.Slots.Read(raw[headerBytes:end])
-	if err != nil || s.Index >= vault.TotalShards || len(s.entries) != s.Slots.Len()*entryBytes {
+	if err != nil || s.Index >= vault.PackShards || len(s.entries) != s.Slots.Len()*entryBytes {
 		return nil, damaged("its table is malformed")
 	}
 	return s, nil

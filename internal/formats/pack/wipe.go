@@ -58,7 +58,7 @@ func Wipe(from *io.SectionReader, keep refset.Slots) (table []byte, zeros []Rang
 		default:
 			clear(e)
 			// Rounded up to whole pieces, so that even the length says less.
-			binary.BigEndian.PutUint32(e, wipedBit|uint32(size*vault.DataShards))
+			binary.BigEndian.PutUint32(e, wipedBit|uint32(size*vault.PackDataShards))
 			if last >= 0 && zeros[last].At+zeros[last].Length == at {
 				zeros[last].Length += size
 			} else {

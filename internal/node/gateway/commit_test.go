@@ -61,7 +61,7 @@ func (allReadable) Confirm(refset.Set, time.Duration) func(context.Context) (ref
 func withUpload(t *testing.T, test func(t *testing.T, first, second *Gateway, request *api.CommitRequest, root vault.Ref)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		net := testnet.New(ctx, 1, vault.TotalShards, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply})
+		net := testnet.New(ctx, 1, vault.LeastWriters, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply})
 		var gateways []*Gateway
 		for _, node := range net.Nodes {
 			config := Config{Peers: node, Server: node, Log: &lagging{Log: node.Log}, Logger: slog.New(slog.DiscardHandler)}

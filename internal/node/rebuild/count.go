@@ -65,7 +65,7 @@ func (s *Service) awaitEnough(ctx context.Context, nodes []*site.Node) error {
 			})
 		}()
 	}
-	for there, spare := 0, vault.ParityShards; there < len(nodes)-vault.ParityShards; {
+	for there, spare := 0, vault.CellFailures; there < len(nodes)-vault.CellFailures; {
 		if err := <-answers; err == nil {
 			there++
 		} else if spare--; spare < 0 {

@@ -127,7 +127,7 @@ func (s *Service) membersMarks(ctx context.Context) shown {
 func (s *Service) cellsMarks(ctx context.Context) (highwater.Level, shown, error) {
 	members := s.membersMarks(ctx)
 	level := members.highest()
-	if len(members) <= vault.ParityShards {
+	if len(members) <= vault.CellFailures {
 		return level, members, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", len(members))
 	}
 	if !level.Founded && !view(s, established) {
@@ -144,7 +144,7 @@ func (s *Service) recalled(ctx context.Context) bool {
 	var asked []*site.Node
 	for cell := range vault.CellID(min(len(m.Cells), recallingCells)) {
 		if members := m.Members(self.SiteID(), cell); cell != self.CellID() {
-			asked = append(asked, members[:min(len(members), vault.ParityShards+1)]...)
+			asked = append(asked, members[:min(len(members), vault.CellFailures+1)]...)
 		}
 	}
 	return askMarks(ctx, s, asked, recallCall, &Recall{Cell: self.Cell}).highest().Founded

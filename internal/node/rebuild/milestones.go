@@ -90,11 +90,11 @@ func (all shown) missedIn(r rsm.Reader) []*Milestone {
 		case hasMilestone(r, one):
 		case !one.Erased:
 			commits, commitNamers = append(commits, milestoneOf(one, nodes)), commitNamers+nodes
-		case nodes > vault.ParityShards:
+		case nodes > vault.CellFailures:
 			erasures = append(erasures, milestoneOf(one, nodes))
 		}
 	}
-	if commitNamers <= vault.ParityShards {
+	if commitNamers <= vault.CellFailures {
 		return erasures
 	}
 	return append(erasures, commits...)

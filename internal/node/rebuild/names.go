@@ -68,7 +68,7 @@ func levelAmong(r rsm.Reader, marks highwater.Level, members shown) highwater.Le
 				missing += nodes
 			}
 		}
-		if missing > vault.ParityShards {
+		if missing > vault.CellFailures {
 			level.Protected[origin] = 0
 		}
 	}
@@ -96,7 +96,7 @@ func (s *Service) wantedNames(members shown) (names highwater.Names) {
 	state, release := s.Log.Snapshot()
 	defer release()
 	for origin := range vault.Site(vault.Sites) {
-		most := vault.ParityShards
+		most := vault.CellFailures
 		for name, nodes := range members.namers(origin, numberAt(state, eraKey)) {
 			if nodes > most && !hasNamed(state, origin, name) {
 				names[origin], most = name, nodes
@@ -108,7 +108,7 @@ func (s *Service) wantedNames(members shown) (names highwater.Names) {
 
 // withTwin adds the names that a twin wants, if any, and its milestones. Each name stands for the three nodes that gave it.
 func (all shown) withTwin(theirs *Marks) shown {
-	return slices.Concat(all, slices.Repeat(shown{{Names: theirs.GetNames()}}, vault.ParityShards+1), shown{{Milestones: theirs.GetMilestones()}})
+	return slices.Concat(all, slices.Repeat(shown{{Names: theirs.GetNames()}}, vault.CellFailures+1), shown{{Milestones: theirs.GetMilestones()}})
 }
 
 func (s *Service) levelNowAmong(marks highwater.Level, members shown) highwater.Level {

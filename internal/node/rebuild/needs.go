@@ -208,7 +208,7 @@ func (s *Service) reportAlone(report *api.NodeReport) {
 	case found == nil:
 		report.Cell.Unchecked = true
 	case found.lack != nil:
-		report.Cell.WorstMissingShards = vault.TotalShards
+		report.Cell.WorstMissingShards = vault.PackShards
 		report.Problems = append(report.Problems, fmt.Sprintf("Its cell is on older disks than the backups: %v, which only its twin may have.", found.lack))
 	}
 }

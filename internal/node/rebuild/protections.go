@@ -119,7 +119,7 @@ func (s *Service) raiseAt(ctx context.Context, nodes []*site.Node, marks *Marks)
 		if <-results == nil {
 			missing--
 		}
-		if missing <= vault.ParityShards {
+		if missing <= vault.CellFailures {
 			return true
 		}
 	}

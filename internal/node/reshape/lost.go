@@ -125,7 +125,7 @@ func (s *Service) remembered(ctx context.Context, cell vault.CellID, request []b
 func readsEverything(status *api.CellStatus) error {
 	doubt := vault.Errorf(vault.Unavailable, "it has no leader")
 	for _, node := range status.Nodes {
-		if cell := node.Report.GetCell(); cell.GetWorstMissingShards() > vault.ParityShards {
+		if cell := node.Report.GetCell(); cell.GetWorstMissingShards() > vault.CellFailures {
 			return vault.Errorf(vault.Unavailable, "it can read too few shards of some packs or keys")
 		} else if cell != nil {
 			doubt = nil

@@ -65,9 +65,9 @@ func (p *Plan) Warnings() (warnings []string) {
 		}
 		for _, what := range parts {
 			key := share{what, n.Site, n.Cell}
-			if held[key]++; held[key] > vault.ParityShards {
+			if held[key]++; held[key] > vault.CellFailures {
 				found[fmt.Sprintf("%s holds more than %d nodes of one cell at %s: backups stop while it is down",
-					what, vault.ParityShards, m.Sites[n.Site].Name)] = true
+					what, vault.CellFailures, m.Sites[n.Site].Name)] = true
 			}
 		}
 	}

@@ -110,7 +110,7 @@ func startsWithSlot(raw []byte) bool {
 	for slot := range slices.Chunk(raw[:len(raw)-len(raw)%slotBytes], slotBytes) {
 		if !bytes.Equal(slot, free[:]) {
 			// A checksum alone would pass any format with such records.
-			return slot[0] != 0 && slot[0] <= maxSlotVersion && slot[1] < vault.TotalShards &&
+			return slot[0] != 0 && slot[0] <= maxSlotVersion && slot[1] < vault.KeyShards &&
 				crc32.Checksum(slot[:slotBytes-4], crc32.MakeTable(crc32.Castagnoli)) == binary.BigEndian.Uint32(slot[slotBytes-4:])
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // A cell has enough nodes to write every shard while two are down, and few
 // enough that each can replicate its log.
 const (
-	MinCellNodes = vault.TotalShards + vault.ParityShards
+	MinCellNodes = vault.LeastWriters + vault.CellFailures
 	MaxCellNodes = 16
 )
 

@@ -15,7 +15,7 @@ import (
 const (
 	tokenPrefix = "lvt1."
 	// tokenNodesPerSite is enough to find a site that has lost two nodes.
-	tokenNodesPerSite = vault.ParityShards + 1
+	tokenNodesPerSite = vault.CellFailures + 1
 )
 
 // token is a credential that can only enrol, with enough to find and trust the cluster.

@@ -76,7 +76,7 @@ func (j *judge) ahead(unixMilli int64) Seconds {
 
 func (j *judge) site(status *api.SiteStatus) Site {
 	s := Site{
-		Name: status.Name, Cells: len(status.Cells), FailuresTolerated: vault.ParityShards,
+		Name: status.Name, Cells: len(status.Cells), FailuresTolerated: vault.CellFailures,
 		NodesDown: []string{}, NodesCatchingUp: []string{}, NodesSlow: []string{},
 		Down: []DownNode{}, FullCells: []int{}, Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
 	}
@@ -108,10 +108,10 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		j.cutOff = j.cutOff || !cell.TwinAnswers
-		j.Writable = j.Writable && lead != nil && ready >= vault.TotalShards && cell.TwinAnswers
-		if ready-full >= vault.TotalShards {
+		j.Writable = j.Writable && lead != nil && ready >= vault.LeastWriters && cell.TwinAnswers
+		if ready-full >= vault.LeastWriters {
 			j.roomy[id]++
-		} else if ready >= vault.TotalShards {
+		} else if ready >= vault.LeastWriters {
 			s.FullCells = append(s.FullCells, id)
 		}
 		if lead == nil {
@@ -119,9 +119,9 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		s.addCell(lead)
-		j.erasuresWait = j.erasuresWait || len(s.Down)-downBefore > vault.ParityShards && lead.Backups+lead.RemovedBackups > 0
+		j.erasuresWait = j.erasuresWait || len(s.Down)-downBefore > vault.CellFailures && lead.Backups+lead.RemovedBackups > 0
 		// A disk that fails its writes may fail its reads too.
-		tolerated := min(failuresTolerated(lead, len(cell.Nodes)), max(vault.ParityShards-failing, 0))
+		tolerated := min(failuresTolerated(lead, len(cell.Nodes)), max(vault.CellFailures-failing, 0))
 		if s.FailuresTolerated = min(s.FailuresTolerated, tolerated); tolerated >= 0 {
 			if j.readable[id] = true; !lead.Unchecked {
 				j.checked[id] = true
@@ -197,7 +197,7 @@ func (s *Site) addCell(c *api.CellReport) {
 // failuresTolerated returns how many more nodes a cell can lose, or -1 if some of its data cannot be read.
 func failuresTolerated(c *api.CellReport, nodes int) int {
 	quorum := min(nodes, vault.Voters)/2 + 1
-	tolerated := min(vault.ParityShards-int(c.WorstMissingShards), int(c.LiveVoters)-quorum)
+	tolerated := min(vault.CellFailures-int(c.WorstMissingShards), int(c.LiveVoters)-quorum)
 	if c.LostPacks+c.LostKeys > 0 {
 		tolerated = -1
 	}
@@ -255,7 +255,7 @@ func (j *judge) explainSite(s *Site) {
 		j.problem("%s has %s and %s short of a shard, to be repaired",
 			s.Name, human.Count(s.DegradedPacks, "pack"), human.Count(s.DegradedKeys, "backup key"))
 	}
-	if len(j.Problems) == before && s.FailuresTolerated < vault.ParityShards {
+	if len(j.Problems) == before && s.FailuresTolerated < vault.CellFailures {
 		j.problem("%s has a cell that is short of voters or shards", s.Name)
 	}
 	if len(s.NodesSlow) > 0 {

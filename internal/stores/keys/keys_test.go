@@ -155,8 +155,8 @@ func TestR14_AnyFourShardsRebuildTheKeyAndThreeDoNot(t *testing.T) {
 	withUpload(t, func(w *world) {
 		w.commit()
 		slots := w.durableSlots()
-		require.Len(w, slots, vault.TotalShards)
-		for subset := range 1 << vault.TotalShards {
+		require.Len(w, slots, vault.KeyShards)
+		for subset := range 1 << vault.KeyShards {
 			var shards keys.Shards
 			count := 0
 			for i, slot := range slots {
@@ -166,7 +166,7 @@ func TestR14_AnyFourShardsRebuildTheKeyAndThreeDoNot(t *testing.T) {
 				}
 			}
 			key, err := keys.Unwrap(&master, w.id, shards, w.wrap().Wrapped)
-			require.Equal(w, count >= vault.DataShards, err == nil && key == w.key)
+			require.Equal(w, count >= vault.KeyDataShards, err == nil && key == w.key)
 		}
 	})
 }
@@ -175,12 +175,12 @@ func TestR14_OnlyTheCommittedSecretSurvives(t *testing.T) {
 	withUpload(t, func(w *world) {
 		w.write()
 		time.Sleep(time.Second)
-		require.Len(w, w.durableSlots(), vault.TotalShards, "an open upload keeps its secrets")
+		require.Len(w, w.durableSlots(), vault.KeyShards, "an open upload keeps its secrets")
 		w.commit()
 		w.write() // arrives late
 		time.Sleep(time.Second)
 		slots := w.durableSlots()
-		require.Len(w, slots, vault.TotalShards)
+		require.Len(w, slots, vault.KeyShards)
 		for _, slot := range slots {
 			require.Equal(w, w.wrap().Secret, slot.Secret)
 		}
@@ -245,7 +245,7 @@ func TestAKeyThatRotsOnThreeNodesComesBackFromTheTwin(t *testing.T) {
 		require.ErrorIs(w, err, vault.Unavailable)
 		time.Sleep(time.Minute)
 		w.requireReadable(0)
-		require.Len(w, w.durableSlots(), vault.TotalShards)
+		require.Len(w, w.durableSlots(), vault.KeyShards)
 	})
 }
 
@@ -254,7 +254,7 @@ func FuzzParseSlot(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{1}, keys.SlotSize-1))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if slot, err := keys.ParseSlot(raw); err == nil {
-			require.Less(t, int(slot.Position), vault.TotalShards)
+			require.Less(t, int(slot.Position), vault.KeyShards)
 		}
 	})
 }

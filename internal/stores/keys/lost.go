@@ -37,15 +37,15 @@ func (r Reading) here(ctx context.Context) (vault.BackupKey, error) {
 		return vault.BackupKey{}, vault.Rekind(vault.Unavailable, err)
 	}
 	found := got.shards.count()
-	if found >= vault.DataShards {
+	if found >= vault.KeyDataShards {
 		return Unwrap(&r.service.Master, r.backup.ID(), got.shards, r.service.wrapIn(r.backup).GetWrapped())
 	}
 	// A rewrite or an erasure destroys the shards of a record that this replica may still hold.
-	if found+got.silent < vault.DataShards && r.isCurrent(ctx) {
+	if found+got.silent < vault.KeyDataShards && r.isCurrent(ctx) {
 		return vault.BackupKey{}, vault.Errorf(vault.Damaged, "key of backup %s: %w", r.backup.ID(), errGone)
 	}
 	return vault.BackupKey{}, vault.Errorf(vault.Unavailable,
-		"key of backup %s: only %d of its %d shards can be read at this site", r.backup.ID(), found, vault.TotalShards)
+		"key of backup %s: only %d of its %d shards can be read at this site", r.backup.ID(), found, vault.KeyShards)
 }
 
 var errGone = errors.New("too few of its shards are left at this site")

@@ -50,7 +50,7 @@ func TestR14_ANodeThatLagsKeepsTheShardOfAReinstatedBackup(t *testing.T) {
 			require.NoError(w, err)
 		}
 		w.write()
-		require.Len(w, w.durableSlots(), vault.TotalShards)
+		require.Len(w, w.durableSlots(), vault.KeyShards)
 	})
 }
 
@@ -87,6 +87,6 @@ func TestR14_ANodeThatWasOnlyToldOfTheErasureKeepsTheShardOfAReinstatedBackup(t 
 		w.log(0, &catalog.Command{Id: b.Id, Op: &catalog.Command_Adopt{Adopt: &catalog.Adopt{Backup: b, Refs: &catalog.Parts{}, ByName: true}}})
 		require.EqualValues(w, 1, w.backup().GetReinstated())
 		w.write()
-		require.Len(w, w.durableSlots(), vault.TotalShards)
+		require.Len(w, w.durableSlots(), vault.KeyShards)
 	})
 }

@@ -82,7 +82,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 		if clean = nil; len(stranded) == 0 && time.Since(since) > callTimeout { // by then no write can name another node
 			clean = usable
 		}
-		if len(stranded) > 0 && staying(usable) >= vault.TotalShards && !dying {
+		if len(stranded) > 0 && staying(usable) >= vault.KeyShards && !dying {
 			s.strandedKeys.Store(int64(len(s.repairAll(ctx, stranded, isStranded))))
 		} else if len(stranded) > 0 {
 			s.awaitChange(ctx, usable)
@@ -142,7 +142,7 @@ func staying(usable map[uint32]bool) (count int) {
 
 // unreachable counts the shards that are on no live node. One that is leaving can still be read.
 func unreachable(wrap *catalog.Wrap, usable map[uint32]bool) int {
-	missing := vault.TotalShards
+	missing := vault.KeyShards
 	for _, node := range wrap.GetNodes() {
 		if _, live := usable[node]; live {
 			missing--
@@ -152,7 +152,7 @@ func unreachable(wrap *catalog.Wrap, usable map[uint32]bool) int {
 }
 
 func missingFrom(wrap *catalog.Wrap, usable map[uint32]bool) int {
-	missing := vault.TotalShards
+	missing := vault.KeyShards
 	for _, node := range wrap.GetNodes() {
 		if usable[node] {
 			missing--
@@ -197,7 +197,7 @@ func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed fu
 // urgent reports whether some keys may have no shard to spare at this site.
 func (s *Service) urgent() bool {
 	anyDead := slices.ContainsFunc(s.Peers.Members(), func(n *site.Node) bool { return !n.Leaving && !s.Peers.Alive(n.NodeID()) })
-	return anyDead && s.ownRepairs.Load() > 0 || s.strandedKeys.Load() > 0 && s.worstMissing.Load() >= vault.ParityShards
+	return anyDead && s.ownRepairs.Load() > 0 || s.strandedKeys.Load() > 0 && s.worstMissing.Load() >= vault.KeyParityShards
 }
 
 // Rewrite wraps a backup's key under a fresh secret at this site, and closes the

@@ -102,7 +102,7 @@ func (s *Service) reportRepairs(report *api.NodeReport) {
 		worst = max(worst, unreachable(wrap, usable)+len(nodes))
 	}
 	if cell.LostKeys = uint64(len(s.lostKeys())); cell.LostKeys > 0 {
-		worst = max(worst, vault.ParityShards+1)
+		worst = max(worst, vault.CellFailures+1)
 	}
 	cell.WorstMissingShards = max(cell.WorstMissingShards, uint32(worst))
 }

@@ -61,7 +61,7 @@ func (s *Service) opens(ctx context.Context, b *catalog.Backup) bool {
 func (s *Service) searchFound(ctx context.Context, keys []namedKey) ([]*catalog.Wrap, error) {
 	type secret struct {
 		shards  Shards
-		holders [vault.TotalShards]uint32
+		holders [vault.KeyShards]uint32
 	}
 	request, places := new(Blob), map[vault.BackupID]int{}
 	for i, k := range keys {
@@ -90,7 +90,7 @@ func (s *Service) searchFound(ctx context.Context, keys []namedKey) ([]*catalog.
 				if found[name] == nil {
 					found[name] = new(secret)
 				}
-				if one := found[name]; int(slot.Position) < vault.TotalShards && !slices.Contains(one.holders[:], node.Id) {
+				if one := found[name]; int(slot.Position) < vault.KeyShards && !slices.Contains(one.holders[:], node.Id) {
 					one.shards[slot.Position], one.holders[slot.Position] = slot.Shard[:], node.Id
 				}
 			}
@@ -99,13 +99,13 @@ func (s *Service) searchFound(ctx context.Context, keys []namedKey) ([]*catalog.
 	all.Wait()
 	wraps := make([]*catalog.Wrap, len(keys))
 	for name, one := range found {
-		if i, asked := places[name.backup]; asked && one.shards.count() == vault.TotalShards {
+		if i, asked := places[name.backup]; asked && one.shards.count() == vault.KeyShards {
 			wrapped := wrapper(&s.Master, name.backup, &one.shards).Seal(nil, nil, keys[i].key[:], nil)
 			wraps[i] = &catalog.Wrap{Secret: name.secret, Nodes: one.holders[:], Wrapped: wrapped}
 		}
 	}
 	s.firstSearch.CompareAndSwap(nil, new(time.Now()))
-	mayHaveMore := silent >= vault.TotalShards || silent > 0 && len(found) > 0
+	mayHaveMore := silent >= vault.KeyShards || silent > 0 && len(found) > 0
 	if mayHaveMore && slices.Contains(wraps, nil) && time.Since(*s.firstSearch.Load()) < deadGrace {
 		return nil, vault.Errorf(vault.Unavailable, "%d nodes that may still have shards of the keys do not answer", silent)
 	}

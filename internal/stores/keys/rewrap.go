@@ -14,7 +14,7 @@ import (
 // So a new secret goes first to the holders that gave the old: a site that could open a key still can then.
 
 // holders are a secret's nodes by position, and of those the ones that gave their shards.
-type holders struct{ former, sound [vault.TotalShards]uint32 }
+type holders struct{ former, sound [vault.KeyShards]uint32 }
 
 func holdersOf(wrap *catalog.Wrap, shards *Shards) (h holders) {
 	copy(h.former[:], wrap.GetNodes())

@@ -32,7 +32,7 @@ func TestTheScrubFindsAKeyShardThatHasRotted(t *testing.T) {
 
 // A site on old disks may have forgotten them all, and still hold the upload open.
 func TestR16_KeyShardsThatWereLostBeforeTheirCommitAreRewrittenAtOnce(t *testing.T) {
-	for _, lost := range []int{1, vault.TotalShards} {
+	for _, lost := range []int{1, vault.KeyShards} {
 		withUpload(t, func(w *world) {
 			wraps := w.write()
 			for _, node := range wraps[0].Nodes[:lost] {
@@ -44,7 +44,7 @@ func TestR16_KeyShardsThatWereLostBeforeTheirCommitAreRewrittenAtOnce(t *testing
 				require.NoError(w, w.services[node-1].Reconcile(w.Context())) // as at a start, when there is no backup to miss it
 			}
 			time.Sleep(time.Minute)
-			require.Len(w, w.durableSlots(), vault.TotalShards-lost)
+			require.Len(w, w.durableSlots(), vault.KeyShards-lost)
 			w.commitWith(wraps)
 			w.requireWholeAfter(10 * time.Second)
 		})
@@ -54,14 +54,14 @@ func TestR16_KeyShardsThatWereLostBeforeTheirCommitAreRewrittenAtOnce(t *testing
 // requireMendedWithin checks that one shard is missing now, and none after the wait.
 func (w *world) requireMendedWithin(wait time.Duration) {
 	time.Sleep(10 * time.Second)
-	require.Len(w, w.durableSlots(), vault.TotalShards-1)
+	require.Len(w, w.durableSlots(), vault.KeyShards-1)
 	w.requireWholeAfter(wait)
 }
 
 func (w *world) requireWholeAfter(wait time.Duration) {
 	time.Sleep(wait)
 	slots := w.durableSlots()
-	require.Len(w, slots, vault.TotalShards)
+	require.Len(w, slots, vault.KeyShards)
 	for _, slot := range slots {
 		require.Equal(w, w.wrap().Secret, slot.Secret)
 	}

@@ -18,10 +18,10 @@ import (
 const ShardSize = 32
 
 // Shards holds a secret's shards by position; a missing one is nil.
-type Shards [vault.TotalShards][]byte
+type Shards [vault.KeyShards][]byte
 
 var coder = sync.OnceValue(func() reedsolomon.Encoder {
-	return must(reedsolomon.New(vault.DataShards, vault.ParityShards, reedsolomon.WithMaxGoroutines(1)))
+	return must(reedsolomon.New(vault.KeyDataShards, vault.KeyParityShards, reedsolomon.WithMaxGoroutines(1)))
 })
 
 // must is for calls that fail only on arguments that this package fixes.
@@ -36,8 +36,8 @@ func newSecretName() uint64 { return mathrand.Uint64() | 1 }
 
 // newShards draws four random shards and codes two more from them.
 func newShards() (shards Shards) {
-	raw := make([]byte, vault.TotalShards*ShardSize)
-	rand.Read(raw[:vault.DataShards*ShardSize])
+	raw := make([]byte, vault.KeyShards*ShardSize)
+	rand.Read(raw[:vault.KeyDataShards*ShardSize])
 	for i := range shards {
 		shards[i] = raw[i*ShardSize:][:ShardSize:ShardSize]
 	}
@@ -49,7 +49,7 @@ func newShards() (shards Shards) {
 func wrapper(master *[32]byte, id vault.BackupID, shards *Shards) cipher.AEAD {
 	mac := hmac.New(sha256.New, master[:])
 	mac.Write(id[:])
-	for _, shard := range shards[:vault.DataShards] {
+	for _, shard := range shards[:vault.KeyDataShards] {
 		mac.Write(shard)
 	}
 	return newAEAD(mac.Sum(nil))

@@ -39,7 +39,7 @@ func ParseSlot(raw []byte) (Slot, error) {
 	if len(raw) < SlotSize || crc32.Checksum(raw[:checksumAt], castagnoli) != binary.BigEndian.Uint32(raw[checksumAt:]) {
 		return Slot{}, vault.Damaged
 	}
-	if raw[0] != slotVersion || raw[1] >= vault.TotalShards {
+	if raw[0] != slotVersion || raw[1] >= vault.KeyShards {
 		return Slot{}, vault.Errorf(vault.Invalid, "key slot format %d is not known to this release", raw[0])
 	}
 	return Slot{

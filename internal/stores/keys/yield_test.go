@@ -88,7 +88,7 @@ func (w *world) wrapsThatHold() (whole []uint64) {
 	}
 	w.net.Nodes[0].Log.View(func(r rsm.Reader) {
 		for b := range catalog.Backups(r) {
-			if secret := b.Wraps[0].Secret; shards[secret] == vault.TotalShards {
+			if secret := b.Wraps[0].Secret; shards[secret] == vault.KeyShards {
 				whole = append(whole, secret)
 			}
 		}

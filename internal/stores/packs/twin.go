@@ -97,7 +97,7 @@ func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (
 	defer cancel()
 	var lacking refset.Slots
 	for slot := range w.Slots.All() {
-		if w.Shards.Holding(slot) < vault.DataShards {
+		if w.Shards.Holding(slot) < vault.PackDataShards {
 			lacking = lacking.With(slot)
 		}
 	}

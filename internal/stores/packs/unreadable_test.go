@@ -93,7 +93,7 @@ func TestR19_MembersOfAMergedPackAreFoundThere(t *testing.T) {
 		require.Equal(t, len(all.Refs)-len(live.Refs), unreadable(c, 0, all))
 
 		holders := c.Holders(0, live)
-		for _, i := range holders[:vault.ParityShards+1] {
+		for _, i := range holders[:vault.PackParityShards+1] {
 			c.Nodes[i].Halt()
 		}
 		require.Equal(t, len(live.Refs), unreadable(c, holders[5], live))

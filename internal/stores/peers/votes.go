@@ -17,7 +17,7 @@ const (
 	voteLife   = 10 * time.Second
 	reprobeGap = 2 * time.Second
 	// maxSlow nodes of a cell can be demoted at once, which leaves enough for a pack.
-	maxSlow = vault.ParityShards
+	maxSlow = vault.CellFailures
 )
 
 var voteSlow = wire.NewMethod[SlowVote, Ping]("peers.voteSlow", vault.RoleNode, wire.AnyStage)

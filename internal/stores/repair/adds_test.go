@@ -19,7 +19,7 @@ import (
 func rotChunk(c *packstest.Cluster, via int, s packstest.Stored, at int, shards ...int) {
 	holders, sealed := c.Holders(via, s.Part(at, at+1)), s.Chunks[at].Sealed
 	for _, index := range shards {
-		piece := sealed[(len(sealed)+vault.DataShards-1)/vault.DataShards*index:][:32]
+		piece := sealed[(len(sealed)+vault.PackDataShards-1)/vault.PackDataShards*index:][:32]
 		c.Files(func(raw []byte) []byte { return bytes.ReplaceAll(raw, piece, make([]byte, len(piece))) }, holders[index])
 	}
 }

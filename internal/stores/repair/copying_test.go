@@ -42,7 +42,7 @@ func TestACellThatIsCopyingMovesShardsAcrossAnyGap(t *testing.T) {
 		require.Equal(t, before, stripes(c))
 		require.Positive(t, c.Nodes[6].Disk().Space().Used)
 		require.Positive(t, c.Nodes[7].Disk().Space().Used)
-		require.Equal(t, len(all)*vault.TotalShards, shardsAtEast(c))
+		require.Equal(t, len(all)*vault.PackShards, shardsAtEast(c))
 		c.MustBeWhole(0, all...)
 	})
 }

@@ -37,7 +37,7 @@ func TestOnlyAChunksOwnKeyCanHaveItMarkedSpoilt(t *testing.T) {
 }
 
 func TestAChunkOfTheWrongLengthIsMendedEvenIfHalfPatched(t *testing.T) {
-	for _, shards := range []int{3, vault.TotalShards} {
+	for _, shards := range []int{3, vault.PackShards} {
 		synctest.Test(t, func(t *testing.T) {
 			c := packstest.New(t, 1)
 			s := c.Store(0, 5, 1000)

@@ -46,7 +46,7 @@ func TestSmallPacksBecomeOneAndKeepTheirRefs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := packstest.New(t, 1)
 		live := mergedAtEast(c)
-		require.Equal(t, vault.TotalShards, shardsAtEast(c))
+		require.Equal(t, vault.PackShards, shardsAtEast(c))
 		c.MustBeWhole(0, live, live.Only(func(i int) bool { return i%7 == 0 }))
 		sealed := 0
 		for _, chunk := range live.Chunks {
@@ -70,7 +70,7 @@ func TestSmallPacksBecomeOneAndKeepTheirRefs(t *testing.T) {
 		before := reads()
 		_, err = c.Nodes[2].Read(t.Context(), live.Refs, packs.Backup)
 		require.NoError(t, err)
-		require.EqualValues(t, vault.DataShards, reads()-before, "the members share one read")
+		require.EqualValues(t, vault.PackDataShards, reads()-before, "the members share one read")
 	})
 }
 
@@ -115,7 +115,7 @@ func TestAMergedPackIsThinnedMergedAgainAndRemoved(t *testing.T) {
 		c.Reclaim(live.Refs...)
 		time.Sleep(time.Minute)
 		require.Nil(t, c.Nodes[0].Record(first))
-		require.Equal(t, vault.TotalShards, shardsAtEast(c))
+		require.Equal(t, vault.PackShards, shardsAtEast(c))
 		c.MustBeWhole(0, live)
 
 		c.Reclaim()

@@ -12,10 +12,10 @@ import (
 const maxReportReads = 1 << 16
 
 // placements counts the packs that are on each set of nodes. A cell of sixteen has 8,008 such sets, however many packs.
-type placements map[[vault.TotalShards]uint32]uint64
+type placements map[[vault.PackShards]uint32]uint64
 
 func (counts placements) add(p *packdir.Pack) {
-	var nodes [vault.TotalShards]uint32
+	var nodes [vault.PackShards]uint32
 	slices.Sort(nodes[:copy(nodes[:], p.Stripe.Nodes)])
 	counts[nodes]++
 }
@@ -57,7 +57,7 @@ func (s *Service) shortfall(replies map[uint32]*HealthReply, named map[vault.Pac
 		}
 	}
 	if silent := len(s.config.Peers.Members()) - len(replies); counts == nil && silent > 0 {
-		degraded, mostAbsent = packdir.Sum(state).Packs, uint32(min(silent, vault.TotalShards))
+		degraded, mostAbsent = packdir.Sum(state).Packs, uint32(min(silent, vault.PackShards))
 	}
 	worst, reads := mostAbsent, 0
 	for id, count := range named {

@@ -204,5 +204,5 @@ func mayMove(m *site.Map, p *packdir.Pack, from, to uint32, pressed bool) bool {
 		}
 	}
 	there := counts[rack(to)]
-	return there < max(counts[rack(from)], 1) || pressed && (there < vault.ParityShards || slices.Max(slices.Collect(maps.Values(counts))) > vault.ParityShards)
+	return there < max(counts[rack(from)], 1) || pressed && (there < vault.PackParityShards || slices.Max(slices.Collect(maps.Values(counts))) > vault.PackParityShards)
 }

@@ -79,7 +79,7 @@ func TestAFullCellMovesShardsToItsEmptyNodesAndComesToRest(t *testing.T) {
 				before := stripes(c)
 				time.Sleep(time.Hour)
 				require.Equal(t, before, stripes(c))
-				require.Equal(t, len(all)*vault.TotalShards, shardsAtEast(c))
+				require.Equal(t, len(all)*vault.PackShards, shardsAtEast(c))
 				c.MustBeWhole(0, all...)
 			})
 		})
@@ -129,7 +129,7 @@ func TestMovedShardsStillOutlastTheLossOfARack(t *testing.T) {
 			counts := map[byte]int{}
 			for _, id := range nodes {
 				counts[racks[id-1]]++
-				require.LessOrEqual(t, counts[racks[id-1]], vault.ParityShards, nodes)
+				require.LessOrEqual(t, counts[racks[id-1]], vault.PackParityShards, nodes)
 			}
 		}
 		c.MustBeWhole(0, all...)

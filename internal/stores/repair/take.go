@@ -13,7 +13,7 @@ import (
 )
 
 // leastGap is the least difference in free bytes that is worth a move: two shards of a full pack.
-const leastGap = 2 * packs.FullBytes / vault.DataShards
+const leastGap = 2 * packs.FullBytes / vault.PackDataShards
 
 var (
 	usherMethod = wire.NewMethod[Offer, OfferReply]("repair.usher", vault.RoleNode, wire.Ordinary)

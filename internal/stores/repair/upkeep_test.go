@@ -115,8 +115,8 @@ func TestANodeThatMissedACompactionWipesItsExpiredBytesLater(t *testing.T) {
 		c.SweepTwice(packdir.Marks{Live: refset.Of(s.Refs[1:]...), Expired: refset.Of(s.Refs...)})
 		time.Sleep(time.Minute)
 		holders := c.Nodes[0].Record(s.Refs[0].Pack).Stripe.Nodes
-		away := int(slices.Max(holders[:vault.DataShards])) - 1 // not the leader
-		quarter := len(vault.ChunkID{}) / vault.DataShards
+		away := int(slices.Max(holders[:vault.PackDataShards])) - 1 // not the leader
+		quarter := len(vault.ChunkID{}) / vault.PackDataShards
 		piece := s.Chunks[0].ID[slices.Index(holders, uint32(away+1))*quarter:][:quarter]
 		require.True(t, bytes.Contains(c.EastDisks(), piece))
 		c.Nodes[away].Halt()

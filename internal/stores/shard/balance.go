@@ -20,7 +20,7 @@ func (c *Cell) dataFirst(nodes []*site.Node, shardBytes int) {
 		c.dataGiven[node.NodeID()] = max(c.dataGiven[node.NodeID()], c.mostData-mostOwed)
 	}
 	slices.SortStableFunc(nodes, func(a, b *site.Node) int { return cmp.Compare(c.dataGiven[a.NodeID()], c.dataGiven[b.NodeID()]) })
-	for _, node := range nodes[:vault.DataShards] {
+	for _, node := range nodes[:vault.PackDataShards] {
 		c.dataGiven[node.NodeID()] += int64(shardBytes)
 		c.mostData = max(c.mostData, c.dataGiven[node.NodeID()])
 	}

@@ -60,13 +60,13 @@ type putOutcome struct {
 // spread is one pack's write in progress.
 type spread struct {
 	cell     *Cell
-	shards   *[vault.TotalShards][]byte
+	shards   *[vault.PackShards][]byte
 	begun    uint64
 	copied   bool
 	spares   []*site.Node
 	outcomes chan putOutcome
-	latest   [vault.TotalShards]vault.NodeID
-	running  [vault.TotalShards]int
+	latest   [vault.PackShards]vault.NodeID
+	running  [vault.PackShards]int
 	sent     int
 }
 
@@ -117,7 +117,7 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 			case o.err == nil:
 				holders[o.index] = o.node.Id
 				// Lagging means slower than its fellows: when all are slow, spares only add load.
-				if done++; done == vault.DataShards {
+				if done++; done == vault.PackDataShards {
 					hedge = time.After(writeHedge + time.Since(start))
 				}
 			case !w.send(ctx, o.index) && w.running[o.index] == 0:
@@ -139,7 +139,7 @@ func writeError(last error, full bool) error {
 	if vault.KindOf(last) == vault.Busy {
 		return last
 	}
-	return vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards: %v", vault.TotalShards, last)
+	return vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards: %v", vault.PackShards, last)
 }
 
 func (w *spread) replaceLaggards(ctx context.Context, holders []uint32) {

@@ -29,7 +29,7 @@ type Needed struct {
 	Slots refset.Slots
 
 	// pieces[n] holds the slots of which more than n pieces are there.
-	pieces [vault.DataShards]refset.Slots
+	pieces [vault.PackDataShards]refset.Slots
 }
 
 // count takes one shard's answer.

@@ -14,7 +14,7 @@ import (
 var patchMethod = wire.NewMethod[PutRequest, PutReply]("shard.patch", vault.RoleNode, wire.Ordinary)
 
 // Patch has each of a pack's nodes put its patch's pieces in place of those that it holds.
-func (c *Cell) Patch(ctx context.Context, nodes []uint32, patches [vault.TotalShards][]byte, begun uint64) error {
+func (c *Cell) Patch(ctx context.Context, nodes []uint32, patches [vault.PackShards][]byte, begun uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	var all errgroup.Group

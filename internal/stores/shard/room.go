@@ -14,7 +14,7 @@ import (
 var roomMethod = wire.NewMethod[RoomRequest, RoomReply]("shard.room", putMethod.Roles, putMethod.Traits)
 
 // ErrCellFull says that a pack does not fit.
-var ErrCellFull = vault.Errorf(vault.Full, "the cell is full: fewer than %d of its nodes have room", vault.TotalShards)
+var ErrCellFull = vault.Errorf(vault.Full, "the cell is full: fewer than %d of its nodes have room", vault.PackShards)
 
 // RoomForCopies returns the bytes of shards that each of six nodes says it would take from WriteCopy. It may be below zero.
 func (c *Cell) RoomForCopies(ctx context.Context) (int64, error) {
@@ -42,13 +42,13 @@ func (c *Cell) RoomForCopies(ctx context.Context) (int64, error) {
 				rooms = append(rooms, reply.ForCopies)
 			}
 			// A node that has more room than these may be slow to say so.
-			if enough == nil && len(rooms) >= vault.TotalShards && sixthLargest(rooms) >= ampleRoom {
+			if enough == nil && len(rooms) >= vault.PackShards && sixthLargest(rooms) >= ampleRoom {
 				enough = time.After(writeHedge)
 			}
 		}
 	}
-	if len(rooms) < vault.TotalShards {
-		return 0, vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards", vault.TotalShards)
+	if len(rooms) < vault.PackShards {
+		return 0, vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards", vault.PackShards)
 	}
 	return sixthLargest(rooms), nil
 }
@@ -58,7 +58,7 @@ const ampleRoom = 4 << 20
 
 func sixthLargest(rooms []int64) int64 {
 	slices.Sort(rooms)
-	return rooms[len(rooms)-vault.TotalShards]
+	return rooms[len(rooms)-vault.PackShards]
 }
 
 func (s *Store) serveRoom(context.Context, *vault.Identity, *RoomRequest) (*RoomReply, error) {

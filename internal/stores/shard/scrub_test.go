@@ -55,8 +55,8 @@ func TestDataShardsSpreadEvenlyThoughANodeIsOftenPassedOver(t *testing.T) {
 				nodes = append(nodes, &site.Node{Id: uint32(id)})
 			}
 		}
-		c.dataFirst(nodes[:vault.TotalShards], 1<<20)
-		for _, node := range nodes[:vault.DataShards] {
+		c.dataFirst(nodes[:vault.PackShards], 1<<20)
+		for _, node := range nodes[:vault.PackDataShards] {
 			given[node.Id]++
 		}
 	}

@@ -19,8 +19,8 @@ import (
 )
 
 // seekingCell has one pack on six nodes, whose disks each serve one read at a time.
-func seekingCell(t *testing.T, seek func(node int) time.Duration) (fetch func(context.Context) time.Duration, reads *[vault.TotalShards]atomic.Int64) {
-	net, id, reads := testnet.New(t.Context(), 1, 8, nil), vault.NewPackID(0, 1, 1), new([vault.TotalShards]atomic.Int64)
+func seekingCell(t *testing.T, seek func(node int) time.Duration) (fetch func(context.Context) time.Duration, reads *[vault.PackShards]atomic.Int64) {
+	net, id, reads := testnet.New(t.Context(), 1, 8, nil), vault.NewPackID(0, 1, 1), new([vault.PackShards]atomic.Int64)
 	var nodes []uint32
 	for i, raw := range pack.Split(nil, id, firstSlot, []pack.Chunk{{Sealed: make([]byte, 100)}}) {
 		arm := make(chan struct{}, 1)
@@ -76,11 +76,11 @@ func TestDisksThatAreAllBusyAreNotAskedForParityToo(t *testing.T) {
 		for range 4 * usualMemory {
 			fetch(t.Context())
 		}
-		parity := reads[vault.DataShards].Load()
+		parity := reads[vault.PackDataShards].Load()
 		for range 20 {
 			fetch(t.Context())
 		}
-		require.Equal(t, parity, reads[vault.DataShards].Load())
+		require.Equal(t, parity, reads[vault.PackDataShards].Load())
 		stuck.Store(true)
 		require.Less(t, fetch(t.Context()), time.Second)
 		time.Sleep(5 * time.Second)

@@ -113,7 +113,7 @@ func (c *Cluster) MustBeWhole(via int, all ...Stored) {
 			wants := []*shard.Want{{Pack: id, Slots: slots}}
 			require.NoError(c, c.Nodes[via].Gather(c.Context(), wants, shard.Everything))
 			for slot := range slots.All() {
-				require.Equal(c, vault.TotalShards, wants[0].Shards.Holding(slot))
+				require.Equal(c, vault.PackShards, wants[0].Shards.Holding(slot))
 			}
 		}
 	}

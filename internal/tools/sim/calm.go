@@ -100,7 +100,7 @@ func (w *world) untidy(all states) error {
 			holders := c.holders()
 			for b := range catalog.Backups(state) {
 				reached.Merge(must(catalog.Union(b.EncodedRefs(state))))
-				if holders.up[b.ID()] < vault.TotalShards {
+				if holders.up[b.ID()] < vault.KeyShards {
 					return fmt.Errorf("%v lacks shards of the key of %v", c, b.ID())
 				}
 				delete(holders.up, b.ID())

@@ -100,7 +100,7 @@ func (w *world) Isolate(short bool) (mend func()) {
 		w.looking.Unlock()
 		for _, c := range slices.Concat(w.cells[:]...) {
 			left := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.leaving })
-			for range vault.ParityShards {
+			for range vault.CellFailures {
 				one := left[w.intN(int64(len(left)))]
 				off, left = append(off, one), except(left, one)
 			}

@@ -84,7 +84,7 @@ func (s *striker) drawFates(at vault.Site) map[*machine]fate {
 				fates[m] = pick(s.r, bad...)
 			}
 			if fates[m] == pausedEarly || fates[m] == downEarly {
-				if early++; early > vault.ParityShards {
+				if early++; early > vault.CellFailures {
 					fates[m] = runsOn
 				}
 			}

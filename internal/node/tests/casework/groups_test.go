@@ -99,7 +99,7 @@ func TestAnEntryNodeThatDiesAmidItsGroupsFailsNoBackupAndLeavesNothing(t *testin
 		status, err = admin.Status(t.Context())
 		require.NoError(t, err)
 		for s, name := range nodetest.SiteNames {
-			require.EqualValues(t, backups*vault.TotalShards, status.Sites[s].KeySlots)
+			require.EqualValues(t, backups*vault.KeyShards, status.Sites[s].KeySlots)
 			reader := nodetest.Office{T: t, Client: c.Client(name), Cluster: c, Ctx: t.Context()}
 			for i := range backups {
 				require.Equal(t, []string{fmt.Sprint("file ", i)}, files(reader, fmt.Sprint("s", i)))

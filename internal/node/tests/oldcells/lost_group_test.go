@@ -48,7 +48,7 @@ func TestR14_AGroupThatIsLostWithALogLosesItsShardsIfTheTwinHeardOfIt(t *testing
 				}()
 				s.Await("the group waits for the twin", held.Load)
 				time.Sleep(100 * time.Millisecond)
-				require.GreaterOrEqual(t, keyShardsOn(s, east), 2*vault.TotalShards)
+				require.GreaterOrEqual(t, keyShardsOn(s, east), 2*vault.KeyShards)
 				s.Halt(east)
 				cancel()
 				require.Error(t, <-ended)
@@ -59,7 +59,7 @@ func TestR14_AGroupThatIsLostWithALogLosesItsShardsIfTheTwinHeardOfIt(t *testing
 				s.BootAndSettle(east)
 				s.Healthy()
 				time.Sleep(time.Minute)
-				strays := keyShardsOn(s, east) - vault.TotalShards
+				strays := keyShardsOn(s, east) - vault.KeyShards
 				require.Equal(t, heard, strays == 0, "%d shards of no backup", strays)
 			})
 		})

@@ -75,6 +75,6 @@ func TestR15_AHomeOnOldDisksWipesBeforeItAcknowledgesAnErasure(t *testing.T) {
 			require.ErrorIs(t, err, client.Unknown)
 			return
 		}
-		require.Less(t, holdersOf(s, id, east), vault.DataShards, "the erasure was acknowledged while east had enough shards to rebuild the key")
+		require.Less(t, holdersOf(s, id, east), vault.KeyDataShards, "the erasure was acknowledged while east had enough shards to rebuild the key")
 	})
 }

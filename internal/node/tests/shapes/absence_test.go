@@ -104,7 +104,7 @@ func TestR14_ARebuildLeavesTheKeysThatUnmountedDisksName(t *testing.T) {
 		time.Sleep(nodetest.SettleTime)
 		status, err := s.Client("").Status(t.Context())
 		require.NoError(t, err)
-		require.EqualValues(t, len(ids)*vault.TotalShards, status.Sites[0].KeySlots)
+		require.EqualValues(t, len(ids)*vault.KeyShards, status.Sites[0].KeySlots)
 		s.Halt(s.Site(1))
 		for _, data := range [][]*disktest.Disk{nil, disks} {
 			if data != nil {

@@ -59,7 +59,7 @@ func (c *crowded) fill(most int) (count int) {
 // isWholeAtEast reads every backup without west, and without two of east's nodes.
 func (c *crowded) isWholeAtEast() {
 	require.Zero(c.T, c.Damaged(true))
-	c.Halt(slices.Concat(c.west, c.east[:vault.ParityShards]))
+	c.Halt(slices.Concat(c.west, c.east[:vault.CellFailures]))
 	time.Sleep(nodetest.SettleTime)
 	east := c.Client("east")
 	for seed, id := range c.saved {

@@ -146,7 +146,7 @@ func TestR14_ANodeDoesNotLeaveWithTheKeyOfARewriteThatWaits(t *testing.T) {
 		id := s.Save("east", "records")
 		var wraps []*catalog.Wrap
 		s.ViewCurrent(s.Site(0)[0], func(r rsm.Reader) { wraps = catalog.GetBackup(r, id).Wraps })
-		const moved = vault.ParityShards + 2 // the node that rewrites may take one
+		const moved = vault.KeyParityShards + 2 // the node that rewrites may take one
 		var mu sync.Mutex
 		var takers [vault.Sites][]uint32
 		maySwitch := make(chan struct{})
@@ -167,8 +167,8 @@ func TestR14_ANodeDoesNotLeaveWithTheKeyOfARewriteThatWaits(t *testing.T) {
 		s.Await("both sites have stored a fresh secret", func() bool {
 			mu.Lock()
 			defer mu.Unlock()
-			if min(len(takers[0]), len(takers[1])) > vault.ParityShards {
-				change.Drain = slices.Concat(takers[0][:vault.ParityShards+1], takers[1][:vault.ParityShards+1])
+			if min(len(takers[0]), len(takers[1])) > vault.KeyParityShards {
+				change.Drain = slices.Concat(takers[0][:vault.KeyParityShards+1], takers[1][:vault.KeyParityShards+1])
 			}
 			return change.Drain != nil
 		})

@@ -68,9 +68,9 @@ func TestACopyThatFilledSixNodesGoesOnOnceTheOthersStart(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		saved := fillAndEmptyWest(t, s)
-		s.Boot(s.Site(1)[:vault.TotalShards])
+		s.Boot(s.Site(1)[:vault.LeastWriters])
 		time.Sleep(30 * time.Second)
-		s.Boot(s.Site(1)[vault.TotalShards:])
+		s.Boot(s.Site(1)[vault.LeastWriters:])
 		awaitCopies(t, s, saved, nodetest.Patience)
 	})
 }

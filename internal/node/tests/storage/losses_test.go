@@ -168,7 +168,7 @@ func TestR8_ASiteThatLacksOnlyDeadPacksCanBeGivenANewTwin(t *testing.T) {
 				require.Error(t, err)
 				return
 			}
-			require.Equal(t, vault.ParityShards, status(s).Sites[1].FailuresTolerated)
+			require.Equal(t, vault.CellFailures, status(s).Sites[1].FailuresTolerated)
 			checks, err := s.Client("west").Check(t.Context(), false)
 			require.NoError(t, err)
 			require.NoError(t, checks[0].Err)

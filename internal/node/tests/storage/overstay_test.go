@@ -178,7 +178,7 @@ func filesWith(t *testing.T, disk vfs.FS, path string, id vault.ChunkID) (found 
 	require.NoError(t, err)
 	raw, err := io.ReadAll(file)
 	require.NoError(t, errors.Join(err, file.Close()))
-	for quarter := range slices.Chunk(id[:], len(id)/vault.DataShards) {
+	for quarter := range slices.Chunk(id[:], len(id)/vault.PackDataShards) {
 		if bytes.Contains(raw, quarter) {
 			return []string{path}
 		}

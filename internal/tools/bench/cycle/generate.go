@@ -103,7 +103,7 @@ func (s *store) generate(ctx context.Context, slots uint64) error {
 func (s *store) register(ctx context.Context, rng *rand.Rand, number uint64) (pack, error) {
 	cell := rng.IntN(len(s.logs))
 	p := pack{vault.NewPackID(vault.CellID(cell), int64(number), rng.Uint64()), s.meanPackSlots/4 + rng.IntN(s.meanPackSlots*3/2+1)}
-	stripe := &packdir.Stripe{Nodes: []uint32{1, 2, 3, 4, 5, 6}, DataShards: vault.DataShards, ParityShards: vault.ParityShards}
+	stripe := &packdir.Stripe{Nodes: []uint32{1, 2, 3, 4, 5, 6}, DataShards: vault.PackDataShards, ParityShards: vault.PackParityShards}
 	record := &packdir.Pack{Id: p.id[:], Slots: uint32(p.slots), Bytes: 4 << 20, Stripe: stripe}
 	s.slots.Add(uint64(p.slots))
 	s.packs.Add(1)

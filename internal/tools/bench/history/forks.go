@@ -16,7 +16,7 @@ func (s *striker) rollMostBack(away func(*striker, ...string)) {
 	spared := 1 + s.random.IntN(3)
 	rest, struck := names[:spared], names[spared:]
 	s.copyDisks(struck)
-	early := spared <= vault.ParityShards && s.random.IntN(2) == 0
+	early := spared <= vault.CellFailures && s.random.IntN(2) == 0
 	if early {
 		away(s, rest...)
 	}

@@ -194,7 +194,7 @@ func (r *run) isolate(ctx context.Context, short bool) (mend func() error, err e
 	var killed []string
 	down := map[string]int{}
 	for _, i := range rand.Perm(len(nodes)) {
-		if cell := fmt.Sprint(nodes[i].Site, "/", nodes[i].Cell); down[cell] < vault.ParityShards {
+		if cell := fmt.Sprint(nodes[i].Site, "/", nodes[i].Cell); down[cell] < vault.CellFailures {
 			down[cell]++
 			killed = append(killed, nodes[i].Name)
 		}

@@ -10,7 +10,7 @@ import (
 
 // storedBytes is what sealed chunks take at both sites, with parity.
 func storedBytes(sealed uint64) uint64 {
-	return sealed * vault.Sites * (vault.DataShards + vault.ParityShards) / vault.DataShards
+	return sealed * vault.Sites * (vault.PackDataShards + vault.PackParityShards) / vault.PackDataShards
 }
 
 // shardFiles watches the nodes' shard files from outside, so that any two releases are measured alike.

@@ -45,13 +45,13 @@ func (c *Cluster) Victims(count int, seed uint64) (names []string, _ error) {
 	}
 	taken := map[place]int{}
 	for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(nodes)) {
-		if at := (place{nodes[i].Site, nodes[i].Cell}); len(names) < count && taken[at] < vault.ParityShards {
+		if at := (place{nodes[i].Site, nodes[i].Cell}); len(names) < count && taken[at] < vault.CellFailures {
 			taken[at]++
 			names = append(names, nodes[i].Name)
 		}
 	}
 	if len(names) != count {
-		return nil, vault.Errorf(vault.Invalid, "cannot kill %d nodes: this cluster can spare from 0 to %d", count, vault.ParityShards*len(taken))
+		return nil, vault.Errorf(vault.Invalid, "cannot kill %d nodes: this cluster can spare from 0 to %d", count, vault.CellFailures*len(taken))
 	}
 	return names, nil
 }

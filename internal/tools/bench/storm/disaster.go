@@ -178,7 +178,7 @@ func (r *run) round(ctx context.Context, saved []stage.Saved, around func(contex
 	f := &Figures{
 		Night: r.Fleet.Night(), Began: began, Seconds: slices.Max(ended), Critical: slices.Max(ended[:r.Critical]),
 		IndexLookups: after.IndexLookups - before.IndexLookups,
-		PackReads:    (after.ShardReads - before.ShardReads) / vault.DataShards, BytesRead: after.ShardBytesRead - before.ShardBytesRead,
+		PackReads:    (after.ShardReads - before.ShardReads) / vault.PackDataShards, BytesRead: after.ShardBytesRead - before.ShardBytesRead,
 		NodeCPU: float64(after.CPU - before.CPU), GeneratorCPU: (cpuAfter - cpuBefore).Seconds(),
 	}
 	for _, size := range sizes {
