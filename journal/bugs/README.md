@@ -6,6 +6,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 
 | ID | Bug | State |
 | --- | --- | --- |
+| N5 | [A backup took another program's write error](N5-backup-took-a-write-error.md) | Fixed |
 
 ## Old, empty and mistaken disks
 
