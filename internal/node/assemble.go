@@ -69,7 +69,8 @@ type services struct {
 func (n *node) assemble() error {
 	for _, step := range []func() error{
 		n.stampDataFolder, n.openCell, n.tagDataFolder, // the log says whose an untagged folder is
-		n.placeKeys, n.openState, n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway,
+		n.keepMountNote, n.placeKeys, n.openState,
+		n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway,
 	} {
 		if err := step(); err != nil {
 			return err

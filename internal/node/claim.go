@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path/filepath"
 	"syscall"
 
@@ -15,13 +14,10 @@ import (
 
 const lockName = "LOCK"
 
-// claimFolders makes sure that no other process uses the node's folders, and that they are not another
-// node's. It comes before every write: a start that is refused must change nothing.
+// claimFolders makes sure that the node's folders are mounted, that no other process uses them, and that they are
+// not another node's. It comes before every write: a start that is refused must change nothing.
 func (n *node) claimFolders() error {
-	// Releases up to 0.4.0 lock only the cell's state.
-	if lock, err := n.lock(n.dir("cell/state")); err == nil {
-		_ = lock.Close() // the store takes it again
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := n.checkMounts(); err != nil {
 		return err
 	}
 	if err := n.claim(n.config.DataDir); err != nil {

@@ -24,7 +24,7 @@ func (n *node) keyDir() string {
 }
 
 func (n *node) placeKeys() error {
-	noted, _ := n.readSmall(keyNote, maxKeyNoteBytes) // without it the node has nothing to go by
+	noted, _ := n.readSmall(n.dir(keyNote), maxKeyNoteBytes) // without it the node has nothing to go by
 	if former := string(noted); former != "" && keys.KeptIn(n.host.FS, former) && !keys.KeptIn(n.host.FS, n.keyDir()) {
 		return vault.Errorf(vault.Invalid, "its key shards are in %s, where no erasure would reach them: set key_dir to %s again, or move them to %s",
 			former, filepath.Dir(former), n.keyDir())
@@ -35,8 +35,8 @@ func (n *node) placeKeys() error {
 	if copiedBy != "" {
 		n.warnInStatus("keys are on " + copiedBy + ", which keeps erased ones on the disk: give a key_dir on ext4 or XFS")
 	}
-	if err == nil && n.config.KeyDir != "" && string(noted) != n.keyDir() {
-		n.writeSmall(keyNote, []byte(n.keyDir()))
+	if err == nil && n.config.KeyDir != "" {
+		n.noteInDataFolder(keyNote, []byte(n.keyDir()))
 	}
 	return err
 }

@@ -16,7 +16,7 @@ Three of the new shards could lie in the folders that the mounts then hid.
 
 **What would not do.** Restoring a key's lost shard in place. Each discarded disk would then keep a shard that stays good, and four of them would outlive an erasure.
 
-**Limit.** A backup that is made meanwhile has shards in those folders. Give the right disks back two of a cell at a time, or it is as if three had failed at once.
+**Limit.** A backup that is made meanwhile has shards in those folders. Give the right disks back two of a cell at a time, or it is as if three had failed at once. Since [N1](N1-bare-mount-points.md), nodes refuse to start on bare mount points.
 
 **Tests.** `TestR14_RepairsWithDisksUnmountedAtBothSitesLoseNoKey` in `shapes` fails without either half. `TestMergingLeavesWhatUnmountedDisksHold` in `repair` fails without the second.
 

@@ -7,6 +7,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | ID | Bug | State |
 | --- | --- | --- |
 | N5 | [A backup took another program's write error](N5-backup-took-a-write-error.md) | Fixed |
+| N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
 
 ## Old, empty and mistaken disks
 

@@ -24,6 +24,12 @@ import (
 // refusedStart runs a node that must refuse to start, and change no file on the way.
 func refusedStart(t *testing.T, cfg *config.Node, disk vfs.FS) error {
 	t.Helper()
+	return refusedStartOn(t, cfg, disk, nil)
+}
+
+// refusedStartOn is refusedStart on a host with these mounts.
+func refusedStartOn(t *testing.T, cfg *config.Node, disk vfs.FS, mounts mountTable) error {
+	t.Helper()
 	var changed []string
 	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
@@ -34,7 +40,7 @@ func refusedStart(t *testing.T, cfg *config.Node, disk vfs.FS) error {
 	}))
 	ctx, cancel := context.WithTimeout(t.Context(), nodetest.Patience)
 	defer cancel()
-	err := node.RunOn(ctx, cfg, node.Host{FS: watched, Network: new(testnet.Memory), Logger: slog.New(slog.DiscardHandler)})
+	err := node.RunOn(ctx, cfg, node.Host{FS: watched, Mounts: mounts.holding, Network: new(testnet.Memory), Logger: slog.New(slog.DiscardHandler)})
 	require.Error(t, err)
 	require.Empty(t, changed)
 	return err
@@ -60,12 +66,6 @@ func TestANodeWritesNothingToFoldersThatAreInUse(t *testing.T) {
 			change(&second)
 			require.ErrorContains(t, refusedStart(t, &second, m.Disk), "another process is using "+shared)
 		}
-
-		// Earlier releases hold this lock alone.
-		disk := m.Disk.CrashClone(vfs.CrashCloneCfg{})
-		_, err := disk.Lock("/data/cell/state/LOCK")
-		require.NoError(t, err)
-		require.ErrorContains(t, refusedStart(t, m.Config, disk), "another process is using /data")
 	})
 }
 

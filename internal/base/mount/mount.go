@@ -1,0 +1,81 @@
+// Package mount says which mounts hold a path, from the kernel's own table.
+package mount
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+)
+
+// Holding returns the mount point of the file system that holds a folder, or would once it is made.
+// If several mounts are stacked at that point, it is listed once for each.
+func Holding(folder string) ([]string, error) {
+	realPath, err := deepestExisting(folder)
+	if err != nil {
+		return nil, err
+	}
+	table, err := mountinfo.GetMounts(nil)
+	return holding(table, realPath), err
+}
+
+// deepestExisting returns the real path of a folder, or of the nearest one above it that exists.
+func deepestExisting(folder string) (string, error) {
+	folder, err := filepath.Abs(folder)
+	if err != nil {
+		return "", err
+	}
+	for {
+		_, _ = os.Stat(folder + "/.") // entering the folder sets off an automount
+		realPath, err := filepath.EvalSymlinks(folder)
+		if !errors.Is(err, fs.ErrNotExist) || folder == filepath.Dir(folder) {
+			return realPath, err
+		}
+		folder = filepath.Dir(folder)
+	}
+}
+
+// holding follows a real path down from the root as the kernel does, so the order of the table does not matter.
+func holding(table []*mountinfo.Info, realPath string) (points []string) {
+	var current *mountinfo.Info
+	at := "/"
+	for name := range strings.SplitSeq(realPath, "/") {
+		at = path.Join(at, name)
+		for next := mountedOn(table, current, at); next != nil; next = mountedOn(table, current, at) {
+			if next.FSType != "autofs" && !BoundOnItself(next, current) {
+				points = append(slices.DeleteFunc(points, func(point string) bool { return point != at }), at)
+			}
+			current = next
+		}
+	}
+	return points
+}
+
+// mountedOn returns the mount at a point of the mount below. With none below, it is one whose parent the table lacks.
+func mountedOn(table []*mountinfo.Info, below *mountinfo.Info, point string) *mountinfo.Info {
+	for _, m := range table {
+		if m.Mountpoint != point || m == below {
+			continue
+		}
+		if below != nil && m.Parent == below.ID {
+			return m
+		}
+		isParent := func(other *mountinfo.Info) bool { return other != m && other.ID == m.Parent }
+		if below == nil && !slices.ContainsFunc(table, isParent) {
+			return m
+		}
+	}
+	return nil
+}
+
+// BoundOnItself reports whether a mount shows what would be there without it. Systemd's
+// ProtectSystem makes /usr and /etc such mounts, and they are no other file system for that.
+func BoundOnItself(m, parent *mountinfo.Info) bool {
+	return parent != nil && parent != m && m.ID != m.Parent && m.Major == parent.Major && m.Minor == parent.Minor &&
+		m.Root == path.Join(parent.Root, strings.TrimPrefix(m.Mountpoint, parent.Mountpoint))
+}

@@ -1,0 +1,85 @@
+package shapes_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/node"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+	"github.com/lockvault/lockvault/internal/tools/testnet"
+)
+
+// mountTable is mount points, the deepest last.
+type mountTable []string
+
+func (table mountTable) holding(folder string) ([]string, error) {
+	points := []string{"/"}
+	for _, point := range table {
+		if strings.HasPrefix(folder+"/", point+"/") {
+			points = append(slices.DeleteFunc(points, func(other string) bool { return other != point }), point)
+		}
+	}
+	return points, nil
+}
+
+func TestANodeStartsOnlyOnTheMountsThatItHasUsed(t *testing.T) {
+	const gone, covered = "is not mounted at", "covers what the node has stored"
+	for name, step := range map[string]struct {
+		before, after mountTable
+		refusal       string
+	}{
+		"the same":                {mountTable{"/data", "/keys"}, mountTable{"/data", "/keys"}, ""},
+		"no data disk":            {mountTable{"/data", "/keys"}, mountTable{"/keys"}, gone + " /data"},
+		"no key disk":             {mountTable{"/data", "/keys"}, mountTable{"/data"}, gone + " /keys"},
+		"a disk over used data":   {nil, mountTable{"/data"}, covered + " in /data"},
+		"a disk over the shards":  {mountTable{"/data"}, mountTable{"/data", "/data/shards"}, covered + " in /data/shards"},
+		"a disk over a disk":      {mountTable{"/data"}, mountTable{"/data", "/data"}, covered},
+		"only the state is moved": {mountTable{"/data"}, mountTable{"/data", nodetest.StateDir}, ""},
+		"all is moved together":   {nil, mountTable{""}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := nodetest.NewCluster(t)
+				c.Close()
+				cfg, disk := c.Machines[0].Config, vfs.NewMem()
+				cfg.KeyDir = "/keys"
+				runs := func(mounts mountTable) {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+					defer cancel()
+					host := node.Host{FS: disk, Mounts: mounts.holding, Network: new(testnet.Memory), Logger: slog.New(slog.DiscardHandler)}
+					require.NoError(t, node.RunOn(ctx, cfg, host))
+				}
+				runs(step.before)
+				if step.refusal == "" {
+					runs(step.after)
+					return
+				}
+				err := refusedStartOn(t, cfg, disk, step.after)
+				require.ErrorContains(t, err, step.refusal)
+				require.ErrorContains(t, err, "lockvault node accept-mounts")
+
+				require.NoError(t, disk.RemoveAll("/data")) // a swapped disk
+				runs(step.before)
+			})
+		})
+	}
+}
+
+func TestAcceptingMountsNeedsTheNodesStateFolder(t *testing.T) {
+	dir := t.TempDir()
+	require.ErrorIs(t, node.AcceptMounts(dir), vault.Invalid)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "mounts"), []byte("{}"), 0o600))
+	require.NoError(t, node.AcceptMounts(dir))
+	require.NoFileExists(t, filepath.Join(dir, "mounts"))
+}
