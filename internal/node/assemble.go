@@ -27,7 +27,6 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/claim"
 	"github.com/lockvault/lockvault/internal/stores/escrow"
-	"github.com/lockvault/lockvault/internal/stores/highwater"
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
@@ -45,11 +44,7 @@ const (
 	indexNames   = "index names"
 )
 
-const (
-	settingsDir = "settings"
-	// recoveryDir, in the state folder, has the mark of recovery credentials.
-	recoveryDir = "recovery"
-)
+const settingsDir = "settings"
 
 // services are the parts that later ones build on.
 type services struct {
@@ -152,7 +147,7 @@ func (n *node) openRebuild() error {
 	n.rebuild = rebuild.New(rebuild.Config{
 		Peers: n.peers, Afresh: n.peers.Afresh, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings,
 		Mark: n.mark, Audit: func(ctx context.Context, event *catalog.Event) error { return n.twin.Audit(ctx, event) },
-		Credential: n.config.Credential, Trust: n.config.Trust, RecallCredentials: func(ctx context.Context) error { return n.enrol.CatchUp(ctx) },
+		Credential: n.config.Credential, Trust: n.config.Trust,
 	})
 	n.gated = n.rebuild.Gated()
 	n.start(n.rebuild.KeepMark)
@@ -251,24 +246,13 @@ func (n *node) openEnrolment() error {
 	if err != nil {
 		return err
 	}
-	var mark *highwater.Mark
-	if n.mark != nil && n.peers.Self().Cell == 0 {
-		if mark, err = highwater.Open(n.host.FS, filepath.Join(n.stateDir(), recoveryDir)); err == nil {
-			n.closers = append(n.closers, mark.Close)
-			n.enrolMark.Store(mark)
-		} else {
-			n.warnInStatus("no mark of recovery credentials is kept, so old disks could bring a revoked one back: give a state_dir that can be written", "error", err)
-		}
-	}
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
-		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin, Mark: mark,
-		SpreadMap: n.settings.Spread,
+		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
+		SpreadMap: n.settings.Spread, Life: n.cell.Life,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
-		n.start(n.enrol.Run)
-		n.start(n.enrol.KeepSpent)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,7 +69,7 @@ func (n *node) checkState() (problem string) {
 		}
 		return "It cannot write its state folder, so it confirms no erasure: " + err.Error()
 	}
-	if err := cmp.Or(n.mark.CheckAnnexes(), n.enrolMark.Load().CheckAnnexes()); err != nil {
+	if err := n.mark.CheckAnnexes(); err != nil {
 		return "Its state folder takes no new files, so what it keeps there against old disks is out of date: " + err.Error()
 	}
 	return ""

@@ -42,6 +42,7 @@ type Cell interface {
 	Run(context.Context) error
 	CaughtUp() <-chan struct{}
 	Confirm() error
+	Life() uint64
 	EndLife()
 	Depose(slow vault.NodeID)
 	HandOver(heirs []vault.NodeID)

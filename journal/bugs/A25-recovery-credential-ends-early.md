@@ -1,6 +1,6 @@
 # A25: A good recovery credential ended when its site started on old disks
 
-Partly fixed. Old or empty data disks no longer end it; a site that is replaced still does, and no fix of that keeps [A4](A4-recovery-credential-returns.md) fixed.
+The rule since 0.6.0: every new life of its site ends a recovery credential. See [N14](N14-credentials-end-with-a-life.md). The rest of the page describes 0.5.0.
 
 **Who found it.** A developer who attacked fixes that others had written.
 

@@ -17,3 +17,5 @@ Fixed. Each node of cell 0 keeps the spent tokens in its state folder until they
 **Test.** `TestR16_ATokenStaysSpentOnOldDataFolders` fails both ways without the fix.
 
 **Cost.** One more file in the state folders of cell 0, which is written again after each batch of enrolments.
+
+**Since 0.6.0** the copies are gone, and [N14](N14-credentials-end-with-a-life.md) covers this case.

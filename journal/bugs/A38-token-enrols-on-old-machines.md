@@ -1,6 +1,6 @@
 # A38: A spent token enrols again after both sites go back with their state folders
 
-Open. No fix is possible, since nothing that is left knows that the token was spent.
+Fixed in 0.6.0 by [N14](N14-credentials-end-with-a-life.md): a token no longer has to outlast a restart of both sites. The rest of the page describes 0.5.0.
 
 **Who found it.** A developer who tried a limit that [A34](A34-spent-token-enrolled-again.md) states.
 

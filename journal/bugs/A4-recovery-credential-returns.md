@@ -1,6 +1,6 @@
 # A4: A revoked or expired recovery credential restored again
 
-Partly fixed. Its end reaches the twin, and a site that has forgotten a change to its recovery credentials ends them, unless its marks went back too and the twin never heard.
+Fixed in 0.6.0 by [N14](N14-credentials-end-with-a-life.md), which takes the option that this page rejects. The rest of the page describes 0.5.0.
 
 **Who found it.** The review of 0.4.0.
 

@@ -360,7 +360,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | A1 | [One malformed Save killed a cell's nodes in turn](A1-save-kills-nodes.md) | Fixed |
 | A2 | [A small tree took gigabytes of a node's memory at commit](A2-tree-exhausts-memory.md) | Fixed |
 | A3 | [A request decoded to 37 times its size, outside the memory budget](A3-requests-decode-large.md) | Fixed |
-| A4 | [A revoked or expired recovery credential restored again](A4-recovery-credential-returns.md) | Partly fixed |
+| A4 | [A revoked or expired recovery credential restored again](A4-recovery-credential-returns.md) | Fixed |
 | A5 | [A node that was paused served a revoked credential as it woke](A5-paused-node-serves-revoked.md) | Fixed |
 | A6 | [A reused nonce released a legal hold with no audit entry](A6-reused-nonce.md) | Fixed |
 | A7 | [Credentials that were made in bulk were missing from the trail](A7-bulk-credentials-unnamed.md) | Fixed |
@@ -381,7 +381,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | A22 | [A few sparse backups made the report's sums wrap](A22-report-sums-wrap.md) | Fixed |
 | A23 | [A crowd of small requests from one machine took gigabytes](A23-crowd-of-small-requests.md) | Fixed |
 | A24 | [`credential revoke` exited 4 for a credential that it had just revoked](A24-revoke-exits-4-after-late-issue.md) | Fixed |
-| A25 | [A good recovery credential ended when its site started on old disks](A25-recovery-credential-ends-early.md) | Partly fixed |
+| A25 | [A good recovery credential ended when its site started on old disks](A25-recovery-credential-ends-early.md) | Now the rule |
 | A26 | [`credential revoke --recovery` exited 0 while the live credential's site was away](A26-recovery-revocation-misses-other-site.md) | Fixed |
 | A27 | [`enrol` exited 5 with the second site down, yet spent the token](A27-failed-enrolment-spends-token.md) | Fixed |
 | A28 | [One restore's uncopied entry had another recorded twice](A28-restore-recorded-twice.md) | Fixed |
@@ -394,7 +394,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | A35 | [A config that was used only for rehearsals never renewed, nor learnt of a replaced site](A35-config-never-renewed.md) | Fixed |
 | A36 | [`audit verify --since` reported tampering when only the link was cut](A36-false-alarm-of-tampering.md) | Fixed |
 | A37 | [With `--site`, a config never learnt that the site's cell 0 had been replaced](A37-silent-cell-0-never-renewed.md) | Fixed |
-| A38 | [A spent token enrols again after both sites go back with their state folders](A38-token-enrols-on-old-machines.md) | Open |
+| A38 | [A spent token enrols again after both sites go back with their state folders](A38-token-enrols-on-old-machines.md) | Fixed |
 | A39 | [A renewal undid an enrolment](A39-renewal-undid-an-enrolment.md) | Fixed |
 
 ## Partitions, stalls and real size
@@ -483,3 +483,4 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | X2 | [A frozen restore finishes one write or rename after an erasure](X2-frozen-restore.md) | Open |
 | X3 | [A machine can find another's short, predictable content by guessing](X3-guessing-content.md) | Partly fixed |
 | X4 | [What a site recorded while cut off is lost with it](X4-trail-of-cut-off-site.md) | Partly fixed |
+| N14 | [Revoked recovery credentials and spent tokens worked again on old images](N14-credentials-end-with-a-life.md) | Fixed |

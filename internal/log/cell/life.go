@@ -162,6 +162,14 @@ func (r *replica) watchLife() {
 	}
 }
 
+// Life names the life in which this node takes part, or is 0 before it has joined one. No two lives share a name.
+func (c *Cell) Life() uint64 {
+	if r := c.running(); r != nil {
+		return r.life.Term
+	}
+	return 0
+}
+
 // EndLife ends the present life at all the nodes within reach. The next one compares itself with its twin.
 func (c *Cell) EndLife() {
 	if r := c.running(); r != nil {

@@ -1,18 +1,17 @@
 // Package enrol issues, renews and revokes clients' credentials. A token yields a
 // certificate for one key only: cell 0 of the first site decides which, and both
 // sites log it before the certificate is signed. A recovery credential needs only one site's cell 0.
+// Both end with the lives of the cells that remember them: see lives.go.
 package enrol
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -24,7 +23,6 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
 // The registry is in cell 0 of each site.
@@ -58,8 +56,8 @@ type Config struct {
 	// Audit adds a credential's act to the audit trail.
 	Audit func(context.Context, *vault.Identity, *catalog.Event) error
 	Trail requests.Trail
-	// Mark, which may be nil, outlives the data folder. Its Committed counts the changes to the site's recovery credentials, and its annex has them.
-	Mark *highwater.Mark
+	// Life names the present life of this node's cell, once the log has answered.
+	Life func() uint64
 }
 
 // Service answers the credential calls. Its Admit must screen every call to the node.
@@ -70,12 +68,7 @@ type Service struct {
 	// recorded has the serials that need no recording, and for those that may yet, when that was last tried.
 	recorded *lru.Cache[string, time.Time]
 	// These ring when one of the site's recovery credentials has changed.
-	toCount, toCopy, toMark pace.Bell
-	// keptAtStart is the count of changes in the copy of the recovery credentials that the node found.
-	keptAtStart uint64
-	polled      atomic.Bool // it has asked the voters whether the log has forgotten any
-	restoring   *semaphore.Weighted
-	spent       *spentTokens
+	toCount, toCopy pace.Bell
 }
 
 // New registers the service's calls and its leader's job.
@@ -84,9 +77,8 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, recorded: recorded, toCount: pace.NewBell(), toCopy: pace.NewBell(), toMark: pace.NewBell()}
-	s.leases.held, s.keptAtStart, s.restoring = map[string]*lease{}, s.readKept().Changes, semaphore.NewWeighted(1)
-	s.spent = newSpentTokens(s.readAnnex(spentAnnex))
+	s := &Service{config: config, recorded: recorded, toCount: pace.NewBell(), toCopy: pace.NewBell()}
+	s.leases.held = map[string]*lease{}
 	api.RegisterCredential.Handle(config.Server, bounded(s.register))
 	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
 	api.Enrol.Handle(config.Server, bounded(s.enrol))
@@ -96,14 +88,9 @@ func New(config Config) (*Service, error) {
 	if self := config.Peers.Self(); self.CellID() == registryCell {
 		logRecords.Handle(config.Server, s.logHere)
 		findRecords.Handle(config.Server, s.findHere)
-		goFirst.Handle(config.Server, s.serveFirst)
-		config.Log.Watch(rsm.Enrol, func(event []byte) {
-			if event == nil || bytes.Equal(event, spentEvent) {
-				s.spent.grew.Ring()
-			}
+		config.Log.Watch(rsm.Enrol, func([]byte) {
 			s.toCount.Ring()
 			s.toCopy.Ring()
-			s.toMark.Ring()
 		})
 		config.Log.Lead(s.countDown)
 		config.Log.Lead(s.copyChanges)
@@ -127,24 +114,31 @@ func bounded[Request, Reply any](serve handler[Request, Reply]) handler[Request,
 }
 
 func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Command) (*Dates, error) {
-	if err := s.spent.check(command); err != nil {
-		return nil, err
-	}
 	result, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Enrol, command.encode)
 	if err != nil {
 		return nil, err
 	}
-	dates := new(Dates)
+	dates := &Dates{Life: s.config.Life()}
 	return dates, dates.UnmarshalVT(result)
 }
 
 func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
-	if err := s.CatchUp(ctx); err != nil {
+	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, vault.NoEffect(err)
 	}
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	return find(state, request)
+	found, err := find(state, request)
+	if err != nil {
+		return nil, err
+	}
+	found.Life = s.config.Life()
+	for _, record := range found.Credentials {
+		if s.outlived(record) {
+			record.Recovery.Used = record.Recovery.Life
+		}
+	}
+	return found, nil
 }
 
 var bothSites = []vault.Site{decidingSite, decidingSite.Other()}
@@ -185,6 +179,7 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 	}
 	found, err := findRecords.Call(ctx, s.config.Peers.Cell(s.site(), registryCell), request)
 	state := s.config.Peers.Map().GetCredentials()
+	otherLife := sync.OnceValue(func() uint64 { return s.otherLifeIfKnown(ctx) })
 	for _, r := range found.GetCredentials() {
 		// The map decides, and a revocation may have been interrupted before it marked the records.
 		r.Revoked = r.Revoked || state.Revokes(r.Name, r.Serial, r.Made)
@@ -192,6 +187,9 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 			r.Expired = r.Expires < state.GetDate()
 		} else if r.TokenExpires != 0 && len(r.PublicKey) == 0 && r.Recovery == nil {
 			r.Expired = r.TokenExpires < s.config.Clock.Now().Unix()
+			if !r.Expired && !issuedIn(r, s.site(), found.Life) && otherLife() != 0 {
+				r.Expired = !issuedIn(r, s.site().Other(), otherLife())
+			}
 		}
 	}
 	return found, err

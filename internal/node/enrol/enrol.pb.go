@@ -31,11 +31,11 @@ type Command struct {
 	Request *requests.Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	// The records are the other site's. One whose key cannot be taken counts for the rest.
 	Copied bool `protobuf:"varint,4,opt,name=copied,proto3" json:"copied,omitempty"`
-	// In place of records: a node has seen this many changes to the site's recovery credentials.
+	// Only in logs of 0.5.0, in place of records: a node has seen this many changes to the site's recovery credentials.
 	Seen uint64 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
 	// The records issue certificates. One that is stored already keeps its date. The result is a Dates.
 	Issues bool `protobuf:"varint,170,opt,name=issues,proto3" json:"issues,omitempty"`
-	// The records are from a node's own copy, made at this count of changes. With seen, it has given them all.
+	// Only in logs of 0.5.0: the records are from a node's own copy, made at this count of changes. With seen, it has given them all.
 	Kept uint64 `protobuf:"varint,171,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The one record spends a token. The request has only its events, which are recorded unless it was spent before.
 	Spends        bool `protobuf:"varint,172,opt,name=spends,proto3" json:"spends,omitempty"`
@@ -122,70 +122,19 @@ func (x *Command) GetSpends() bool {
 	return false
 }
 
-// Kept is a node's copy of its site's recovery credentials. A call has only the count.
-type Kept struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       uint64                 `protobuf:"varint,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	Credentials   []*api.Credential      `protobuf:"bytes,2,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Kept) Reset() {
-	*x = Kept{}
-	mi := &file_internal_node_enrol_enrol_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Kept) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Kept) ProtoMessage() {}
-
-func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_enrol_enrol_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
-func (*Kept) Descriptor() ([]byte, []int) {
-	return file_internal_node_enrol_enrol_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Kept) GetChanges() uint64 {
-	if x != nil {
-		return x.Changes
-	}
-	return 0
-}
-
-func (x *Kept) GetCredentials() []*api.Credential {
-	if x != nil {
-		return x.Credentials
-	}
-	return nil
-}
-
 // Dates has the `made` of each record of a command, as it is stored.
 type Dates struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Made          []int64                `protobuf:"varint,1,rep,packed,name=made,proto3" json:"made,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Made  []int64                `protobuf:"varint,1,rep,packed,name=made,proto3" json:"made,omitempty"`
+	// The life of the cell that logged the command. Apply leaves it out.
+	Life          uint64 `protobuf:"fixed64,270,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dates) Reset() {
 	*x = Dates{}
-	mi := &file_internal_node_enrol_enrol_proto_msgTypes[2]
+	mi := &file_internal_node_enrol_enrol_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +146,7 @@ func (x *Dates) String() string {
 func (*Dates) ProtoMessage() {}
 
 func (x *Dates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_enrol_enrol_proto_msgTypes[2]
+	mi := &file_internal_node_enrol_enrol_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +159,7 @@ func (x *Dates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dates.ProtoReflect.Descriptor instead.
 func (*Dates) Descriptor() ([]byte, []int) {
-	return file_internal_node_enrol_enrol_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_enrol_enrol_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Dates) GetMade() []int64 {
@@ -218,6 +167,13 @@ func (x *Dates) GetMade() []int64 {
 		return x.Made
 	}
 	return nil
+}
+
+func (x *Dates) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
 }
 
 var File_internal_node_enrol_enrol_proto protoreflect.FileDescriptor
@@ -232,12 +188,10 @@ const file_internal_node_enrol_enrol_proto_rawDesc = "" +
 	"\x04seen\x18\x05 \x01(\x04R\x04seen\x12\x17\n" +
 	"\x06issues\x18\xaa\x01 \x01(\bR\x06issues\x12\x13\n" +
 	"\x04kept\x18\xab\x01 \x01(\x04R\x04kept\x12\x17\n" +
-	"\x06spends\x18\xac\x01 \x01(\bR\x06spendsJ\x04\b\x02\x10\x03\"]\n" +
-	"\x04Kept\x12\x18\n" +
-	"\achanges\x18\x01 \x01(\x04R\achanges\x12;\n" +
-	"\vcredentials\x18\x02 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\"\x1b\n" +
+	"\x06spends\x18\xac\x01 \x01(\bR\x06spendsJ\x04\b\x02\x10\x03\"0\n" +
 	"\x05Dates\x12\x12\n" +
-	"\x04made\x18\x01 \x03(\x03R\x04madeB4Z2github.com/lockvault/lockvault/internal/node/enrolb\x06proto3"
+	"\x04made\x18\x01 \x03(\x03R\x04made\x12\x13\n" +
+	"\x04life\x18\x8e\x02 \x01(\x06R\x04lifeB4Z2github.com/lockvault/lockvault/internal/node/enrolb\x06proto3"
 
 var (
 	file_internal_node_enrol_enrol_proto_rawDescOnce sync.Once
@@ -251,23 +205,21 @@ func file_internal_node_enrol_enrol_proto_rawDescGZIP() []byte {
 	return file_internal_node_enrol_enrol_proto_rawDescData
 }
 
-var file_internal_node_enrol_enrol_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_node_enrol_enrol_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_node_enrol_enrol_proto_goTypes = []any{
 	(*Command)(nil),          // 0: lockvault.enrol.Command
-	(*Kept)(nil),             // 1: lockvault.enrol.Kept
-	(*Dates)(nil),            // 2: lockvault.enrol.Dates
-	(*api.Credential)(nil),   // 3: lockvault.api.Credential
-	(*requests.Request)(nil), // 4: lockvault.requests.Request
+	(*Dates)(nil),            // 1: lockvault.enrol.Dates
+	(*api.Credential)(nil),   // 2: lockvault.api.Credential
+	(*requests.Request)(nil), // 3: lockvault.requests.Request
 }
 var file_internal_node_enrol_enrol_proto_depIdxs = []int32{
-	3, // 0: lockvault.enrol.Command.credentials:type_name -> lockvault.api.Credential
-	4, // 1: lockvault.enrol.Command.request:type_name -> lockvault.requests.Request
-	3, // 2: lockvault.enrol.Kept.credentials:type_name -> lockvault.api.Credential
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: lockvault.enrol.Command.credentials:type_name -> lockvault.api.Credential
+	3, // 1: lockvault.enrol.Command.request:type_name -> lockvault.requests.Request
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_enrol_enrol_proto_init() }
@@ -281,7 +233,7 @@ func file_internal_node_enrol_enrol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_enrol_enrol_proto_rawDesc), len(file_internal_node_enrol_enrol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,9 +102,6 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 			noteChange(store, update.Serial)
 			entry.Emit([]byte(update.Serial))
 		}
-		if isSpentToken(update) {
-			entry.Emit(spentEvent)
-		}
 		if store.Get(recordKey(update.Serial)) == nil {
 			escrow.Redeem(store, escrow.KeyOf(update.Serial))
 		}
@@ -137,7 +134,7 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 			return nil, vault.Errorf(vault.Denied, "the credential for %q has been revoked", record.Name)
 		}
 		if len(record.PublicKey) > 0 && !bytes.Equal(record.PublicKey, update.PublicKey) {
-			return nil, errSpent(record.Name)
+			return nil, vault.Errorf(vault.Denied, "the token for %q has already been used", record.Name)
 		}
 		record.PublicKey = update.PublicKey
 	}

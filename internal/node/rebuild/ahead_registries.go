@@ -15,9 +15,6 @@ func (s *Service) takeUpRegistries(ctx context.Context) error {
 	if s.Peers.Self().Cell != 0 {
 		return nil
 	}
-	if err := s.RecallCredentials(ctx); err != nil {
-		return err
-	}
 	from := &twinReader{at: s.twin(), calls: &quorumCalls}
 	for machine, apply := range map[rsm.Machine]rsm.Apply{rsm.Escrow: escrow.Apply, rsm.Cases: cases.Apply, rsm.Enrol: enrol.Apply} {
 		if err := from.readRegistry(ctx, machine, func(commands [][]byte) error {

@@ -44,8 +44,6 @@ type Config struct {
 	Logger *slog.Logger
 	Mark   *highwater.Mark // may be nil
 	Audit  func(context.Context, *catalog.Event) error
-	// RecallCredentials gives the log the recovery credentials that its nodes have kept.
-	RecallCredentials func(context.Context) error
 	// Credential is the node's own, and Trust the cluster's. They sign and check the seals of the audit trail.
 	Credential *pki.Credential
 	Trust      *pki.Trust

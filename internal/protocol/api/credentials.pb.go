@@ -44,7 +44,9 @@ type Credential struct {
 	// When its newest certificate ends, by the cluster's date; 0 if that is not known.
 	Expires int64 `protobuf:"varint,150,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Only in a listing: that date has passed, or its token's has without an enrolment.
-	Expired       bool `protobuf:"varint,151,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,151,opt,name=expired,proto3" json:"expired,omitempty"`
+	// By site, the life of cell 0 in which a token or a recovery credential was issued; 0 for a site that took no part.
+	Lives         []uint64 `protobuf:"fixed64,270,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *Credential) GetExpired() bool {
 	return false
 }
 
+func (x *Credential) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 // Recovery is the life of a credential that one site has issued alone.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -229,7 +238,9 @@ type CredentialList struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Credentials []*Credential          `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// The serial to continue after, if there are more.
-	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The present life of the cell that answers.
+	Life          uint64 `protobuf:"fixed64,270,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +287,13 @@ func (x *CredentialList) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *CredentialList) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
 }
 
 type IssueRequest struct {
@@ -625,7 +643,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xdd\x02\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xf4\x02\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -641,14 +659,16 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\brecovery\x18\n" +
 	" \x01(\v2\x17.lockvault.api.RecoveryR\brecovery\x12\x19\n" +
 	"\aexpires\x18\x96\x01 \x01(\x03R\aexpires\x12\x19\n" +
-	"\aexpired\x18\x97\x01 \x01(\bR\aexpired\"F\n" +
+	"\aexpired\x18\x97\x01 \x01(\bR\aexpired\x12\x15\n" +
+	"\x05lives\x18\x8e\x02 \x03(\x06R\x05lives\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +
-	"\x04used\x18\x03 \x01(\x03R\x04used\"a\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\"v\n" +
 	"\x0eCredentialList\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xcb\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x13\n" +
+	"\x04life\x18\x8e\x02 \x01(\x06R\x04life\"\xcb\x01\n" +
 	"\fIssueRequest\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12#\n" +
 	"\rtoken_seconds\x18\x02 \x01(\x03R\ftokenSeconds\x12)\n" +

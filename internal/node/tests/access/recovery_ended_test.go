@@ -17,28 +17,44 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
+// liveImages copies the disks of machines that go on running.
+func liveImages(machines []*nodetest.Machine) (images []*disktest.Disk) {
+	for _, m := range machines {
+		images = append(images, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	return images
+}
+
 func TestR16_ARecoveryCredentialThatHasEndedStaysSo(t *testing.T) {
 	const life = 2 * time.Minute
 	// Each is called before the credential ends, and returns what makes east forget that.
 	forgettings := map[string]func(*nodetest.Steered) func(){
 		"old disks, and the twin never heard": func(s *nodetest.Steered) func() {
-			rollBack := s.Snapshot(s.Site(0))
+			old := &nodetest.ErasedSince{Cluster: s.Cluster, Images: map[*nodetest.Machine]*disktest.Disk{}}
+			for i, image := range liveImages(s.Site(0)) {
+				old.Images[s.Site(0)[i]] = image
+			}
 			s.Halt(s.Site(1))
 			return func() {
-				rollBack()
-				s.Boot(s.Site(0))
-				time.Sleep(nodetest.SettleTime)
+				s.Halt(s.Site(0))
+				old.PutBack(s.Site(0))
+				s.BootAndSettle(s.Site(0))
 			}
 		},
 		"images of whole machines": func(s *nodetest.Steered) func() {
-			var images []*disktest.Disk
-			for _, m := range s.Site(0) {
-				images = append(images, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
-			}
+			images := liveImages(s.Site(0))
 			return func() {
 				s.PutBack(s.Site(0), images)
 				s.Boot(s.Site(0))
 				s.Healthy()
+			}
+		},
+		"images of whole machines, and the twin never heard": func(s *nodetest.Steered) func() {
+			images := liveImages(s.Site(0))
+			s.Halt(s.Site(1))
+			return func() {
+				s.PutBack(s.Site(0), images)
+				s.BootAndSettle(s.Site(0))
 			}
 		},
 		"a new site, and the twin never heard": func(s *nodetest.Steered) func() {
@@ -68,7 +84,7 @@ func TestR16_ARecoveryCredentialThatHasEndedStaysSo(t *testing.T) {
 						return holder.WriteTar(ctx, io.Discard, id, client.ReadOptions{}, nil)
 					}
 					forget := prepare(s)
-					require.NoError(t, read(), "a restart alone does not end it")
+					require.NoError(t, read())
 					if ending == "expired" {
 						time.Sleep(life + 5*time.Second)
 					} else {

@@ -1,0 +1,42 @@
+package enrol
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Nodes of 0.5.0 kept copies of their site's recovery credentials, and logged them again after old disks. This replays that.
+
+// noteRestored files a record under a count that the log has yet to reach, which shows that it is whole up to there.
+func noteRestored(store rsm.Writer, serial string, count uint64) {
+	store.Set(changedKey(serial), binary.BigEndian.AppendUint64(nil, max(count, countIn(store.Get(changedKey(serial))))))
+}
+
+// endRunning ends the site's recovery credentials if it has logged fewer changes than a node has seen, but for those that the node has put back.
+func endRunning(store rsm.Writer, at *rsm.Entry, seen uint64, restored bool) error {
+	if seen <= countIn(store.Get(countKey)) {
+		return nil
+	}
+	records := slices.DeleteFunc(runningIn(store, at.Site), func(r *api.Credential) bool {
+		return restored && countIn(store.Get(changedKey(r.Serial))) >= seen
+	})
+	values := make([][]byte, len(records))
+	for i, record := range records {
+		record.Recovery.Used = record.Recovery.Life
+		var err error
+		if values[i], err = encode(record); err != nil {
+			return err
+		}
+	}
+	store.Set(countKey, binary.BigEndian.AppendUint64(nil, seen))
+	for i, record := range records {
+		store.Set(recordKey(record.Serial), values[i])
+		store.Delete(runningKey(record.Serial))
+		noteChange(store, record.Serial)
+	}
+	at.Emit(countKey)
+	return nil
+}
