@@ -30,7 +30,7 @@ const (
 type Grant struct {
 	Name  string
 	Roles Roles
-	// Source is the source that RoleSource acts for, or "*" for all. It defaults to Name.
+	// Source is the source that RoleSource acts for, or the start of several followed by "*". It defaults to Name.
 	Source string
 	// Recovery, if not 0, makes a credential that can only restore Source, for so long by the issuing site's
 	// run time. It needs only one site. All the grants of a call must have the same.
@@ -95,6 +95,15 @@ func (c *Client) Invite(ctx context.Context, grants []Grant, validFor time.Durat
 // issue is harmless if it fails: the keys of whatever the cluster recorded are dropped.
 func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) (credentials []*pki.Credential, err error) {
 	if _, err := c.cluster.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	var patterns []string
+	for _, grant := range grants {
+		if grant.Source != "" && grant.Source != grant.Name {
+			patterns = append(patterns, grant.Source)
+		}
+	}
+	if err := c.checkNotGlobs(ctx, slices.Compact(patterns)...); err != nil {
 		return nil, err
 	}
 	for batch := range slices.Chunk(grants, api.MaxCredentialBatch) {

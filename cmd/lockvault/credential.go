@@ -57,7 +57,7 @@ type grantFlags struct {
 
 func (g *grantFlags) addTo(command *cobra.Command) {
 	command.Flags().StringSliceVar(&g.roles, "role", []string{"source"}, "a `ROLE`: source, restore, compliance, auditor or admin; may be repeated")
-	command.Flags().StringVar(&g.source, "source", "", "the source `NAME` to act for, or * for all (default: the credential's name)")
+	command.Flags().StringVar(&g.source, "source", "", "the source `NAME` to act for, or the start of several followed by *, or * for all (default: the credential's name)")
 	// Gains a credential while a site is down (not measured). Off, since it is short-lived and only restores. Turn it on when a machine must
 	// be restored during an outage. See journal/outage-day.md.
 	command.Flags().BoolVar(&g.recovery, "recovery", false, "only to restore one source, for a short time; this works while a site is down")
@@ -79,6 +79,9 @@ func (g *grantFlags) grant(name string) (client.Grant, error) {
 	}
 	if name == vault.AnySource {
 		return client.Grant{}, vault.Errorf(vault.Invalid, "%q stands for every source, and cannot be a name", name)
+	}
+	if strings.HasSuffix(name, "*") {
+		return client.Grant{}, vault.Errorf(vault.Invalid, "%q stands for several sources: give it with --source, and a plain name", name)
 	}
 	grant := client.Grant{Name: name, Roles: roles, Source: g.source}
 	if g.recovery {

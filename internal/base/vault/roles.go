@@ -30,7 +30,7 @@ type Identity struct {
 	Name   string // for receipts and the audit trail
 	Serial string // names the credential, for revocation
 	Roles  Roles
-	Source string // with RoleSource: the one source it acts for, or AnySource
+	Source string // with RoleSource: the source it acts for, or the start of several followed by *
 	// Expires is the cluster's date, in Unix seconds, at which the certificate ends; 0 is never.
 	Expires int64
 	// Made orders the credential among the revocations of its name. It is Unix milliseconds by the node that first issued it.
@@ -53,8 +53,17 @@ func (id *Identity) MayBeCritical() bool { return id.Has(RoleRestore) || id.Reco
 
 // Owns reports whether the caller may act as the source.
 func (id *Identity) Owns(source string) bool {
-	return id.Has(RoleSource) && (id.Source == source || id.Source == AnySource)
+	return id.Has(RoleSource) && SourceMatches(id.Source, source)
 }
+
+// SourceMatches reports whether a pattern stands for a source. A pattern is a name, or the start of several followed by *.
+func SourceMatches(pattern, source string) bool {
+	prefix, wild := strings.CutSuffix(pattern, "*")
+	return source == pattern || wild && strings.HasPrefix(source, prefix)
+}
+
+// OneSource reports whether a pattern is the name of a single source.
+func OneSource(pattern string) bool { return pattern != "" && !strings.HasSuffix(pattern, "*") }
 
 // userRoleNames are in the order of the roles' bits.
 var userRoleNames = []string{"source", "restore", "compliance", "auditor", "admin"}

@@ -25,8 +25,5 @@ func CheckPatterns(patterns []string) error {
 
 // Matches reports whether any of the patterns stands for a source.
 func Matches(patterns []string, source string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		prefix, wild := strings.CutSuffix(pattern, "*")
-		return source == pattern || wild && strings.HasPrefix(source, prefix)
-	})
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return vault.SourceMatches(pattern, source) })
 }

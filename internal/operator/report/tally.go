@@ -65,7 +65,7 @@ func (t *tally) source(name string) *history {
 // expect notes the sources that have credentials, so that one which has never backed up is missed too.
 func (t *tally) expect(credentials []client.Credential) {
 	for _, c := range credentials {
-		if c.Source != "" && c.Source != vault.AnySource && c.RecoverySite == "" {
+		if vault.OneSource(c.Source) && c.RecoverySite == "" {
 			h, revoked := t.source(c.Source), c.State == "revoked"
 			h.credited, h.revoked = h.credited || !revoked, h.revoked || revoked
 			h.saw(c.Created)
