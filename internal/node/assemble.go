@@ -249,7 +249,7 @@ func (n *node) openEnrolment() error {
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
-		SpreadMap: n.settings.Spread, Life: n.cell.Life,
+		SpreadMap: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)

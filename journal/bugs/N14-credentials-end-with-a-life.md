@@ -21,3 +21,8 @@ So does a restart of each site, even months apart: a token is not carried over i
 **Tests.** `TestR16_ATokenEnrolsOnceWhicheverSitesGoBack`, `TestR16_ARecoveryCredentialThatHasEndedStaysSo` and `TestR16_ARecoveryCredentialLastsAsLongAsItsSitesLife`.
 The first two take their images from running machines. Earlier tests and scripts restarted the site to copy its disks, which now ends the credential
 before it is revoked, so they would pass whatever became of the revocation. The tests of the copies went with the copies.
+
+**A further find (N14a).** A token's time was judged by one node's clock, which the manual only mentioned. One made with `--valid-for 2s` enrolled after 4 s at a node
+that was an hour slow, and one made at a node a year fast lasted a year. Its record now also has an end in each site's run time, which counts within the life that issued it.
+Logged run time lags by up to half a minute, so an invitation and an enrolment each have it brought up to date, for one more log entry a site.
+Test: `TestNoWrongClockMakesATokenLastLonger`.

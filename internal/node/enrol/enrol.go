@@ -58,6 +58,8 @@ type Config struct {
 	Trail requests.Trail
 	// Life names the present life of this node's cell, once the log has answered.
 	Life func() uint64
+	// Tick returns once this node has applied all the run time that has passed.
+	Tick func(context.Context) error
 }
 
 // Service answers the credential calls. Its Admit must screen every call to the node.
@@ -123,7 +125,11 @@ func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Comma
 }
 
 func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
-	if err := s.config.Log.Barrier(ctx); err != nil {
+	catchUp := s.config.Log.Barrier
+	if request.Tick {
+		catchUp = s.config.Tick
+	}
+	if err := catchUp(ctx); err != nil {
 		return nil, vault.NoEffect(err)
 	}
 	state, release := s.config.Log.Snapshot()
@@ -132,7 +138,7 @@ func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.
 	if err != nil {
 		return nil, err
 	}
-	found.Life = s.config.Life()
+	found.Life, found.RunTime = s.config.Life(), catalog.Now(state).RunTime
 	for _, record := range found.Credentials {
 		if s.outlived(record) {
 			record.Recovery.Used = record.Recovery.Life
@@ -186,7 +192,7 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 		if r.Expires != 0 {
 			r.Expired = r.Expires < state.GetDate()
 		} else if r.TokenExpires != 0 && len(r.PublicKey) == 0 && r.Recovery == nil {
-			r.Expired = r.TokenExpires < s.config.Clock.Now().Unix()
+			r.Expired = r.TokenExpires < s.config.Clock.Now().Unix() || ranOut(r, s.site(), found.Life, found.RunTime)
 			if !r.Expired && !issuedIn(r, s.site(), found.Life) && otherLife() != 0 {
 				r.Expired = !issuedIn(r, s.site().Other(), otherLife())
 			}

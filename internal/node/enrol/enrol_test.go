@@ -81,7 +81,7 @@ func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
 		escrow.Register(node, node, node.Log, slog.Default())
 		service, err := New(Config{
 			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer, Trail: uncopied{},
-			Life: func() uint64 { return 1 },
+			Life: func() uint64 { return 1 }, Tick: node.Log.Barrier,
 			Audit: func(_ context.Context, _ *vault.Identity, event *catalog.Event) error {
 				f.audited.Store(event)
 				return nil

@@ -39,25 +39,31 @@ func checkLives(record *api.Credential, sites []vault.Site, lives []uint64) erro
 		"the token for %q has ended, since every site that recorded it has restarted: ask for a new one", record.Name)
 }
 
-// livesAt returns the present lives of some sites' cells 0, by site. It fails, with nothing changed, unless all answer.
-func (s *Service) livesAt(ctx context.Context, sites ...vault.Site) ([]uint64, error) {
-	lives := make([]uint64, vault.Sites)
-	nothing := &api.ListCredentialsRequest{After: "z"} // past every serial, so that no record is read
+// ranOut reports whether a token has outlasted its time by the run time of a site's cell 0. A slow clock cannot put that off.
+func ranOut(record *api.Credential, at vault.Site, life uint64, runTime int64) bool {
+	return issuedIn(record, at, life) && int(at) < len(record.TokenRunEnds) && runTime > record.TokenRunEnds[at]
+}
+
+// probe returns the present lives and run times of some sites' cells 0, by site. The run times are exact only with tick.
+// It fails, with nothing changed, unless all answer.
+func (s *Service) probe(ctx context.Context, tick bool, sites ...vault.Site) (lives []uint64, runTimes []int64, _ error) {
+	lives, runTimes = make([]uint64, vault.Sites), make([]int64, vault.Sites)
+	nothing := &api.ListCredentialsRequest{After: "z", Tick: tick} // past every serial, so that no record is read
 	for _, at := range sites {
 		found, err := findRecords.Call(ctx, s.config.Peers.Cell(at, registryCell), nothing)
 		if err != nil {
-			return nil, vault.NoEffect(fmt.Errorf("record credentials at %s: %w", s.config.Peers.Map().Sites[at].Name, err))
+			return nil, nil, vault.NoEffect(fmt.Errorf("record credentials at %s: %w", s.config.Peers.Map().Sites[at].Name, err))
 		}
-		lives[at] = found.Life
+		lives[at], runTimes[at] = found.Life, found.RunTime
 	}
-	return lives, nil
+	return lives, runTimes, nil
 }
 
 // otherLifeIfKnown returns 0 if the other site does not answer soon.
 func (s *Service) otherLifeIfKnown(ctx context.Context) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
-	lives, err := s.livesAt(ctx, s.site().Other())
+	lives, _, err := s.probe(ctx, false, s.site().Other())
 	if err != nil {
 		return 0
 	}

@@ -46,7 +46,9 @@ type Credential struct {
 	// Only in a listing: that date has passed, or its token's has without an enrolment.
 	Expired bool `protobuf:"varint,151,opt,name=expired,proto3" json:"expired,omitempty"`
 	// By site, the life of cell 0 in which a token or a recovery credential was issued; 0 for a site that took no part.
-	Lives         []uint64 `protobuf:"fixed64,270,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	Lives []uint64 `protobuf:"fixed64,270,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	// By site, the run time of cell 0 at which an ordinary token ends, whatever the clocks say.
+	TokenRunEnds  []int64 `protobuf:"varint,271,rep,packed,name=token_run_ends,json=tokenRunEnds,proto3" json:"token_run_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *Credential) GetLives() []uint64 {
 	return nil
 }
 
+func (x *Credential) GetTokenRunEnds() []int64 {
+	if x != nil {
+		return x.TokenRunEnds
+	}
+	return nil
+}
+
 // Recovery is the life of a credential that one site has issued alone.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +249,9 @@ type CredentialList struct {
 	// The serial to continue after, if there are more.
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The present life of the cell that answers.
-	Life          uint64 `protobuf:"fixed64,270,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"fixed64,270,opt,name=life,proto3" json:"life,omitempty"`
+	// Its logged run time. That lags by up to half a minute, unless the request has tick.
+	RunTime       int64 `protobuf:"varint,271,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +303,13 @@ func (x *CredentialList) GetNext() string {
 func (x *CredentialList) GetLife() uint64 {
 	if x != nil {
 		return x.Life
+	}
+	return 0
+}
+
+func (x *CredentialList) GetRunTime() int64 {
+	if x != nil {
+		return x.RunTime
 	}
 	return 0
 }
@@ -521,7 +539,9 @@ type ListCredentialsRequest struct {
 	Match string `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
 	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Do not take match for a name, which costs a look at every record.
-	OnlySerial    bool `protobuf:"varint,9,opt,name=only_serial,json=onlySerial,proto3" json:"only_serial,omitempty"`
+	OnlySerial bool `protobuf:"varint,9,opt,name=only_serial,json=onlySerial,proto3" json:"only_serial,omitempty"`
+	// Brings the run time up to date first.
+	Tick          bool `protobuf:"varint,270,opt,name=tick,proto3" json:"tick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +593,13 @@ func (x *ListCredentialsRequest) GetAfter() string {
 func (x *ListCredentialsRequest) GetOnlySerial() bool {
 	if x != nil {
 		return x.OnlySerial
+	}
+	return false
+}
+
+func (x *ListCredentialsRequest) GetTick() bool {
+	if x != nil {
+		return x.Tick
 	}
 	return false
 }
@@ -643,7 +670,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xf4\x02\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\x9b\x03\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -660,15 +687,17 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.RecoveryR\brecovery\x12\x19\n" +
 	"\aexpires\x18\x96\x01 \x01(\x03R\aexpires\x12\x19\n" +
 	"\aexpired\x18\x97\x01 \x01(\bR\aexpired\x12\x15\n" +
-	"\x05lives\x18\x8e\x02 \x03(\x06R\x05lives\"F\n" +
+	"\x05lives\x18\x8e\x02 \x03(\x06R\x05lives\x12%\n" +
+	"\x0etoken_run_ends\x18\x8f\x02 \x03(\x03R\ftokenRunEnds\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +
-	"\x04used\x18\x03 \x01(\x03R\x04used\"v\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\"\x92\x01\n" +
 	"\x0eCredentialList\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x13\n" +
-	"\x04life\x18\x8e\x02 \x01(\x06R\x04life\"\xcb\x01\n" +
+	"\x04life\x18\x8e\x02 \x01(\x06R\x04life\x12\x1a\n" +
+	"\brun_time\x18\x8f\x02 \x01(\x03R\arunTime\"\xcb\x01\n" +
 	"\fIssueRequest\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12#\n" +
 	"\rtoken_seconds\x18\x02 \x01(\x03R\ftokenSeconds\x12)\n" +
@@ -683,12 +712,13 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\fCertifyReply\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12!\n" +
 	"\fdedup_secret\x18\x02 \x01(\fR\vdedupSecret\x12%\n" +
-	"\x03map\x18\x03 \x01(\v2\x13.lockvault.site.MapR\x03map\"e\n" +
+	"\x03map\x18\x03 \x01(\v2\x13.lockvault.site.MapR\x03map\"z\n" +
 	"\x16ListCredentialsRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1f\n" +
 	"\vonly_serial\x18\t \x01(\bR\n" +
-	"onlySerial\"w\n" +
+	"onlySerial\x12\x13\n" +
+	"\x04tick\x18\x8e\x02 \x01(\bR\x04tick\"w\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\bR\brecovery\x12.\n" +

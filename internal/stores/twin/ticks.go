@@ -85,6 +85,9 @@ func (l *leader) startCountdowns(ctx context.Context) (time.Duration, error) {
 	return restFor, nil
 }
 
+// Tick is tick for other services.
+func (s *Service) Tick(ctx context.Context) error { return s.tick(ctx) }
+
 // tick brings this node's view of the run time up to date.
 func (s *Service) tick(ctx context.Context) error {
 	applied, err := askLeader(ctx, s, tickCall, &api.Empty{})

@@ -56,3 +56,26 @@ func TestR16_ATokenEnrolsOnceWhicheverSitesGoBack(t *testing.T) {
 		})
 	}
 }
+
+func TestNoWrongClockMakesATokenLastLonger(t *testing.T) {
+	const life = 10 * time.Second
+	for name, skews := range map[string][2]time.Duration{"slow at enrolment": {0, -time.Hour}, "fast at issue": {8760 * time.Hour, 0}} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				s.Skew(s.Machines, skews[0])
+				grants := []client.Grant{{Name: "early", Roles: client.RoleSource}, {Name: "late", Roles: client.RoleSource}}
+				tokens, err := s.Client("").Invite(t.Context(), grants, life)
+				require.NoError(t, err)
+				s.Skew(s.Machines, skews[1])
+				enrol := func(token string) error {
+					_, err := client.Enrol(t.Context(), token, filepath.Join(t.TempDir(), "config"), client.Options{Network: &s.Network})
+					return err
+				}
+				time.Sleep(life - 2*time.Second)
+				require.NoError(t, enrol(tokens[0]))
+				time.Sleep(3 * time.Second)
+				require.ErrorContains(t, enrol(tokens[1]), "has expired")
+			})
+		})
+	}
+}
