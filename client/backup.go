@@ -57,9 +57,9 @@ func Paths(paths ...string) Input { return Input{paths: paths} }
 
 // Stream is one file with the given name. An error from r fails the backup.
 //
-// A backup that fails waits up to 5 seconds for a Read that is under way, unless r is a pipe or a connection,
-// so r can be rewound for another try. If a Read takes longer and then brings bytes, the next stream of that source fails too,
-// and so does the next try with r or under that name. Any other backup of the same data must open it anew.
+// Backup never returns while it is reading r, so r can be rewound for another try. A backup that fails or is cancelled
+// interrupts a Read that is under way if it can: it closes an *io.PipeReader, and it sets and then clears the read
+// deadline of a connection or a file. Any other Read is waited for, as io.Copy would.
 func Stream(name string, r io.Reader) Input { return Input{name: name, stream: r} }
 
 // Command is one file with the given name, which holds a command's standard

@@ -115,6 +115,7 @@ func (u *User) Command(args ...string) *exec.Cmd {
 	u.T.Cleanup(cancel)
 	command := exec.CommandContext(ctx, Binary(u.T), args...)
 	command.Env = append(os.Environ(), "LOCKVAULT_CONFIG="+u.Config, "XDG_CACHE_HOME="+u.Cache, "XDG_STATE_HOME="+u.Cache)
+	command.Env = append(command.Env, "LOCKVAULT_TRUST_PIPE=1") // the test is the writer
 	command.WaitDelay = time.Second
 	return command
 }

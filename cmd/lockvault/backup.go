@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -27,7 +26,7 @@ type backupFlags struct {
 	client.BackupOptions
 	stdinName            string
 	labels, excludeFiles []string
-	dryRun               bool
+	dryRun, trustPipe    bool
 }
 
 func (a *app) backupCommand() *cobra.Command {
@@ -37,7 +36,8 @@ func (a *app) backupCommand() *cobra.Command {
 		Short: "Back up folders, standard input or a command's output",
 		Long: `Makes a backup, and exits 0 only once it is durable at both sites. If some files
 could not be read whole, it names them, commits the rest and exits 7. A command's
-output is committed only if the command exits 0.`,
+output is committed only if the command exits 0. A pipe cannot tell how its writer
+ended, so one on standard input is refused without --trust-pipe.`,
 		Example: `  lockvault backup ~/Documents --source laptop-ana --keep 90d
   lockvault backup /etc /srv --source web1 --one-file-system --exclude '*.tmp' --lock 30d
   lockvault backup --stdin-name records.sql --source records-db -- pg_dump records`,
@@ -61,6 +61,10 @@ output is committed only if the command exits 0.`,
 	flags.Var(&f.Keep, "keep", "let the backup expire after this long (default: as the source's policy says, or never)")
 	flags.Var(&f.Lock, "lock", "let nobody erase the backup for this long")
 	flags.StringVar(&f.stdinName, "stdin-name", "", "back up standard input, or the command's output, as this `FILE`")
+	// Gains a backup of a writer that cannot be run after "--". Off, since a writer that dies leaves a cut-off backup and
+	// exit 0. Turn it on when the caller checks the writer itself. See journal/bugs/N2-failed-pipe-is-committed.md.
+	flags.BoolVar(&f.trustPipe, "trust-pipe", trustsPipes(),
+		"accept a pipe or socket as standard input, though its writer may fail unseen (or set "+trustPipeVariable+"=1)")
 	flags.StringArrayVar(&f.labels, "label", nil, "note `NAME=VALUE` with the backup; may be repeated")
 	flags.StringArrayVar(&f.Exclude, "exclude", nil, "leave out what matches `PATTERN`; may be repeated")
 	flags.StringArrayVar(&f.excludeFiles, "exclude-file", nil, "read such patterns from `FILE`, one a line; may be repeated")
@@ -117,17 +121,11 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 
 // backupInput also prepares the process to outlive its terminal.
 func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
-	switch a.outliveOutput(); {
-	case f.stdinName == "":
+	a.outliveOutput()
+	if f.stdinName == "" {
 		return client.Paths(args...), nil
-	case len(args) > 0:
-		command := exec.Command(args[0], args[1:]...) //nolint:noctx // the backup stops it
-		command.Stdin, command.Stderr = a.stdin, a.stderr
-		return client.Command(f.stdinName, command).Checked(a.watchHangUps(true)), nil
-	case human.IsTerminal(a.stdin):
-		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: pipe the data in, or give a command after --")
 	}
-	return client.Stream(f.stdinName, a.stdin).Checked(a.watchHangUps(false)), nil
+	return a.streamInput(f, args)
 }
 
 type noteJSON struct {

@@ -1,4 +1,4 @@
 package main
 
-// Windows has no hang-up.
-func (a *app) watchHangUps(bool) func() error { return nil }
+// watchHangUps returns no check, since Windows has no hang-up.
+func watchHangUps() func() error { return nil }

@@ -26,6 +26,7 @@ func main() {
 // run carries out one command line and returns its exit code.
 func (a *app) run(ctx context.Context, args []string) int {
 	defer a.flushLog()
+	a.args = args
 	root := a.rootCommand()
 	root.SetArgs(args)
 	command, err := root.ExecuteContextC(ctx)

@@ -16,6 +16,7 @@ type app struct {
 	site       string
 	json       bool
 
+	args           []string // as typed, without the program's name
 	stdin          io.Reader
 	stdout, stderr io.Writer
 

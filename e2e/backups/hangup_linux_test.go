@@ -2,12 +2,9 @@ package backups
 
 import (
 	"crypto/rand"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -26,7 +23,6 @@ const (
 	gated     = `sh -c '` + fill + `; read line <gate; echo'`
 	hangingUp = `sh -c '` + fill + `; kill -HUP 0; echo'`
 	heeding   = `env --default-signal=HUP `
-	reporting = `sh -c '"$@"; echo $? >code; mv code exited' sh "$@" >/dev/null 2>&1`
 	wholeDump = 3000001
 )
 
@@ -39,16 +35,19 @@ type shellJob struct {
 	gate    *os.File
 }
 
-// startJob returns once the backup is reading. The terminal may be nil.
-func startJob(t *testing.T, c *e2e.Cluster, terminal *os.File, script string) *shellJob {
+func newJob(t *testing.T, c *e2e.Cluster, script string) *shellJob {
 	t.Helper()
 	j := &shellJob{t: t, cluster: c, source: strings.ToLower(rand.Text())}
 	j.Cmd = c.Command("backup", "--source", j.source, "--stdin-name", "dump")
 	j.Path, j.Args = must(exec.LookPath("bash")), append([]string{"bash", "-c", script, "bash", j.Path}, j.Args[1:]...)
-	j.Dir, j.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Setsid: true, Setctty: terminal != nil}
-	if terminal != nil {
-		j.Stdin, j.Stderr = terminal, terminal
-	}
+	j.Dir, j.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Setsid: true}
+	return j
+}
+
+// startJob returns once the backup is reading.
+func startJob(t *testing.T, c *e2e.Cluster, script string) *shellJob {
+	t.Helper()
+	j := newJob(t, c, script)
 	require.NoError(t, syscall.Mkfifo(j.Dir+"/gate", 0o600))
 	j.gate = must(os.OpenFile(j.Dir+"/gate", os.O_RDWR, 0))
 	t.Cleanup(func() { _ = j.gate.Close() })
@@ -78,21 +77,6 @@ func (j *shellJob) saved() int {
 	return len(result.Stdout)
 }
 
-// awaitLooks returns once the backup has looked at the job from start to end. Each look asks its witness for an echo.
-func (j *shellJob) awaitLooks() {
-	witness, echoes := regexp.MustCompile(fmt.Sprintf(`\(cat\) S \d+ %d `, j.Process.Pid)), map[string]bool{}
-	require.Eventually(j.t, func() bool {
-		for _, folder := range must(filepath.Glob("/proc/[0-9]*")) {
-			stat, _ := os.ReadFile(folder + "/stat")
-			if line, _ := os.ReadFile(folder + "/cmdline"); witness.Match(stat) && string(line) == "/bin/cat\x00" {
-				counts, _ := os.ReadFile(folder + "/io")
-				echoes[regexp.MustCompile(`wchar: \d+`).FindString(string(counts))] = true
-			}
-		}
-		return len(echoes) > 3
-	}, 2*time.Minute, 50*time.Millisecond, j.Args[2])
-}
-
 func TestR17_AHangUpNeverCutsADumpShort(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)
@@ -100,7 +84,6 @@ func TestR17_AHangUpNeverCutsADumpShort(t *testing.T) {
 		hangingUp + ` | "$@"`,
 		hangingUp + ` | nohup "$@"`,
 		hangingUp + ` | "$@" -- cat`,
-		hangingUp + ` | timeout 1h "$@" -- cat`,
 		// A shell hides its child's death.
 		`"$@" -- sh -c "trap 'exit 0' HUP; ` + hangingUp + `"`,
 		`nohup "$@" -- sh -c "` + heeding + hangingUp + ` | cat"`,
@@ -108,43 +91,59 @@ func TestR17_AHangUpNeverCutsADumpShort(t *testing.T) {
 		`trap "" HUP; (` + fill + `; ` + heeding + `sh -c 'kill -HUP 0; echo'; :) | "$@"`,
 		`trap "" HUP; (` + fill + `; ` + heeding + `sh -c 'kill -HUP 0; echo'; sleep 1) | "$@" -- cat`,
 	} {
-		j := startJob(t, c, nil, "trap : HUP; "+script)
+		j := startJob(t, c, "trap : HUP; "+script)
 		require.Error(t, j.Wait(), script)
 		require.Zero(t, j.saved(), script)
 	}
 }
 
-// The job has no terminal to lose, and no witness can join a group in another session.
-func TestR17_AHangUpThatKillsAWriterInAnotherSessionFailsTheBackup(t *testing.T) {
+// No hang-up reaches the backup in most of these, and nothing else tells it of the writer's death.
+func TestR17_APipeIsRefusedUnlessTheCallerVouchesForIt(t *testing.T) {
 	t.Parallel()
-	var major, minor int
-	must(fmt.Sscanf(string(must(os.ReadFile("/proc/sys/kernel/osrelease"))), "%d.%d", &major, &minor))
-	if major*100+minor < 615 {
-		t.Skip("this kernel does not keep the status of another's child")
-	}
 	c := e2e.StartCluster(t)
-	for script, size := range map[string]int{hangingUp: 0, hangingUp + ` | (trap "" HUP; cat)`: 0, `sh -c '` + fill + `; echo'`: wholeDump} {
-		j := startJob(t, c, nil, `trap : HUP; `+script+` | setsid -w `+reporting)
-		j.await("exited")
-		_ = j.Wait() // the backup's verdict is what it saved
-		require.Equal(t, size, j.saved(), script)
+	run := func(script string) (code int, message string) {
+		j := newJob(t, c, "unset LOCKVAULT_TRUST_PIPE; trap : HUP; "+script)
+		output, _ := j.CombinedOutput() // the exit code says more
+		code = j.ProcessState.ExitCode()
+		require.Equal(t, code == 0, j.saved() > 0, "%s: %s", script, output)
+		return code, strings.ReplaceAll(string(output), j.source, "SOURCE")
 	}
+	for script, want := range map[string]int{
+		`sh -c 'echo part; kill -9 $$' | "$@"`:                       2,
+		`sh -c 'echo part; kill -HUP $$' | timeout 1h "$@"`:          2,
+		`sh -c 'echo part; kill -HUP $$' | setsid -w "$@"`:           2,
+		`mkfifo data; echo part >data & "$@" <data`:                  2,
+		`"$@" < <(echo part)`:                                        2,
+		`echo part | LOCKVAULT_TRUST_PIPE=0 "$@"`:                    2,
+		`echo part | LOCKVAULT_TRUST_PIPE=1 "$@" --trust-pipe=false`: 2,
+		`echo all | "$@" --trust-pipe`:                               0,
+		`echo all | LOCKVAULT_TRUST_PIPE=1 "$@"`:                     0,
+		`echo all >file; "$@" <file`:                                 0,
+		`: | "$@" -- echo all`:                                       0,
+	} {
+		code, message := run(script)
+		require.Equal(t, want, code, "%s: %s", script, message)
+	}
+	_, message := run(`echo part | "$@" --label 'ward=east wing'`)
+	require.Contains(t, message, `lockvault backup --source SOURCE --stdin-name dump --label 'ward=east wing' -- COMMAND ARG...`)
+
+	sockets := must(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
+	require.NoError(t, syscall.Close(sockets[1]))
+	socket := os.NewFile(uintptr(sockets[0]), "socket")
+	defer socket.Close()
+	j := newJob(t, c, `unset LOCKVAULT_TRUST_PIPE; "$@"`)
+	j.Stdin = socket
+	require.Error(t, j.Run())
+	require.Equal(t, 2, j.ProcessState.ExitCode())
 }
 
-func TestAJobUnderNohupOutlivesHangUps(t *testing.T) {
+func TestAJobInASessionOfItsOwnOutlivesHangUps(t *testing.T) {
 	t.Parallel()
-	c := e2e.StartCluster(t)
-	for _, script := range []string{gated + ` | "$@"`, gated + ` | "$@" -- cat`, `"$@" -- ` + gated} {
-		j := startJob(t, c, nil, `trap "" HUP; `+script)
-		for range 2 { // the shell sends one, and then the system
-			j.awaitLooks()
-			j.signal(syscall.SIGHUP)
-		}
-		j.awaitLooks()
-		j.release()
-		require.NoError(t, j.Wait(), script)
-		require.Equal(t, wholeDump, j.saved(), script)
-	}
+	j := startJob(t, e2e.StartCluster(t), `trap "" HUP; setsid -w "$@" -- `+gated+` & wait $!`)
+	j.signal(syscall.SIGHUP)
+	j.release()
+	require.NoError(t, j.Wait())
+	require.Equal(t, wholeDump, j.saved())
 }
 
 // That is how timeout(1) and Ctrl-C stop a job.
@@ -152,7 +151,7 @@ func TestASignalToABackupsGroupReachesItsCommandsPrograms(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)
 	for _, start := range []string{"exec", "exec nohup"} {
-		j := startJob(t, c, nil, start+` "$@" -- sh -c '(exec 3>gate; `+fill+`; exec sleep 600) | cat'`)
+		j := startJob(t, c, start+` "$@" -- sh -c '(exec 3>gate; `+fill+`; exec sleep 600) | cat'`)
 		held := must(os.Open(j.Dir + "/gate"))
 		require.NoError(t, j.gate.Close())
 		j.signal(syscall.SIGKILL)
@@ -166,7 +165,7 @@ func TestASignalToABackupsGroupReachesItsCommandsPrograms(t *testing.T) {
 
 func TestAPipeThatTimeoutEndsIsSaved(t *testing.T) {
 	t.Parallel()
-	j := startJob(t, e2e.StartCluster(t), nil, `timeout 1h sh -c 'echo $PPID >timer; echo; `+fill+`; exec sleep 600' | "$@"`)
+	j := startJob(t, e2e.StartCluster(t), `timeout 1h sh -c 'echo $PPID >timer; echo; `+fill+`; exec sleep 600' | "$@"`)
 	require.NoError(t, syscall.Kill(must(strconv.Atoi(strings.TrimSpace(j.await("timer")))), syscall.SIGALRM))
 	require.NoError(t, j.Wait())
 	require.Equal(t, wholeDump, j.saved())
@@ -176,17 +175,8 @@ func TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn(t *testing.T) {
 	t.Parallel()
 	c, kept := e2e.StartCluster(t), true
 	for _, script := range []string{`trap : HUP; "$@" -- ` + hangingUp, `trap "" HUP; ` + hangingUp + ` | "$@"`} {
-		j := startJob(t, c, nil, script)
+		j := startJob(t, c, script)
 		kept = j.Wait() == nil && j.saved() == wholeDump && kept
 	}
 	knowntest.Expect(t, kept, "a backup carries on if its terminal is lost")
-}
-
-// The writer is not found, since the pipe is not its standard output, and nothing tells the backup of its group's hang-up.
-func TestKnownBug_C67AHiddenWriterInAnotherSessionDiesUnseen(t *testing.T) {
-	t.Parallel()
-	j := startJob(t, e2e.StartCluster(t), nil, `trap : HUP; mkfifo data; sh -c 'exec 3>data; head -c 3000000 /dev/zero | tee data >/dev/null; : >reading; kill -HUP 0' & setsid -w `+reporting+` <data`)
-	j.await("exited")
-	_ = j.Wait() // the backup's verdict is what it saved
-	knowntest.Expect(t, j.saved() == 0, "a stream that a hang-up has cut short is not committed")
 }

@@ -45,7 +45,7 @@ func TestABackupFinishesWhateverHappensToItsOutput(t *testing.T) {
 	}
 
 	hungUp := c.Run("backup", "--source", "hangup", "--stdin-name", "dump", "--", "/bin/sh", "-c", fmt.Sprintf("kill -%d $PPID; echo data", syscall.SIGHUP))
-	require.Zero(t, hungUp.Code, hungUp.Stderr)
+	require.Equal(t, 1, hungUp.Code, "a hang-up fails a stream, and does not kill the backup: %s", hungUp.Stderr)
 
 	dated := c.OK("backup", folder+"/file", "--source", "dated", "--keep", "6mo", "--lock", "10min")
 	require.True(t, strings.Contains(dated, "kept until") && strings.Contains(dated, "locked until"), dated)

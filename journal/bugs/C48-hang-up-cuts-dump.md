@@ -1,6 +1,8 @@
 # C48: A lost terminal committed a cut-off dump
 
-Partly fixed. The cut-off dump is not committed and `nohup` reaches a command after `--`, but without `nohup` a hang-up still fails that command.
+Since [N2](N2-failed-pipe-is-committed.md), any hang-up that reaches the backup fails a stream, under `nohup` too. That is the safe answer, and it stays.
+
+**As of 0.5.0:** Partly fixed. The cut-off dump is not committed and `nohup` reaches a command after `--`, but without `nohup` a hang-up still fails that command.
 
 **How it showed.** Found by a tester of the clients. In `dump | lockvault backup --stdin-name`, SIGHUP killed the dump, and its first part became `latest` with exit 0. A command after `--` was killed, even under `nohup`.
 

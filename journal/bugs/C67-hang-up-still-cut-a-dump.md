@@ -1,6 +1,8 @@
 # C67: A lost terminal still committed a cut-off stream
 
-Partly fixed. The three cases that were found commit nothing, but a pipe's writer that the backup cannot find can still die unseen.
+Closed by [N2](N2-failed-pipe-is-committed.md): a pipe is refused, and the search for its writers is gone.
+
+**As of 0.5.0:** Partly fixed. The three cases that were found commit nothing, but a pipe's writer that the backup cannot find can still die unseen.
 
 **How it showed.** Found by a tester who attacked C48's fix. `dump | timeout 1h lockvault backup`, a writer under `nohup` that started late and did not ignore SIGHUP, and `-- sh -c 'node dump.js | cat'` each committed a part. The last was new with that fix.
 

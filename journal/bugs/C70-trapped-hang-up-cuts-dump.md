@@ -1,6 +1,8 @@
 # C70: A lost terminal committed a cut-off stream from a command after `--`
 
-Fixed. A hang-up that reaches a stream's writers fails the backup, whatever their exit status.
+Fixed. [N2](N2-failed-pipe-is-committed.md) replaced the witnesses described here by one rule: a hang-up that reaches the backup fails a stream.
+
+**As of 0.5.0:** Fixed. A hang-up that reaches a stream's writers fails the backup, whatever their exit status.
 
 **How it showed.** Found by a tester who attacked C67's fix. A script with `trap 'rm -f lock; exit' HUP` lost its dump and exited 0, and half of the rows were committed. So were those that a pipe fed to `-- cat` under `nohup`.
 

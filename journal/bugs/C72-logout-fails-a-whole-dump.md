@@ -1,6 +1,8 @@
 # C72: A plain logout failed a whole dump
 
-Fixed. A logout that sends the writers no signal fails no backup that can see them.
+Fixed. Since [N2](N2-failed-pipe-is-committed.md) the backup does not look at terminals at all.
+
+**As of 0.5.0:** Fixed. A logout that sends the writers no signal fails no backup that can see them.
 
 **How it showed.** Found by a tester who attacked C67's fix. `dump | timeout 1h lockvault backup` ran in the background, and the user typed `exit`. The dump ran to its end, and the backup exited 1. No release had this bug.
 

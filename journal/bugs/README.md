@@ -8,6 +8,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | --- | --- | --- |
 | N5 | [A backup took another program's write error](N5-backup-took-a-write-error.md) | Fixed |
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
+| N2 | [A piped dump that died was committed](N2-failed-pipe-is-committed.md) | Fixed |
 
 ## Old, empty and mistaken disks
 
@@ -285,7 +286,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C55 | [A file that moved on an overlay or between bind mounts was missed](C55-move-copies-on-one-device.md) | Partly fixed |
 | C56 | [A new plan restored the backup that another plan had chosen days before](C56-recovery-takes-another-plans-choice.md) | Fixed |
 | C57 | [A killed `restore --tar` left an archive that tar took for whole](C57-killed-tar-reads-as-whole.md) | Fixed |
-| C58 | [The Go package went on reading a stream after `Backup` had returned](C58-read-outlives-backup.md) | Partly fixed |
+| C58 | [The Go package went on reading a stream after `Backup` had returned](C58-read-outlives-backup.md) | Fixed |
 | C59 | [`find '{/a,/b}'` matched nothing](C59-find-choice-with-a-slash.md) | Fixed |
 | C60 | [An absolute path could name another file](C60-absolute-path-taken-as-relative.md) | Fixed |
 | C61 | [`--delete` into a folder that the backup had left out wiped it](C61-delete-into-a-left-out-folder.md) | Fixed |
@@ -294,7 +295,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C64 | [A file on tmpfs that was written through a memory map while it was read was not marked as torn](C64-mapped-write-in-memory-not-torn.md) | Fixed |
 | C65 | [A resume after a kill in the final renames parted hard links](C65-resume-parted-hard-links.md) | Fixed |
 | C66 | [A cut-off `restore --tar > FILE` passed for whole](C66-cut-tar-file-reads-as-whole.md) | Fixed |
-| C67 | [A lost terminal still committed a cut-off stream](C67-hang-up-still-cut-a-dump.md) | Partly fixed |
+| C67 | [A lost terminal still committed a cut-off stream](C67-hang-up-still-cut-a-dump.md) | Closed by N2 |
 | C68 | [A read-only overlay over a twin volume was saved with the other's bytes](C68-read-only-overlay-over-a-twin.md) | Fixed |
 | C69 | [A folder that returned after a stop had lost its metadata](C69-rehoused-folders-lost-metadata.md) | Fixed |
 | C70 | [A lost terminal committed a cut-off stream from a command after `--`](C70-trapped-hang-up-cuts-dump.md) | Fixed |

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -21,6 +22,8 @@ type Command struct {
 	output  *os.File
 	exited  chan struct{}
 	err     error // set when exited is closed
+	stopped chan struct{}
+	stop    sync.Once
 }
 
 // StartCommand starts a command whose Stdout is not set. Close the result.
@@ -39,7 +42,7 @@ func StartCommand(command *exec.Cmd) (*Command, error) {
 		_ = output.Close()
 		return nil, err
 	}
-	c := &Command{command: command, output: output, exited: make(chan struct{})}
+	c := &Command{command: command, output: output, exited: make(chan struct{}), stopped: make(chan struct{})}
 	go func() {
 		defer close(c.exited)
 		if err := command.Wait(); !errors.Is(err, exec.ErrWaitDelay) {
@@ -51,16 +54,25 @@ func StartCommand(command *exec.Cmd) (*Command, error) {
 
 func (c *Command) Read(into []byte) (int, error) {
 	n, err := c.output.Read(into)
-	if errors.Is(err, io.EOF) {
-		if <-c.exited; c.err != nil {
-			err = fmt.Errorf("the command %s failed: %w", c.command.Args[0], c.err)
-		}
+	if !errors.Is(err, io.EOF) {
+		return n, err
+	}
+	select {
+	case <-c.stopped: // a command may outlive that, if it is another user's
+		return n, os.ErrClosed
+	case <-c.exited:
+	}
+	if c.err != nil {
+		return n, fmt.Errorf("the command %s failed: %w", c.command.Args[0], c.err)
 	}
 	return n, err
 }
 
-// Close stops the command if it is still running.
-func (c *Command) Close() {
+// Close ends a Read that is under way, and stops the command if it is still running.
+func (c *Command) Close() { c.stop.Do(c.terminate) }
+
+func (c *Command) terminate() {
+	close(c.stopped)
 	_ = c.output.Close()
 	if c.command.Process.Signal(syscall.SIGTERM) == nil {
 		select {

@@ -33,8 +33,8 @@ func interrupt(c *nodetest.Cluster, source string, seed uint64, politely bool) {
 		l.hangUp()
 	}
 	cancel()
+	require.NoError(c.T, input.CloseWithError(ctx.Err())) // the backup waits for its Read
 	require.Error(c.T, <-l.ended)
-	require.NoError(c.T, input.Close())
 }
 
 func storedBytes(c *nodetest.Cluster) (bytes [2]uint64, cycle uint64) {

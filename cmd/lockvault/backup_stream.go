@@ -1,0 +1,77 @@
+package main
+
+import (
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"strconv"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/protocol/human"
+)
+
+const (
+	trustPipeVariable = "LOCKVAULT_TRUST_PIPE"
+	// relayBytes is the most that is read from a pipe at once.
+	relayBytes = 1 << 20
+)
+
+// trustsPipes is the default of --trust-pipe.
+func trustsPipes() bool {
+	trusts, _ := strconv.ParseBool(os.Getenv(trustPipeVariable)) // any other text vouches for nothing
+	return trusts
+}
+
+// streamInput returns the command's output if there is a command, and otherwise standard input.
+func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error) {
+	if len(command) > 0 {
+		writer := exec.Command(command[0], command[1:]...) //nolint:noctx // the backup stops it
+		writer.Stdin, writer.Stderr = a.stdin, a.stderr
+		return client.Command(f.stdinName, writer).Checked(watchHangUps()), nil
+	}
+	pipe := a.inputPipe()
+	switch {
+	case human.IsTerminal(a.stdin):
+		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: give a command after --, or a file after <")
+	case pipe == nil:
+		return client.Stream(f.stdinName, a.stdin), nil
+	case !f.trustPipe:
+		return client.Input{}, vault.Errorf(vault.Invalid,
+			"no backup was made: standard input is a pipe or a socket, which cannot tell whether its writer failed. "+
+				"Have the backup run the writer: lockvault %s -- COMMAND ARG... "+
+				"If you check the writer yourself, add --trust-pipe or set %s=1",
+			shellescape.QuoteCommand(a.args), trustPipeVariable)
+	}
+	return client.Stream(f.stdinName, relay(pipe)).Checked(watchHangUps()), nil
+}
+
+// inputPipe returns standard input if that is a pipe or a socket, and otherwise nil.
+func (a *app) inputPipe() *os.File {
+	file, ok := a.stdin.(*os.File)
+	if !ok {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+		return nil
+	}
+	return file
+}
+
+// relay returns the pipe's bytes as a stream whose Read a failed backup can interrupt.
+// An inherited pipe takes no deadline, so a silent writer would keep the command from exiting.
+func relay(pipe *os.File) *io.PipeReader {
+	source.WidenPipe(pipe)
+	stream, feed := io.Pipe()
+	go func() {
+		// The wrapper hides the file's WriteTo, which would copy through a small buffer of its own.
+		_, err := io.CopyBuffer(feed, struct{ io.Reader }{pipe}, make([]byte, relayBytes))
+		feed.CloseWithError(err)
+	}()
+	return stream
+}
