@@ -59,7 +59,8 @@ const (
 // is fetched and verified, and the backup is known not to have been erased.
 //
 // If ctx ends or the cluster is lost, what was fetched stays in a hidden folder in
-// dest, and the same call resumes from it. If the backup is gone, that folder is removed
+// dest, what was already in place stays there, and the same call resumes.
+// If the backup is gone, that folder is removed
 // and the error is NotFound. If some paths cannot be restored, the rest are, and the
 // error says so; it is Damaged if their data is lost, and Unavailable if a site that is
 // out of reach may have all of it.

@@ -1,6 +1,6 @@
 # C41: A stopped restore lost what programs had written
 
-Partly fixed. What was changed or is open for writing stays and is named, and a later write into a folder that was taken back fails; one to an open file is still lost if no call shows its writer, as on another machine.
+Fixed in 0.6.0: a stopped restore no longer takes back what is in place. See [A stopped restore only rolls forward](../restore-rolls-forward.md). The rest of this page describes the partial fix of 0.5.0, whose code is gone.
 
 **Who found it.** A developer who attacked fixes that others had written.
 

@@ -1,6 +1,6 @@
 # C69: A folder that returned after a stop had lost its metadata
 
-Fixed. Each new folder gets the owner, mode, time and attributes of the one that it replaces.
+Fixed. Since 0.6.0 no folder is taken back at a stop, so this code and its test are gone: see [A stopped restore only rolls forward](../restore-rolls-forward.md).
 
 **How it showed.** Found by a tester of the client. A program wrote into a placed folder just as a stopped restore took it back. The folder returned to `DEST` with the write, and the resume exited 0. It and all folders under it were root's, with mode 0700 and no attributes.
 

@@ -1,6 +1,6 @@
 # C73: A resume left a read-only folder writable
 
-Partly fixed. A restore notes each folder before it unlocks it, and the next try locks it again, but there is not always a place for the note.
+Fixed in 0.6.0: no folder is unlocked without its slip, and a read-only `DEST` is refused unless the restore sets its mode. See [A stopped restore only rolls forward](../restore-rolls-forward.md). The rest of this page describes 0.5.0.
 
 **How it showed.** Found by a tester of the client. An ordinary user's restore of folders with mode 0555 was killed during its renames. The same command exited 0, and in 3 of 20 runs one folder was 0755.
 

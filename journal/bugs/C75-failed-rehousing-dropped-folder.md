@@ -1,6 +1,6 @@
 # C75: A stopped restore dropped a folder that it could not rehouse
 
-Fixed. The folder returns to `DEST`, whole, and is named.
+Fixed. Since 0.6.0 no folder is taken back at a stop, so this code and its test are gone: see [A stopped restore only rolls forward](../restore-rolls-forward.md).
 
 **How it showed.** Found by reading. A stopped restore moves the files of a folder that it takes back into new folders ([C41](C41-stopped-restore-lost-writes.md)). If that failed, as on a full disk, it removed the folder, with whatever a program had written since the last look.
 

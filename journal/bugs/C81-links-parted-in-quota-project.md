@@ -1,6 +1,6 @@
 # C81: A restore parted hard links inside a quota project
 
-Partly fixed. Names in one project stay joined, but one that lies outside it comes back as a file of its own.
+Fixed in 0.6.0: a link that cannot be made is named, with exit 1. See [A stopped restore only rolls forward](../restore-rolls-forward.md). The rest of this page describes 0.5.0.
 
 **How it showed.** Found by a tester of the client. `restore --overwrite` over an XFS project made two files of two names in different subfolders, with exit 0.
 

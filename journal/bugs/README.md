@@ -269,7 +269,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C38 | [A pattern such as ~mail/ left out an account's home](C38-tilde-pattern.md) | Fixed |
 | C39 | [A restore of files with attributes could hang for good](C39-restore-hung-on-attributes.md) | Fixed |
 | C40 | [A resume kept bytes that were not the backup's](C40-resume-kept-foreign-bytes.md) | Fixed |
-| C41 | [A stopped restore lost what programs had written](C41-stopped-restore-lost-writes.md) | Partly fixed |
+| C41 | [A stopped restore lost what programs had written](C41-stopped-restore-lost-writes.md) | Fixed |
 | C42 | [After a kill at its very end, the same restore is refused](C42-kill-after-last-rename.md) | Partly fixed |
 | C43 | [One of thousands of mounts could go missing unnoticed after a stream](C43-mounts-forgotten-after-stream.md) | Fixed |
 | C44 | [A long file came back with another's bytes](C44-long-links-with-other-bytes.md) | Fixed |
@@ -301,7 +301,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C70 | [A lost terminal committed a cut-off stream from a command after `--`](C70-trapped-hang-up-cuts-dump.md) | Fixed |
 | C71 | [`timeout` did not stop a command's programs](C71-timeout-misses-a-commands-programs.md) | Fixed |
 | C72 | [A plain logout failed a whole dump](C72-logout-fails-a-whole-dump.md) | Fixed |
-| C73 | [A resume left a read-only folder writable](C73-resume-left-folder-unlocked.md) | Partly fixed |
+| C73 | [A resume left a read-only folder writable](C73-resume-left-folder-unlocked.md) | Fixed |
 | C74 | [A resume changed the mode of a placed hard link that had been renamed](C74-resume-changed-renamed-link.md) | Fixed |
 | C75 | [A stopped restore dropped a folder that it could not rehouse](C75-failed-rehousing-dropped-folder.md) | Fixed |
 | C76 | [After a power cut on the source, a write was never backed up](C76-crash-loses-a-writes-times.md) | Fixed |
@@ -309,7 +309,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C78 | [A restore to XFS gave default ACLs to the wrong account](C78-xfs-copy-replaces-acl.md) | Fixed |
 | C79 | [A rollback emptied an encrypted folder that the backup could not read](C79-rollback-wipes-folder-without-key.md) | Fixed |
 | C80 | [A file that was renamed twice was missed with exit 0](C80-file-eludes-second-look.md) | Partly fixed |
-| C81 | [A restore parted hard links inside a quota project](C81-links-parted-in-quota-project.md) | Partly fixed |
+| C81 | [A restore parted hard links inside a quota project](C81-links-parted-in-quota-project.md) | Fixed |
 | C82 | [A resume left hidden folders inside a quota project](C82-resume-leaves-hidden-folders.md) | Fixed |
 | C83 | [A blank ext4 disk passed the check for an empty source](C83-lost-and-found-hides-empty-disk.md) | Fixed |
 | C84 | [A rollback emptied a folder that a mount had hidden from the backup](C84-rollback-wipes-hidden-folder.md) | Fixed |

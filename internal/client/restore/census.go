@@ -23,7 +23,7 @@ func (s *stager) listEarlier(folder *node) error {
 }
 
 // claim lets an entry build on what an earlier try has staged under just its name: a folder, or a file that
-// the survey has passed. Anything else goes. It may have been in place for a while, and changed there.
+// the survey has passed. Anything else goes.
 func (s *stager) claim(n *node) error {
 	if !s.resuming || s.make(n.parent) != nil || !n.parent.unclaimed[n.name] {
 		return nil
@@ -52,7 +52,7 @@ func (s *stager) dropEarlier(folder *node, name string) error {
 // dropUnclaimed removes what an earlier try has left in a folder, and this one has not checked.
 func (s *stager) dropUnclaimed(folder *node) error {
 	for name := range folder.unclaimed {
-		if name == s.prefix || name == s.prefix+noteSuffix || s.isSlip(name) { // the links, the note and the slips are in use to the end
+		if name == s.prefix || s.isRecord(name) { // the links and the records are in use to the end
 			continue
 		}
 		if err := s.dropEarlier(folder, name); err != nil {
@@ -62,13 +62,15 @@ func (s *stager) dropUnclaimed(folder *node) error {
 	return nil
 }
 
+// isRecord reports whether a name in a staging is that of a file which a try has left for the next.
+func (d *destination) isRecord(name string) bool {
+	return name == d.prefix+noteSuffix || name == d.prefix+lateSuffix || d.isSlip(name)
+}
+
 // checkStaged fails if the stagings hold fewer entries than were finished. No lock keeps
 // out a user, a cleaner of old files, or a restore on another machine.
 func (j *job) checkStaged() error {
 	lacking := j.finished.Swap(0)
-	if !lacks(&j.staging, j.prefix+noteSuffix) {
-		lacking++
-	}
 	stagings := []handle{j.staging}
 	for _, v := range j.volumes {
 		stagings = append(stagings, v.staging)
@@ -91,7 +93,8 @@ func (j *job) countIn(folder handle) (count int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, name := range slices.DeleteFunc(names, j.isSlip) {
+	names = slices.DeleteFunc(names, j.isRecord)
+	for _, name := range names {
 		found, err := folder.stat(name)
 		if err != nil {
 			return 0, err

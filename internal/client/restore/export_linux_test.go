@@ -1,3 +1,3 @@
 package restore
 
-var BeforeRelocking, BeforeMakingFolder = &beforeRelocking, &beforeMakingFolder
+var BeforeRelocking = &beforeRelocking

@@ -1,5 +1,3 @@
 package restore
 
-var AfterRename, BeforeTakingBack, BeforeRemovingFolder = &afterRename, &beforeTakingBack, &beforeRemovingFolder
-
-var AfterSettingAside = &afterSettingAside
+var AfterRename, AfterSettingAside = &afterRename, &afterSettingAside

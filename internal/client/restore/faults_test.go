@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -159,7 +160,7 @@ func TestAnAgedFileComesBackFromChunksThatWereFetchedEarly(t *testing.T) {
 	require.ErrorIs(t, err, client.Damaged)
 }
 
-func TestADiskThatFillsAtAnyPointLeavesTheFolderAsItWas(t *testing.T) {
+func TestADiskThatFillsAtAnyPointLeavesEachEntryOldOrNewAndResumes(t *testing.T) {
 	g := newGateways(t)
 	t.Run("with an attribute", func(t *testing.T) {
 		e := g.file("file", nil)
@@ -190,6 +191,7 @@ func restoreToEverLessFullDisk(t *testing.T, g *gateways, id vault.BackupID, min
 		full += 1024
 	}
 	require.NoError(t, filler.Close())
+	halfPlaced := false
 	for size := full; ; size -= 1024 {
 		require.NoError(t, os.Truncate(dest+"/filler", size))
 		before := contents(t, dest)
@@ -197,9 +199,19 @@ func restoreToEverLessFullDisk(t *testing.T, g *gateways, id vault.BackupID, min
 		if err == nil {
 			require.Zero(t, result.Attributes.Count, result.Attributes.Why)
 			require.Less(t, size, full)
+			require.NotContains(t, slices.Collect(maps.Values(contents(t, dest))), "mine")
 			return
 		}
 		require.Equal(t, client.Full, client.KindOf(err), err)
-		require.True(t, maps.Equal(before, contents(t, dest)), err)
+		if !maps.Equal(before, contents(t, dest)) && !halfPlaced {
+			require.ErrorContains(t, err, "part of the backup is in place; run the same restore again")
+			halfPlaced = true
+		}
+		now := visible(t, dest)
+		for path := range mine {
+			replaced := strings.TrimSuffix(path, "/f") // a folder of mine gives way to a file
+			content, there := now[replaced]
+			require.True(t, now[path] == "mine" || halfPlaced && there && content == "", "%s: %v", path, err)
+		}
 	}
 }

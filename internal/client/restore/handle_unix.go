@@ -113,6 +113,11 @@ func openPath(path string) (handle, status, error) {
 	return folder, found, err
 }
 
+func isLockedPath(path string) bool {
+	found, err := handle{fd: unix.AT_FDCWD}.stat(path + "/")
+	return err == nil && found.locked()
+}
+
 // enterPath is to openPath as enter is to openFolder.
 func enterPath(path string) (handle, status, error) {
 	found, err := handle{fd: unix.AT_FDCWD}.stat(path + "/")
@@ -365,32 +370,6 @@ func (t target) xattrNames() (names []string, err error) {
 		return nil, err
 	}
 	return slices.DeleteFunc(strings.Split(string(list[:size]), "\x00"), func(name string) bool { return name == "" || name == labelXattr || tree.Xattr{Name: name}.IsACLCopy() }), nil
-}
-
-// xattrs reads all that the handle has, with its label.
-func (h handle) xattrs() (xattrs []tree.Xattr, _ error) {
-	names, err := h.xattrNames()
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range append(names, labelXattr) {
-		var value []byte
-		err := h.at(func(fd int) error {
-			size, err := unix.Fgetxattr(fd, name, nil)
-			if err == nil && size > 0 {
-				value = make([]byte, size)
-				size, err = unix.Fgetxattr(fd, name, value)
-				value = value[:max(size, 0)]
-			}
-			return err
-		})
-		if err == nil {
-			xattrs = append(xattrs, tree.Xattr{Name: name, Value: string(value)})
-		} else if name != labelXattr {
-			return xattrs, fmt.Errorf("read %s: %w", name, err)
-		}
-	}
-	return xattrs, nil
 }
 
 func (h handle) removeXattrs(unwanted func(name string) bool) error {

@@ -60,6 +60,7 @@ func (all *inodes) find(key tree.LinkKey, on *volume) (_ *inode, later bool) {
 func (s *stager) contentOf(n *node) (tree.Content, error) {
 	key, linked, err := s.snapshot.LinkKey(n.entry)
 	if linked {
+		s.hasLinks = true
 		n.home = s.homeOf(key, n.volume)
 		if n.inode, n.later = s.inodes.find(key, n.home); !n.later && s.adoptPlaced(n, key) {
 			s.inodes.unmade.Delete(n.inode.name)

@@ -12,7 +12,7 @@ import (
 )
 
 // A merge first only renames, and keeps all that it replaces in the staging. If a lease still runs after the
-// last rename, it is committed: folders get their metadata, and what was kept goes. Otherwise it is undone (R15).
+// last rename, it is committed: folders get their metadata, and what was kept goes. Otherwise see undo.go.
 
 // merged is what a merge has done in one folder of the destination.
 type merged struct {
@@ -30,7 +30,6 @@ type moved struct {
 	kept int // numbers what stood there, if anything did
 	// linked says that the entry took the name in one step, since what stood there got a further one.
 	linked, wasFolder bool
-	appearance        uint64 // as it was staged
 }
 
 // asideName is that of an entry while it waits beside its place. Every try at a backup gives it the same.
@@ -45,11 +44,11 @@ func (j *job) mergedTop() *merged {
 // keptName is that of a replaced entry in a staging. No backup can hold a name with its own ID in it.
 func (j *job) keptName(kept int) string { return j.prefix + ".old-" + strconv.Itoa(kept) }
 
-// mergeRound puts all that is staged in place, or nothing.
+// mergeRound puts all that is staged in place.
 func (j *job) mergeRound() error {
 	top := j.mergedTop()
 	if err := j.merge(top); err != nil {
-		return j.undoAfter(err, top)
+		return j.stopPlacing(err, top)
 	}
 	j.committed = true
 	return j.commit(top)
@@ -93,13 +92,8 @@ func (j *job) replace(m *merged, name, path string) error {
 	}
 	present, err := m.to.stat(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		step, err := j.readyToMove(m, name)
-		if err != nil {
-			return err
-		}
-		if err = move(m.from, name, m.to, name); err == nil {
-			m.note(step)
-		} else if errors.Is(err, fs.ErrExist) && (!j.Overwrite || j.OnlyAlike) {
+		err := j.moveIn(m, name)
+		if errors.Is(err, fs.ErrExist) && (!j.Overwrite || j.OnlyAlike) {
 			return inTheWay(path)
 		}
 		return err
@@ -124,33 +118,35 @@ func (j *job) replace(m *merged, name, path string) error {
 	if err := j.obstacle(m.to, name, path, present, folder); err != nil {
 		return err
 	}
-	step, err := j.readyToMove(m, name)
-	if err != nil {
+	if err := j.snapshot.EnsureLease(); err != nil {
 		return err
 	}
 	j.replaced++
-	step.kept, step.wasFolder = j.replaced, present.isDir()
+	step := moved{name: name, kept: j.replaced, wasFolder: present.isDir()}
 	kept := j.keptName(step.kept)
-	if step.linked = !staged.isDir() && !present.isDir() && m.to.link(name, m.staging, kept) == nil; step.linked {
+	if !staged.isDir() && !present.isDir() {
+		step.linked = m.to.link(name, m.staging, kept) == nil
+	}
+	if step.linked {
 		err = m.from.rename(name, m.to, name)
 	} else {
 		err = j.displace(m, name, kept)
 	}
-	if err == nil {
-		m.note(step)
+	if err != nil {
+		return err
 	}
-	return err
+	return j.afterMove(m, step)
 }
 
-// readyToMove looks over a staged entry, which may take long, and then makes sure of the lease.
-func (j *job) readyToMove(m *merged, name string) (moved, error) {
-	appearance, _ := j.appearance(m.from, name, nil) // what cannot be looked at counts as changed
-	return moved{name: name, appearance: appearance}, j.snapshot.EnsureLease()
-}
-
-func (m *merged) note(step moved) {
-	m.moves = append(m.moves, step)
-	afterRename()
+// moveIn gives a staged entry its name, if that is free.
+func (j *job) moveIn(m *merged, name string) error {
+	if err := j.snapshot.EnsureLease(); err != nil {
+		return err
+	}
+	if err := move(m.from, name, m.to, name); err != nil {
+		return err
+	}
+	return j.afterMove(m, moved{name: name})
 }
 
 func inTheWay(path string) error {

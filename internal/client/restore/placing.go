@@ -106,6 +106,15 @@ func (d *destination) readNote(staging handle) []string {
 	return slices.SortedFunc(slices.Values(paths[:len(paths)-1]), tree.Compare)
 }
 
+// writeOwn makes one of the restore's own files, and syncs it.
+func writeOwn(staging handle, name, text string) error {
+	file, err := staging.createFile(name, false)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.writeAt([]byte(text), 0), file.sync(), file.close())
+}
+
 // readOwn returns the content of one of the restore's own files, or nil.
 func readOwn(staging handle, name string) []byte {
 	found, err := staging.stat(name)

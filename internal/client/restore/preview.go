@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,6 +33,7 @@ func (j *job) preview(path string) (err error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	j.readOnly = cmp.Or(j.readOnly, j.checkUnlockable(path))
 	missed, names := "", &linkedNames{map[tree.LinkKey]fileID{}, map[fileID]bool{}}
 	err = j.walk(m, func(e *tree.Entry, t twin) error {
 		if missed != "" && tree.Within(e.Path, missed) {

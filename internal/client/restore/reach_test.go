@@ -178,7 +178,7 @@ func TestWithoutOverwriteNothingIsReplaced(t *testing.T) {
 		g.onceAt(api.Lease.Name, func() { write(t, dest, map[string]string{mine: "today's work"}) })
 		_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
 		require.ErrorContains(t, err, "not empty")
-		require.Equal(t, map[string]string{".snapshot": "/", mine: "today's work"}, visible(t, dest))
+		requireHolds(t, dest+"/"+mine, "today's work")
 
 		require.NoError(t, os.Remove(filepath.Join(dest, mine)))
 		result, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})

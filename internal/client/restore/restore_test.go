@@ -390,7 +390,7 @@ func TestOverwriteReachesIntoMountedFileSystems(t *testing.T) {
 	require.Equal(t, map[string]string{"var": "/", "var/home": "/"}, contents(t, dest))
 
 	_, err = g.client("").Restore(t.Context(), g.save(entries...), dest, client.RestoreOptions{Overwrite: true})
-	require.NoError(t, err)
+	require.ErrorContains(t, err, `all is restored but 1 path: "z"`, "no link crosses a mount")
 	require.Equal(t, map[string]string{"var": "/", "var/home": "/", "var/home/a": "a", "var/home/b": "a", "z": "a"}, contents(t, dest))
 }
 

@@ -109,7 +109,7 @@ func (j *job) survey() error {
 				return err
 			}
 		}
-		if j.resuming {
+		if j.resuming && !j.isLate(e.Path) {
 			s.findStaged(e, staged, present.at)
 		}
 		return context.Cause(j.snapshot.Context())

@@ -4,11 +4,13 @@ package restore_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -41,7 +43,6 @@ func requireHolds(t *testing.T, pattern, want string) (path string) {
 }
 
 func TestAStoppedOverwriteKeepsWhatProgramsWroteMeanwhile(t *testing.T) {
-	long := strings.Repeat("é", 125)
 	for name, newDest := range map[string]func(*testing.T) string{
 		"on one volume":      func(t *testing.T) string { return t.TempDir() },
 		"with a mount":       func(t *testing.T) string { dest := t.TempDir(); mountSmall(t, dest+"/d"); return dest },
@@ -50,46 +51,30 @@ func TestAStoppedOverwriteKeepsWhatProgramsWroteMeanwhile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g, dest, old := newGateways(t), newDest(t), []byte("backup")
 			id := g.save(g.file("added", old), folder("d", 0o755), g.file("d/file", old), g.file("d/idle", old), folder("idle", 0o755), g.file("idle/f", old),
-				folder("new", 0o755), folder("new/sub", 0o755), g.file("removed", old), folder("wasFile", 0o755), g.file("wasFile/x", old), g.file(long, old))
-			write(t, dest, map[string]string{"d/file": "mine", "d/idle": "mine", "removed/x": "mine", "wasFile": "mine", long: "mine"})
+				folder("new", 0o755), folder("new/sub", 0o755), g.file("removed", old), folder("wasFile", 0o755), g.file("wasFile/x", old))
+			write(t, dest, map[string]string{"d/file": "mine", "d/idle": "mine", "removed/x": "mine", "wasFile": "mine"})
+			edits := map[string]string{"added": "edited", "d/file": "edited", "new/sub/made": "edited", "wasFile/x": "edited"}
 			ctx, interrupt := context.WithCancel(t.Context())
-			after(t, restore.AfterRename, 8, func() {
-				write(t, dest, map[string]string{"added": "edited", "d/file": "edited", "new/sub/made": "edited", "wasFile/x": "edited", long: "edited"})
+			after(t, restore.AfterRename, 7, func() {
+				write(t, dest, edits)
 				require.NoError(t, os.Remove(dest+"/removed"))
 				interrupt()
 			})
 			_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{Overwrite: true})
 			require.ErrorIs(t, err, context.Canceled)
-			for _, path := range []string{"d/file", "d/idle", "removed/x", "wasFile", long} {
-				requireHolds(t, dest+"/"+path, "mine")
+			require.ErrorContains(t, err, "part of the backup is in place; run the same restore again")
+			for path := range edits {
+				requireHolds(t, dest+"/"+path, "edited")
 			}
-			require.NoDirExists(t, dest+"/idle")
-			requireHolds(t, dest+"/added", "edited")
-			require.ErrorContains(t, err, `"added"`)
-			require.ErrorContains(t, err, filepath.Base(requireHolds(t, dest+"/d/file.*", "edited")))
+			requireHolds(t, dest+"/d/idle", "backup")
 
 			_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
 			require.NoError(t, err)
-			for _, path := range []string{"added", "d/file", "d/idle", "idle/f", "removed", "wasFile/x", long} {
-				requireHolds(t, dest+"/"+path, "backup")
-			}
-			for _, pattern := range []string{"d/*-changed-*", "new/sub/made", "wasFile.*/x", "é*-changed-*"} {
-				requireHolds(t, dest+"/"+pattern, "edited")
-			}
+			require.Equal(t, map[string]string{
+				"added": "backup", "d": "/", "d/file": "backup", "d/idle": "backup", "idle": "/", "idle/f": "backup",
+				"new": "/", "new/sub": "/", "new/sub/made": "edited", "removed": "backup", "wasFile": "/", "wasFile/x": "backup",
+			}, contents(t, dest))
 		})
-	}
-}
-
-func TestAStoppedRestoreKeepsAWriteThatComesAsItTakesTheFileBack(t *testing.T) {
-	for name, mine := range map[string]map[string]string{"d/f": nil, "d/f.*": {"d/f": "mine"}} {
-		g, dest := newGateways(t), t.TempDir()
-		write(t, dest, mine)
-		ctx, interrupt := context.WithCancel(t.Context())
-		after(t, restore.AfterRename, 1, interrupt)
-		after(t, restore.BeforeTakingBack, 1, func() { write(t, dest, map[string]string{"d/f": "edited"}) })
-		_, err := g.client("").Restore(ctx, g.save(folder("d", 0o755), g.file("d/f", []byte("backup"))), dest, client.RestoreOptions{Overwrite: true})
-		require.ErrorIs(t, err, context.Canceled)
-		requireHolds(t, dest+"/"+name, "edited")
 	}
 }
 
@@ -97,14 +82,67 @@ func TestAStoppedRestoreIntoAnEmptyFolderResumesAroundWhatWasChanged(t *testing.
 	g, dest := newGateways(t), t.TempDir()
 	id := g.save(g.file("a", []byte("backup")), g.file("b", []byte("backup")))
 	ctx, interrupt := context.WithCancel(t.Context())
-	after(t, restore.AfterRename, 2, func() { write(t, dest, map[string]string{"a": "edited"}); interrupt() })
+	var placed []string
+	after(t, restore.AfterRename, 1, func() {
+		placed, _ = filepath.Glob(dest + "/[ab]")
+		require.NoError(t, os.WriteFile(placed[0], []byte("edited"), 0))
+		interrupt()
+	})
 	_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{})
 	require.ErrorIs(t, err, context.Canceled)
-	require.NoFileExists(t, dest+"/b")
+	requireHolds(t, dest+"/[ab]", "edited")
 	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
 	require.NoError(t, err)
-	requireHolds(t, dest+"/a", "edited")
-	requireHolds(t, dest+"/b", "backup")
+	want := map[string]string{"a": "backup", "b": "backup"}
+	want[filepath.Base(placed[0])] = "edited"
+	require.Equal(t, want, contents(t, dest))
+}
+
+// A restore is frozen at a rename until its lease has run out, and is interrupted before it hears from a site.
+func TestR15_ARenameThatMayHaveMissedItsLeaseIsTakenBackAndLosesNoWrite(t *testing.T) {
+	for name, mine := range map[string]map[string]string{
+		"into an empty folder": {}, "over a file": {"d": "mine"}, "beside a file": {"other": "mine"},
+	} {
+		for _, fate := range []string{"resumed", "erased", "emptied"} {
+			t.Run(name+" and "+fate, func(t *testing.T) {
+				g, dest, options := newGateways(t), t.TempDir(), client.RestoreOptions{Overwrite: len(mine) > 0}
+				g.leaseFor.Store(int64(shortLease))
+				id := g.save(folder("d", 0o755), g.file("d/log", []byte("backup")))
+				write(t, dest, mine)
+				ctx, interrupt := context.WithCancel(t.Context())
+				var log *os.File
+				after(t, restore.AfterRename, 1, func() {
+					log, _ = os.OpenFile(dest+"/d/log", os.O_WRONLY|os.O_APPEND, 0)
+					write(t, dest, map[string]string{"d/made": "edited"})
+					interrupt()
+					time.Sleep(2 * shortLease)
+				})
+				_, err := g.client("").Restore(ctx, id, dest, options)
+				require.ErrorIs(t, err, context.Canceled)
+				require.NoDirExists(t, dest+"/d")
+				for path := range mine {
+					requireHolds(t, dest+"/"+path, "mine")
+				}
+				_, err = log.WriteString(", and a line")
+				require.NoError(t, errors.Join(err, log.Close()))
+
+				want := maps.Clone(mine)
+				switch fate {
+				case "resumed":
+					maps.Copy(want, map[string]string{"d": "/", "d/log": "backup, and a line", "d/made": "edited"})
+				case "erased":
+					g.erase(id)
+				case "emptied":
+					staged := requireHolds(t, dest+"/"+tree.StagingMark+"*/d/made", "edited")
+					require.NoError(t, os.RemoveAll(filepath.Dir(staged)))
+					maps.Copy(want, map[string]string{"d": "/", "d/log": "backup"})
+				}
+				_, err = g.client("").Restore(t.Context(), id, dest, options)
+				require.Equal(t, fate == "erased", err != nil, err)
+				require.Equal(t, want, contents(t, dest))
+			})
+		}
+	}
 }
 
 func TestR15_AnErasureTakesBackEvenWhatWasChangedAndNamesIt(t *testing.T) {
@@ -179,117 +217,37 @@ func TestAStoppedRestoreLeavesAFileThatIsOpenForWriting(t *testing.T) {
 	}
 }
 
-func TestAWriteIntoAFolderThatWasTakenBackIsKeptOrFails(t *testing.T) {
-	for _, path := range []string{"d", "d/sub"} {
-		for _, duringUndo := range []bool{false, true} {
-			var held *os.File
-			dest, written := t.TempDir(), false
-			t.Cleanup(func() { _ = os.Chmod(dest+"/d/sub", 0o700) })
-			put := func() { written = unix.Mkdirat(int(held.Fd()), "made", 0o755) == nil }
-			if duringUndo {
-				after(t, restore.BeforeRemovingFolder, 1, put)
-			}
-			resume := stopWhileOpen(t, dest, func() (_ *os.File, err error) {
-				held, err = os.Open(dest + "/" + path)
-				return held, err
-			})
-			if !duringUndo {
-				put()
-			}
-			resume()
-			_, err := os.Stat(dest + "/" + path + "/made")
-			require.Equal(t, []bool{duringUndo, duringUndo}, []bool{written, err == nil}, path)
-		}
-	}
-}
-
-func TestAFolderThatReturnsWithALateWriteKeepsItsMetadata(t *testing.T) {
-	g, dest := newGateways(t), t.TempDir()
-	entries := []tree.Entry{folder("d", 0o2775), folder("d/idle", 0o555), g.file("d/idle/f", nil), folder("d/sub", 0o751)}
-	for i := range entries {
-		if entries[i].Xattrs = []tree.Xattr{{Name: "user.a", Value: "1"}, {Name: "user.empty"}}; os.Geteuid() == 0 {
-			entries[i].UID, entries[i].GID, entries[i].User, entries[i].Group = 1234, 1235, "", ""
-		}
-	}
-	look := func() (all []any) {
-		for _, path := range []string{"d", "d/idle", "d/sub"} {
-			found, names := statOf(t, dest+"/"+path), make([]byte, 100)
-			size, _ := unix.Listxattr(dest+"/"+path, names)
-			all = append(all, found.Mode, found.Uid, found.Gid, size)
-		}
-		return append(all, statOf(t, dest+"/d/idle").Mtim)
-	}
-	t.Cleanup(func() { _ = os.Chmod(dest+"/d/idle", 0o700) })
+func TestAWriteIntoAFolderThatAStoppedRestoreHasPlacedIsKept(t *testing.T) {
 	var held *os.File
-	var want []any
-	id := g.save(entries...)
-	ctx, interrupt := context.WithCancel(t.Context())
-	after(t, restore.AfterRename, 1, func() {
-		held, _ = os.Open(dest + "/d")
-		want = look()
-		interrupt()
+	dest := t.TempDir()
+	resume := stopWhileOpen(t, dest, func() (_ *os.File, err error) {
+		held, err = os.Open(dest + "/d")
+		return held, err
 	})
-	after(t, restore.BeforeRemovingFolder, 1, func() {
-		require.NoError(t, unix.Mkdirat(int(held.Fd()), "made", 0o755))
-		require.NoError(t, held.Close())
-	})
-	_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{})
-	require.ErrorIs(t, err, context.Canceled)
-	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
-	require.NoError(t, err)
+	require.NoError(t, unix.Mkdirat(int(held.Fd()), "made", 0o755))
+	resume()
 	require.DirExists(t, dest+"/d/made")
-	require.Equal(t, want, look())
-}
-
-func TestAFolderThatCannotBeRehousedReturnsWithItsLateWrites(t *testing.T) {
-	defer func(was func() error) { *restore.BeforeMakingFolder = was }(*restore.BeforeMakingFolder)
-	g := newGateways(t)
-	id := g.save(folder("d", 0o755), folder("d/a", 0o751), g.file("d/a/f", []byte("a")), folder("d/b", 0o750), g.file("d/b/f", []byte("b")), g.file("d/f", []byte("f")))
-	for room := range 3 {
-		var held *os.File
-		dest := t.TempDir()
-		ctx, interrupt := context.WithCancel(t.Context())
-		after(t, restore.AfterRename, 1, func() { held, _ = os.Open(dest + "/d"); interrupt() })
-		*restore.BeforeMakingFolder = func() error {
-			if room--; room >= 0 {
-				return nil
-			}
-			require.NoError(t, unix.Mkdirat(int(held.Fd()), "during", 0o755))
-			return unix.ENOSPC
-		}
-		_, err := g.client("").Restore(ctx, id, dest, client.RestoreOptions{})
-		require.ErrorIs(t, err, context.Canceled)
-		require.ErrorContains(t, err, `is kept as "d"`)
-		require.NoError(t, unix.Mkdirat(int(held.Fd()), "later", 0o755))
-		require.NoError(t, held.Close())
-		_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
-		require.NoError(t, err)
-		require.Equal(t, map[string]string{"d": "/", "d/a": "/", "d/a/f": "a", "d/b": "/", "d/b/f": "b", "d/f": "f", "d/during": "/", "d/later": "/"}, contents(t, dest))
-		require.Equal(t, []uint32{0o751, 0o750}, []uint32{statOf(t, dest+"/d/a").Mode & 0o777, statOf(t, dest+"/d/b").Mode & 0o777})
-	}
+	require.EqualValues(t, 0o555, statOf(t, dest+"/d/sub").Mode&0o777)
 }
 
 // A file server's client may hold a file by a handle that opens nothing until it writes. So does this descriptor, on any disk.
-func TestKnownBug_C41_AProgramReopensAFileThatWasTakenBack(t *testing.T) {
+func TestAStoppedRestoreLosesNoWriteOfAProgramThatReopensAFile(t *testing.T) {
 	var held *os.File
 	dest := t.TempDir()
 	resume := stopWhileOpen(t, dest, func() (_ *os.File, err error) {
 		held, err = os.OpenFile(dest+"/d/log", unix.O_PATH, 0)
 		return held, err
 	})
-	log, refused := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", held.Fd()), os.O_WRONLY|os.O_APPEND, 0)
-	if refused == nil {
-		_, refused = log.WriteString(", and a line")
-		require.NoError(t, log.Close())
-	}
-	resume()
-	content, err := os.ReadFile(dest + "/d/log")
+	log, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", held.Fd()), os.O_WRONLY|os.O_APPEND, 0)
 	require.NoError(t, err)
-	knowntest.Expect(t, refused != nil || string(content) == "backup, and a line", "a stopped restore loses nothing that a program writes")
+	_, err = log.WriteString(", and a line")
+	require.NoError(t, errors.Join(err, log.Close()))
+	resume()
+	requireHolds(t, dest+"/d/log", "backup, and a line")
 }
 
 // No call shows a writer on another machine. A descriptor that waits in a socket stands for one here.
-func TestKnownBug_C41_AnotherMachineWritesLaterToAFileThatWasTakenBack(t *testing.T) {
+func TestAStoppedRestoreLosesNoWriteOfAnotherMachine(t *testing.T) {
 	dest, _ := mountExFAT(t)
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
 	require.NoError(t, err)
@@ -307,12 +265,11 @@ func TestKnownBug_C41_AnotherMachineWritesLaterToAFileThatWasTakenBack(t *testin
 	require.NoError(t, err)
 	held, err := unix.ParseUnixRights(&messages[0])
 	require.NoError(t, err)
-	_, refused := unix.Write(held[0], []byte(", and a line"))
+	_, err = unix.Write(held[0], []byte(", and a line"))
+	require.NoError(t, err)
 	require.NoError(t, unix.Close(held[0]))
 	resume()
-	log, err := os.ReadFile(dest + "/d/log")
-	require.NoError(t, err)
-	knowntest.Expect(t, refused != nil || string(log) == "backup, and a line", "a stopped restore loses nothing that a program writes")
+	requireHolds(t, dest+"/d/log", "backup, and a line")
 }
 
 // A kill after the hidden folder has gone leaves just what a finished restore does.

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -23,6 +24,8 @@ const (
 type slips struct {
 	staging *handle
 	prefix  string
+	// cleaningUp lets folders be unlocked without a slip: a full disk must not keep erased data in place.
+	cleaningUp bool
 }
 
 // trail is the way from the destination to an open folder. One that was opened otherwise has none.
@@ -50,19 +53,20 @@ func (t *trail) path() string {
 
 func (t *trail) slipName() string { return fmt.Sprintf("%s%x", t.prefix, keyOf(t.path())) }
 
-// writeSlip does not fail: a full disk must not keep a restore from undoing its work.
-func (t *trail) writeSlip(found status, next *trail) {
+// writeSlip comes before a folder is unlocked. If it fails, the folder must stay locked.
+func (t *trail) writeSlip(found status, next *trail) error {
 	if t == nil || t.staging == nil || !found.locked() {
-		return
+		return nil
 	}
 	text := fmt.Sprintf("%s\x00%o\x00%s\x00", slipVersion, found.mode, t.path())
 	if next != nil {
 		text += next.path() + "\x00"
 	}
 	t.dropSlip()
-	if file, err := t.staging.createFile(t.slipName(), false); err == nil {
-		_, _, _ = file.writeAt([]byte(text), 0), file.sync(), file.close() // or a power cut may keep only the new mode
+	if err := writeOwn(*t.staging, t.slipName(), text); err != nil && !t.cleaningUp {
+		return fmt.Errorf("note the mode of the read-only folder %q: %w", t.path(), err)
 	}
+	return nil
 }
 
 func (t *trail) dropSlip() {
@@ -73,18 +77,37 @@ func (t *trail) dropSlip() {
 
 // unlock is enter for a folder that is to keep its mode.
 func (h handle) unlock(name string, found status) (handle, error) {
-	h.trail.below(name).writeSlip(found, nil)
+	if err := h.trail.below(name).writeSlip(found, nil); err != nil {
+		return handle{}, err
+	}
 	return h.enter(name, found)
 }
 
 // whileUnlocked does some work in an open folder, whatever its mode.
 func whileUnlocked(folder handle, work func() error) error {
 	if found, err := folder.stat("."); err == nil && found.locked() {
-		folder.trail.writeSlip(found, nil)
+		if err := folder.trail.writeSlip(found, nil); err != nil {
+			return err
+		}
 		_ = target{in: folder, name: ".", self: folder}.chmod(found.mode | ownerAll) // the work reports a failure
 		defer folder.relock(found)
 	}
 	return work()
+}
+
+var errReadOnly = errors.New("the folder is read-only, and this restore would not set its mode: make it writable first")
+
+// checkUnlockable refuses a read-only destination, unless the restore gives it the mode of the backup's top.
+// It must be unlocked before the staging is made and until that has gone, so no slip can cover it throughout.
+func (j *job) checkUnlockable(path string) error {
+	if !isLockedPath(path) {
+		return nil
+	}
+	top, err := j.snapshot.Lookup("")
+	if err == nil && (top.Implied || !j.selection.Contains("")) {
+		return errReadOnly
+	}
+	return err
 }
 
 func (d *destination) isSlip(name string) bool { return strings.HasPrefix(name, d.prefix+slipMark) }
@@ -122,7 +145,7 @@ func (d *destination) startSlips() {
 		_ = d.staging.unlink(name)
 	}
 	d.root.trail.staging = &d.staging
-	d.root.trail.writeSlip(d.before, nil)
+	_ = d.root.trail.writeSlip(d.before, nil) // a try that succeeds sets its mode in any case: see checkUnlockable
 }
 
 // lockAgain leaves a folder alone that has got yet another mode since.

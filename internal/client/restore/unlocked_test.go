@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/client/restore"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestAResumeLocksTheFoldersThatAKillLeftUnlocked(t *testing.T) {
@@ -57,7 +55,7 @@ func TestAResumeLocksTheFoldersThatAKillLeftUnlocked(t *testing.T) {
 	t.Run("while it places", func(t *testing.T) {
 		resumes(t, kills(t.Context(), t, newDir(t), client.RestoreOptions{}), client.RestoreOptions{}, saved)
 	})
-	t.Run("while it takes back", func(t *testing.T) {
+	t.Run("while it is interrupted", func(t *testing.T) {
 		ctx, interrupt := context.WithCancel(t.Context())
 		after(t, restore.AfterRename, 2, interrupt)
 		resumes(t, kills(ctx, t, newDir(t), client.RestoreOptions{}), client.RestoreOptions{}, saved)
@@ -66,8 +64,7 @@ func TestAResumeLocksTheFoldersThatAKillLeftUnlocked(t *testing.T) {
 		dest, options := newDir(t), client.RestoreOptions{Overwrite: true, ReadOptions: client.ReadOptions{Paths: []string{"a/f"}}}
 		write(t, dest, map[string]string{"a/f": "mine"})
 		require.NoError(t, os.Chmod(dest+"/a", 0o550))
-		require.NoError(t, os.Chmod(dest, 0o510))
-		resumes(t, kills(t.Context(), t, dest, options), options, map[string]uint32{"a": 0o550, ".": 0o510})
+		resumes(t, kills(t.Context(), t, dest, options), options, map[string]uint32{"a": 0o550})
 	})
 	t.Run("but not one that its owner has unlocked", func(t *testing.T) {
 		images := kills(t.Context(), t, newDir(t), client.RestoreOptions{})
@@ -115,26 +112,47 @@ func TestASlipIsOnTheDiskWhileItsFolderIsUnlocked(t *testing.T) {
 }
 
 // The slips have gone with the hidden folder, whose removal needs a destination that is unlocked.
-func TestKnownBug_C73_AKillAtTheVeryEndLeavesTheDestinationUnlocked(t *testing.T) {
-	if os.Geteuid() == 0 {
-		t.Skip("root unlocks no folder")
+func TestAReadOnlyDestinationGetsTheBackupsModeOrIsRefused(t *testing.T) {
+	if !asUserWhoMounts(t) {
+		return
 	}
 	g, dest, image := newGateways(t), t.TempDir(), t.TempDir()
 	t.Cleanup(func() { _, _ = os.Chmod(dest, 0o700), os.Chmod(image, 0o700) })
 	write(t, dest, map[string]string{"f": "mine"})
 	require.NoError(t, os.Chmod(dest, 0o555))
-	defer func(was func()) { *restore.BeforeRelocking = was }(*restore.BeforeRelocking)
-	copyOnce := sync.OnceFunc(func() { require.NoError(t, exec.CommandContext(t.Context(), "/bin/cp", "-a", dest+"/.", image).Run()) })
-	*restore.BeforeRelocking = func() {
-		if len(restore.Staged(dest)) == 0 {
-			copyOnce()
-		}
+	id := g.saveUnder(folder("", 0o550), g.file("f", []byte("f")))
+	for _, dryRun := range []bool{true, false} {
+		options := client.RestoreOptions{Overwrite: true, DryRun: dryRun, ReadOptions: client.ReadOptions{Paths: []string{"f"}}}
+		_, err := g.client("").Restore(t.Context(), id, dest, options)
+		require.ErrorContains(t, err, "make it writable first")
 	}
-	id := g.save(g.file("f", []byte("f")))
-	for _, into := range []string{dest, image} {
-		_, err := g.client("").Restore(t.Context(), id, into, client.RestoreOptions{Overwrite: true, ReadOptions: client.ReadOptions{Paths: []string{"f"}}})
-		require.NoError(t, err)
-	}
+	require.Equal(t, map[string]string{"f": "mine"}, contents(t, dest))
 	require.EqualValues(t, 0o555, statOf(t, dest).Mode&0o777)
-	knowntest.Expect(t, statOf(t, image).Mode&0o777 == 0o555, "after a kill, the same command leaves what an unbroken restore does")
+
+	write(t, image, map[string]string{"f": "f"}) // as a kill at the very end leaves it
+	for _, into := range []string{dest, image} {
+		_, err := g.client("").Restore(t.Context(), id, into, client.RestoreOptions{Overwrite: true})
+		require.NoError(t, err)
+		require.EqualValues(t, 0o550, statOf(t, into).Mode&0o777)
+	}
+}
+
+func TestAFolderStaysLockedWhileThereIsNoRoomForItsSlip(t *testing.T) {
+	if !asUserWhoMounts(t) {
+		return
+	}
+	g, dest := newGateways(t), t.TempDir()
+	mountSmall(t, dest)
+	id := g.save(folder("a", 0o555), folder("b", 0o555))
+	after(t, restore.AfterRename, 1, func() {
+		require.ErrorIs(t, os.WriteFile(dest+"/filler", make([]byte, 8<<20), 0o600), unix.ENOSPC)
+		after(t, restore.BeforeRelocking, 1, func() { t.Error("a folder was unlocked without a slip") })
+	})
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+	require.ErrorIs(t, err, client.Full)
+	*restore.BeforeRelocking = func() {}
+	require.NoError(t, os.Remove(dest+"/filler"))
+	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"a": "/", "b": "/"}, contents(t, dest))
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/client/restore"
 	"github.com/lockvault/lockvault/internal/formats/tree"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 const (
@@ -52,7 +51,7 @@ func TestHardLinksInAQuotaProjectStayJoined(t *testing.T) {
 	g, dest := newGateways(t), mounted(t, mountXFS+makeProject+`; mkdir disk/bob; xfs_io -c "chproj 43" -c "chattr +P" disk/bob`)+"/disk"
 	id := g.save(append(g.links("ana/a/f", "ana/b/f", "bob/f"), folder("ana", 0o755), folder("ana/a", 0o755), folder("ana/b", 0o755), folder("bob", 0o755))...)
 	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
-	require.NoError(t, err)
+	require.ErrorContains(t, err, `all is restored but 1 path: "bob/f"`, "no link joins two projects")
 	require.Equal(t, map[string]string{"ana": "/", "ana/a": "/", "ana/a/f": "shared", "ana/b": "/", "ana/b/f": "shared", "bob": "/", "bob/f": "shared"}, contents(t, dest))
 	require.Equal(t, statOf(t, dest+"/ana/a/f").Ino, statOf(t, dest+"/ana/b/f").Ino)
 }
@@ -81,11 +80,31 @@ func TestAQuotaProjectMayHaveMoreChangedFoldersThanTheLimitOnOpenFiles(t *testin
 }
 
 // XFS lets a project's file have a name outside all projects, but not the other way round.
-func TestKnownBug_C81_AHardLinkLeadsOutOfAQuotaProject(t *testing.T) {
-	g, dest := newGateways(t), mounted(t, mountXFS+makeProject)+"/disk"
-	_, err := g.client("").Restore(t.Context(), g.save(append(g.links("ana/f", "f"), folder("ana", 0o755))...), dest, client.RestoreOptions{Overwrite: true})
+func TestAHardLinkThatCannotBeMadeIsNamed(t *testing.T) {
+	for name, newDest := range map[string]func(*testing.T) string{
+		"out of a quota project": func(t *testing.T) string { return mounted(t, mountXFS+makeProject) + "/disk" },
+		"across a mount":         func(t *testing.T) string { dest := t.TempDir(); mountSmall(t, dest+"/ana"); return dest },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, dest := newGateways(t), newDest(t)
+			var missed []string
+			options := client.RestoreOptions{Overwrite: true, Missed: func(path string, _ error) { missed = append(missed, path) }}
+			_, err := g.client("").Restore(t.Context(), g.save(append(g.links("ana/f", "f"), folder("ana", 0o755))...), dest, options)
+			require.ErrorIs(t, err, restore.ErrPathsMissed)
+			require.ErrorContains(t, err, `not a hard link to "ana/f"`)
+			require.Equal(t, []string{"f"}, missed)
+			requireHolds(t, dest+"/f", "shared")
+			requireHolds(t, dest+"/ana/f", "shared")
+			require.Empty(t, restore.Staged(dest))
+		})
+	}
+}
+
+func TestHardLinksThatTwoMountsShowAreNotCalledParted(t *testing.T) {
+	g, dest := newGateways(t), mounted(t, `mkdir disk dest; mount --bind disk dest`)
+	id := g.save(append(g.links("dest/f", "dest/g", "disk/f", "disk/g"), folder("dest", 0o755), folder("disk", 0o755))...)
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
 	require.NoError(t, err)
-	knowntest.Expect(t, statOf(t, dest+"/ana/f").Ino == statOf(t, dest+"/f").Ino, "hard links come back")
 }
 
 // What a kill in a second round leaves is made by hand: a mark in the staging, and a staging at the marked place.

@@ -191,20 +191,21 @@ func (s *Snapshot) renew() error {
 		if err != nil {
 			return s.noticeErasure(err)
 		}
-		if s.granted(site, sent, &lease{id, time.Duration(reply.LeaseFor), node}); !s.leased() {
+		if s.granted(site, sent, &lease{id, time.Duration(reply.LeaseFor), node}); !s.Leased() {
 			return errLate
 		}
 		return nil
 	})
 }
 
-func (s *Snapshot) leased() bool { return int64(clock.Boot()) < s.leasedUntil.Load() }
+// Leased reports whether a lease is running now, even if reading has stopped.
+func (s *Snapshot) Leased() bool { return int64(clock.Boot()) < s.leasedUntil.Load() }
 
 // EnsureLease returns nil if a lease is running now. If none is, it renews one first.
 func (s *Snapshot) EnsureLease() error {
-	if !s.leased() && s.renewing.Acquire(s.ctx, 1) == nil {
+	if !s.Leased() && s.renewing.Acquire(s.ctx, 1) == nil {
 		defer s.renewing.Release(1)
-		if !s.leased() {
+		if !s.Leased() {
 			return s.Confirm()
 		}
 	}
