@@ -203,9 +203,6 @@ func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Sec
 	if err != nil {
 		return nil, err
 	}
-	if cache, ok := job.Cache.(CacheFolder); ok {
-		disk.IgnoreCache(cache.Path)
-	}
 	job.Tree, job.Paths, disk.Secrets, disk.IgnoreInode = disk, disk.Named(), secrets, options.IgnoreInode
 	return disk.Close, nil
 }

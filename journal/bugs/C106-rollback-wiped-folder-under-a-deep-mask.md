@@ -1,6 +1,6 @@
 # C106: A rollback wiped a named folder under a mask whose bind lay deeper
 
-Fixed. A named folder on a mount with no files of its own is marked as a mask, however deep the binds lie, and `--delete` spares what it hid.
+Fixed. A named folder on a mount with no files of its own is marked as a mask, however deep the binds lie, and `--delete` spares what it hid. Since 0.6.0 the rule of [N12](N12-rollback-guessed-at-mounts.md) does this, in place of the code and some of the tests below.
 
 **How it showed.** Found by a tester of the clients. `backup /etc /var` ran with a tmpfs on `/var` and a bind at `/var/lib/app`, the example of systemd's manual. `restore --delete` outside that sandbox removed `/var/mail` and `/var/lib/postgresql`, and exited 0. Naming `/var/lib` did the same.
 

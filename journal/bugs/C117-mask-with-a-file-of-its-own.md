@@ -1,6 +1,6 @@
 # C117: A rollback removes what a named mask with a file of its own hid
 
-Open. Such a mask looks like a real volume, and the fixes that were tried stop the rollback of real ones.
+Fixed by [N12](N12-rollback-guessed-at-mounts.md), which records each mount's volume and drops the guesses. The rest of this page describes 0.5.0, and its tests went with that code.
 
 **Who found it.** A developer who tried a limit that [C106](C106-rollback-wiped-folder-under-a-deep-mask.md) states.
 

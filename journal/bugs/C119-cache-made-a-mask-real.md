@@ -1,6 +1,6 @@
 # C119: The client's own cache made a mask count as real
 
-Fixed. Files in the client's cache no longer count as a mask's own, so `--delete` spares what that mask hid.
+Fixed. Files in the client's cache no longer count as a mask's own, so `--delete` spares what that mask hid. Since 0.6.0 the rule of [N12](N12-rollback-guessed-at-mounts.md) does this, in place of the code and some of the tests below.
 
 **How it showed.** Found by a tester of the fix of [C106](C106-rollback-wiped-folder-under-a-deep-mask.md). `backup /etc /home` ran with a writable tmpfs on `/home`, for an account whose home lay in it. `restore --delete` outside that sandbox removed `/home/ana/thesis`, and exited 0.
 

@@ -1,6 +1,6 @@
 # C122: Real folders in a tmpfs were taken for masks, and not rolled back
 
-Partly fixed. Such folders are rolled back, but a tmpfs of only mounts and links still needs `--path` once a link was replaced.
+Fixed by [N12](N12-rollback-guessed-at-mounts.md), which records each mount's volume and drops the guesses. The rest of this page describes 0.5.0, and its tests went with that code.
 
 **How it showed.** Found by a tester of the fix of [C106](C106-rollback-wiped-folder-under-a-deep-mask.md), which caused it. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # C123: The way to a named mount took the owner and mode of a mask
 
-Open. If a backup in a sandbox names a path inside a mask, a rollback outside it gives the folders on the way the mask's owners and modes.
+Fixed by [N12](N12-rollback-guessed-at-mounts.md), which records each mount's volume and drops the guesses. The rest of this page describes 0.5.0, and its tests went with that code.
 
 **How it showed.** Found by a tester of the fix of [C99](C99-real-folder-took-a-masks-mode.md). A sandbox laid a tmpfs over `home`, and bound `home/u/proj` into it. After `backup home/u/proj etc`, `restore --overwrite` outside exited 0, and left `home` with the mode 1777 for 711, and `home/u` as root's with 755 for its user's with 700. No file was lost.
 A backup of the top and `home/u/proj` does the same. So did, once each, one of `home/u` and `etc`, and one that excluded `proj`. The fix of C99 did not cause it.

@@ -1,6 +1,6 @@
 # C94: A rollback emptied a named folder that a mount had hidden
 
-Fixed. A backup marks an empty mount over a named folder or over a file, and a rollback leaves what it hid.
+Fixed. A backup marks an empty mount over a named folder or over a file, and a rollback leaves what it hid. Since 0.6.0 the rule of [N12](N12-rollback-guessed-at-mounts.md) does this, in place of the code and some of the tests below.
 
 **How it showed.** Found by a tester of the fix of C84. `backup /etc /home` ran with an empty mount over `/home`. `restore --delete` outside that sandbox removed all in `home`, and exited 0. An empty mount over one file had the real file blanked.
 

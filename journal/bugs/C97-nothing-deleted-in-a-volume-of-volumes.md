@@ -1,6 +1,6 @@
 # C97: A rollback deleted nothing in a volume that held only volumes
 
-Fixed. `--delete` works in such a volume while it is still mounted with those volumes, and wherever `--path` names it.
+Fixed. `--delete` works in such a volume while it is still mounted with those volumes, and wherever `--path` names it. Since 0.6.0 the rule of [N12](N12-rollback-guessed-at-mounts.md) does this, in place of the code and some of the tests below.
 
 **How it showed.** Found by a tester of the fix of C94, which caused it. `/tank` held only mounts at its backup. `restore --delete` left all that was new in it and exited 0, even with `--path /tank`.
 

@@ -1,6 +1,6 @@
 # C99: A rollback gave the real thing the mode or kind of a mask
 
-Partly fixed. A mask with nothing of its own changes nothing that it hid, unless it looks like the volume that is there now; one with files still passes for the real thing.
+Fixed by [N12](N12-rollback-guessed-at-mounts.md), which records each mount's volume and drops the guesses. The rest of this page describes 0.5.0, and its tests went with that code.
 
 **How it showed.** Found by a tester of the fix of C94. After a backup in a sandbox, a rollback outside it exited 0, and:
 

@@ -9,6 +9,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N5 | [A backup took another program's write error](N5-backup-took-a-write-error.md) | Fixed |
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
 | N2 | [A piped dump that died was committed](N2-failed-pipe-is-committed.md) | Fixed |
+| N12 | [A rollback guessed which mounts were masks, and lost or blank mounts went unnoticed](N12-rollback-guessed-at-mounts.md) | Fixed |
 
 ## Old, empty and mistaken disks
 
@@ -327,7 +328,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C96 | [Scrambled link targets were saved as good](C96-scrambled-link-targets-saved.md) | Fixed |
 | C97 | [A rollback deleted nothing in a volume that held only volumes](C97-nothing-deleted-in-a-volume-of-volumes.md) | Fixed |
 | C98 | [A scrambled link was saved beside a file whose key was cached](C98-scrambled-link-beside-a-cached-file.md) | Fixed |
-| C99 | [A rollback gave the real thing the mode or kind of a mask](C99-real-folder-took-a-masks-mode.md) | Partly fixed |
+| C99 | [A rollback gave the real thing the mode or kind of a mask](C99-real-folder-took-a-masks-mode.md) | Fixed |
 | C100 | [A running recovery rolled back a source that had come back meanwhile](C100-running-recovery-rolled-back-a-source.md) | Fixed |
 | C101 | [A backup of several paths took an unfinished restore's place](C101-unwalked-top-hid-a-restore.md) | Fixed |
 | C102 | [A recovery deleted its own journal](C102-recovery-deleted-its-journal.md) | Fixed |
@@ -345,13 +346,13 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C114 | [A recovery forgot why it had refused a source](C114-refusal-was-forgotten.md) | Fixed |
 | C115 | [A backup with a higher top took an unfinished restore's place](C115-restore-rested-below-the-top.md) | Fixed |
 | C116 | [A journal of 0.4.0 was not told, and lost its choice](C116-old-journal-was-not-told.md) | Fixed |
-| C117 | [A rollback removes what a named mask with a file of its own hid](C117-mask-with-a-file-of-its-own.md) | Open |
+| C117 | [A rollback removes what a named mask with a file of its own hid](C117-mask-with-a-file-of-its-own.md) | Fixed |
 | C118 | [A redacted copy could forget that it was made during a restore](C118-redaction-forgot-a-restores-folder.md) | Fixed |
 | C119 | [The client's own cache made a mask count as real](C119-cache-made-a-mask-real.md) | Fixed |
 | C120 | [After a stopped restart, a third recovery rolled a source back](C120-third-recovery-missed-a-restart.md) | Fixed |
 | C121 | [One mistyped part made a nightly plan fail for good](C121-mistyped-part-stopped-a-plan.md) | Fixed |
-| C122 | [Real folders in a tmpfs were taken for masks, and not rolled back](C122-real-tmpfs-taken-for-a-mask.md) | Partly fixed |
-| C123 | [The way to a named mount took the owner and mode of a mask](C123-way-to-a-named-mount-took-a-masks-mode.md) | Open |
+| C122 | [Real folders in a tmpfs were taken for masks, and not rolled back](C122-real-tmpfs-taken-for-a-mask.md) | Fixed |
+| C123 | [The way to a named mount took the owner and mode of a mask](C123-way-to-a-named-mount-took-a-masks-mode.md) | Fixed |
 | C124 | [An empty file that was still mounted kept a changed mode, with exit 0](C124-mounted-empty-file-kept-its-mode.md) | Fixed |
 
 ## Access, and requests from a faulty client

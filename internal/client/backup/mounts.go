@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -11,6 +12,9 @@ import (
 type mountFinder struct {
 	entered []enteredMount // the innermost last
 	found   []string
+	// named holds the paths that the tree's backup was given. Those and the folders above them
+	// can have the mark without being mount points.
+	named []string
 }
 
 type enteredMount struct {
@@ -39,5 +43,7 @@ func (p *parent) mountPoints() []string {
 	for p.next != nil {
 		p.advance()
 	}
-	return p.mounts.found
+	return slices.DeleteFunc(p.mounts.found, func(path string) bool {
+		return slices.ContainsFunc(p.mounts.named, func(named string) bool { return tree.Within(named, path) })
+	})
 }

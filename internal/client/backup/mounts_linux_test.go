@@ -324,11 +324,12 @@ func (g *gateway) marked(paths ...string) (found []string) {
 	return found
 }
 
-func TestAnEmptyMountOverANamedFolderOrAFileIsMarked(t *testing.T) {
+func TestAMountOverANamedFolderOrAFileIsMarked(t *testing.T) {
 	if !mayMount(t) {
 		return
 	}
 	g, dir := newGateway(t, 1024), t.TempDir()
+	mountMemory(t, dir)
 	mountMemory(t, dir+"/home")
 	mountMemory(t, dir+"/data")
 	writeFiles(t, dir, map[string]string{"blank": "", "named": "real", "etc/key": "real", "etc/empty": "", "data/f": "1"})
@@ -337,27 +338,41 @@ func TestAnEmptyMountOverANamedFolderOrAFileIsMarked(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, unix.Unmount(dir+"/"+path, unix.MNT_DETACH)) })
 	}
 	for range 2 {
-		require.ElementsMatch(t, []string{"etc/key", "home", "named"}, g.marked(dir+"/data", dir+"/etc", dir+"/home", dir+"/named"))
+		require.ElementsMatch(t, []string{"", "data", "etc/key", "home", "named"}, g.marked(dir+"/data", dir+"/etc", dir+"/home", dir+"/named"))
 	}
 	require.Equal(t, []string{""}, g.marked(dir+"/home"))
 	require.NoError(t, os.Mkdir(dir+"/home/"+source.LostAndFound, 0o700))
 	require.Equal(t, []string{""}, g.marked(dir+"/home"))
 }
 
-func TestANamedFolderInAMaskThatLeadsToAMountIsMarked(t *testing.T) {
+func TestEachMountAtUnderOrOnTheWayToANamedPathIsMarked(t *testing.T) {
 	if !mayMount(t) {
 		return
 	}
 	g, dir := newGateway(t, 1024), t.TempDir()
+	mountMemory(t, dir)
 	writeFiles(t, dir, map[string]string{"etc/f": "1", "app/f": "1"})
 	mountMemory(t, dir+"/var")
-	mount(t, dir+"/app", dir+"/var/lib/private/app", "", unix.MS_BIND, "")
-	require.NoError(t, os.Mkdir(dir+"/var/tmp", 0o755))
-	require.NoError(t, os.Symlink("private/app", dir+"/var/lib/app"))
-	require.ElementsMatch(t, []string{"var", "var/lib/private/app"}, g.marked(dir+"/etc", dir+"/var"))
-	require.ElementsMatch(t, []string{"var/lib", "var/lib/private/app", "var/tmp"}, g.marked(dir+"/etc", dir+"/var/lib", dir+"/var/tmp"))
-	require.ElementsMatch(t, []string{"", "private/app"}, g.marked(dir+"/var/lib"))
-	require.Empty(t, g.marked(dir+"/etc", dir+"/var/lib/private/app"))
+	mount(t, dir+"/app", dir+"/var/lib/app", "", unix.MS_BIND, "")
 	writeFiles(t, dir, map[string]string{"var/tmp/own": "1"})
-	require.Equal(t, []string{"var/lib/private/app"}, g.marked(dir+"/etc", dir+"/var"))
+	all := []string{"", "var", "var/lib/app"}
+	require.ElementsMatch(t, all, g.marked(dir+"/etc", dir+"/var"))
+	require.ElementsMatch(t, all, g.marked(dir+"/etc", dir+"/var/lib", dir+"/var/tmp"))
+	require.ElementsMatch(t, all, g.marked(dir+"/etc", dir+"/var/lib/app"))
+	require.ElementsMatch(t, []string{"", "app"}, g.marked(dir+"/var/lib"))
+}
+
+// A mount that is moved keeps its place in the table, before the one that it now lies on.
+func TestR17_AMountThatWasMovedOntoAnotherIsMissed(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir, stage := newGateway(t, 1024), t.TempDir(), t.TempDir()
+	require.NoError(t, unix.Mount("real", stage, "tmpfs", 0, ""))
+	mountMemory(t, dir+"/share")
+	require.NoError(t, unix.Mount(stage, dir+"/share", "", unix.MS_MOVE, ""))
+	writeFiles(t, dir, map[string]string{"own": "1", "share/doc": "2"})
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+	require.NoError(t, unix.Unmount(dir+"/share", unix.MNT_DETACH))
+	require.Equal(t, []string{"unreadable " + dir + "/share"}, g.paths(source.Filter{}, nil, dir))
 }

@@ -19,8 +19,7 @@ func topIfMoved(r *run, parent *api.Manifest, root vault.Pointer) *movedTop {
 	if r.review == nil || parent.Coverage == nil || len(parent.Paths) == 0 {
 		return nil
 	}
-	first := parent.Paths[0]
-	top := filepath.Clean(string(first[:min(len(first), int(parent.Coverage.TopBytes))]) + "/")
+	top := filepath.Clean(parent.TopFolder() + "/")
 	if top == r.Tree.Locate("") {
 		return nil
 	}

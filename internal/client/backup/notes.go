@@ -86,14 +86,13 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 func (r *run) record(n *source.Node) error {
 	saved := *n
 	switch {
-	case n.MayMask():
-		saved.ChangeTime = tree.MountPoint
+	case r.review != nil && r.review.AtMount(n):
+		// A mounted file is no name of that file in this folder, and its mark must not pass to the real names.
+		saved.ChangeTime, saved.Linked, n.Linked = tree.MountPoint, false, false
 	case n.Kind == tree.File && n.XattrErr != nil:
 		saved.ChangeTime = tree.LacksAttributes
 	case n.Kind == tree.File && n.Unstamped:
 		saved.ChangeTime = tree.Unproved
-	case n.Kind == tree.Dir && n.StartsMount():
-		saved.ChangeTime = tree.MountPoint
 	case n.Kind == tree.Dir && (n.XattrErr != nil || n.Err != nil):
 		saved.ChangeTime = tree.LacksAttributes
 	}

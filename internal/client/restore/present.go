@@ -5,13 +5,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-
-	"github.com/moby/sys/mountinfo"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Presence says whether what was restored earlier is still in its place. It
@@ -40,7 +41,7 @@ func FindPresence(s *snapshot.Snapshot, selection snapshot.Selection, dest strin
 	for _, path := range selection {
 		p.Blank = p.Blank && IsBlank(filepath.Join(dest, path))
 	}
-	for _, path := range append(mountsUnder(dest, selection), selection...) {
+	for _, path := range append(blankVolumes(s.Manifest, dest, selection), selection...) {
 		there, err := holdsSome(s, dest, path)
 		if err != nil {
 			return p, err
@@ -52,18 +53,19 @@ func FindPresence(s *snapshot.Snapshot, selection snapshot.Selection, dest strin
 	return p, nil
 }
 
-// mountsUnder returns the chosen paths at which a volume is mounted that looks new.
-func mountsUnder(dest string, selection snapshot.Selection) (paths []string) {
-	top, _ := filepath.EvalSymlinks(dest)
-	all, _ := mountinfo.GetMounts(nil) // not every system has a table
-	for _, m := range all {
-		path, under := strings.CutPrefix(m.Mountpoint, strings.TrimSuffix(top, "/")+"/")
-		// A mount of memory or of the kernel's has no device, and is empty after any start.
-		if under && top != "" && selection.Contains(path) && strings.Contains(m.Source, "/") && IsBlank(m.Mountpoint) {
+// blankVolumes returns the chosen paths that hold nothing, and at which a volume is mounted now or was at the backup.
+// A mount in memory is empty after any start, so it does not count.
+func blankVolumes(manifest *api.Manifest, dest string, selection snapshot.Selection) (paths []string) {
+	paths = source.VolumesUnder(dest)
+	for _, m := range manifest.GetCoverage().GetMounts() {
+		path, under := strings.CutPrefix(string(m.Point), manifest.TopFolder()+"/")
+		if under && m.Volume != 0 {
 			paths = append(paths, path)
 		}
 	}
-	return paths
+	return slices.DeleteFunc(paths, func(path string) bool {
+		return !selection.Contains(path) || !IsBlank(filepath.Join(dest, path))
+	})
 }
 
 // holdsSome reports whether one of the entries in a folder of the backup is in dest. Anything else must be there itself.

@@ -76,24 +76,29 @@ func (r *reach) spares(path string, isFolder bool) bool {
 	return r.scope != nil && (r.scope.Spares(path, isFolder) || r.folding && r.folded.Spares(Fold(path), isFolder))
 }
 
-// wasCovered reports whether an entry is that of a mount, which hid what had its path, and was not chosen by name.
-func (j *job) wasCovered(e *tree.Entry) bool {
-	if e.Path == "" && len(j.Paths) > 0 {
-		return false
-	}
-	above, _ := tree.Split(e.Path)
-	return e.ChangeTime.Equal(tree.MountPoint) && j.selection.Contains(above)
-}
-
-// sparesFolder reports whether a folder that stands at an entry's path keeps its own metadata. A backup has an entry, without
-// attributes, for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
-// Where a mount hid the folder, it has that mount's top.
+// sparesFolder reports whether a folder that stands at an entry's path keeps its own metadata.
+// If that is because the backup saw another volume there, it names the folder.
 func (j *job) sparesFolder(e *tree.Entry, found status, self *target) (bool, error) {
-	if j.masked[e.Path] || j.Overwrite && j.wasCovered(e) && e.Mode&0o777 == 0 { // only a mask shuts everybody out
+	if !j.Overwrite {
+		return false, nil
+	}
+	if unread, err := j.wasUnread(e, found, self); unread || err != nil {
+		return unread, err
+	}
+	found.modified = e.ModTime // any new entry moves it
+	if !j.marks.at(e.Path).keepsFolders || j.sameMetadata(e, found, self) {
+		return false, nil
+	}
+	if j.repeating {
 		return true, nil
 	}
-	hidden := j.wasCovered(e) && (!found.mounted || e.Path == "")
-	if !j.Overwrite || !hidden && !j.reach.spares(e.Path, true) {
+	return true, j.miss(e.Path, fmt.Errorf("set its owner and mode: %w", errOtherVolume))
+}
+
+// wasUnread reports whether a folder's entry is not to be trusted. A backup has an entry, without attributes,
+// for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
+func (j *job) wasUnread(e *tree.Entry, found status, self *target) (bool, error) {
+	if !j.reach.spares(e.Path, true) && !j.marks.rules[e.Path].quietIfEmpty {
 		return false, nil
 	}
 	leftOut := slices.ContainsFunc(j.snapshot.Manifest.GetCoverage().GetLeftOut(), func(path []byte) bool { return string(path) == e.Path })
@@ -148,7 +153,6 @@ func (r *reach) doubts(path string, isFolder bool) bool {
 
 var (
 	errFollowed  = errors.New("a link stands here, and the backup may hold what it leads to: remove the link, or restore to another folder and copy from there")
-	errMasked    = errors.New("an empty mount hid this from the backup: to replace it all the same, name it with --path")
 	errOnlyLeads = errors.New("something else stands here, and the backup's folder only leads to other paths: move that away first")
 )
 
@@ -161,6 +165,8 @@ func (j *job) obstacle(in handle, name, path string, present status, folder *tre
 		return errOnlyLeads
 	case present.mounted && (folder == nil || !present.isDir()):
 		return errMounted
+	case j.marks.at(path).keepsFiles:
+		return errOtherVolume
 	case folder != nil || !present.isDir():
 		return nil
 	}

@@ -113,7 +113,7 @@ func TestAFileThatAMountHidFromTheBackupIsReplacedOnlyByName(t *testing.T) {
 	id := g.save(mask)
 	write(t, dest, map[string]string{"key": "real"})
 	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Overwrite: true})
-	require.ErrorContains(t, err, "an empty mount hid")
+	require.ErrorContains(t, err, "may have hidden this")
 	require.Equal(t, []string{"miss key"}, told)
 	require.Equal(t, map[string]string{"key": "real"}, contents(t, dest))
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -95,11 +94,8 @@ func (j *job) survey() error {
 	}
 	s.tasks.SetLimit(snapshot.Workers())
 	present, staged := newMirror(j.root, j.before), newMirror(j.staging, j.owner)
-	masks := maskFinder{found: map[string]bool{}}
 	err := j.walk(present, func(e *tree.Entry, t twin) error {
-		if j.Overwrite && j.placed == nil { // the walk leaves out what is placed
-			masks.add(e, j.wasCovered(e), t)
-		}
+		j.noteMark(e, t)
 		if l := present.at; e.Kind == tree.File && !l.surveyed && l.folder != nil {
 			l.surveyed = true
 			j.noteVolume(*l.folder)
@@ -114,23 +110,17 @@ func (j *job) survey() error {
 		}
 		return context.Cause(j.snapshot.Context())
 	})
-	j.masked = masks.finish()
 	return cmp.Or(s.tasks.Wait(), err)
 }
 
 func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 	exact, err := s.checkSpelling(e, t)
-	if e.Kind != tree.Dir && (t.size > 0 || t.kind != 0 && t.kind != e.Kind) && s.wasCovered(e) {
-		s.clashes[strings.Clone(e.Path)] = errMasked
-		return err
-	}
 	if err != nil || e.Kind != tree.File || t.kind != tree.File {
 		return err
 	}
 	if file, err := t.in.folder.openPresent(t.name); err == nil {
 		// Another name of the same inode would have to be kept or replaced with it.
-		keep := exact && !e.Linked && t.links == 1 && s.sameMetadata(e, t.status, &target{self: file})
-		keep = keep || exact && s.wasCovered(e) && !t.mounted // both are empty, and the backup has only the mount's metadata
+		keep := exact && !e.Linked && (t.links == 1 || t.mounted) && s.sameMetadata(e, t.status, &target{self: file})
 		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.present, keep: keep})
 	}
 	return nil

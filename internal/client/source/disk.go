@@ -75,9 +75,7 @@ type Disk struct {
 	mounts       mounts          // when the backup began
 	everyMount   mounts          // with those that are bound on themselves, which no rename crosses either
 	mountParents map[string]bool // the real paths of the folders that have mount points in them
-	mountWays    map[string]bool // likewise, at any depth
-	hollows      sync.Map        // by mount point: see inHollowMount
-	cache        string          // see IgnoreCache
+	atTop        *api.Volumes    // when the backup began
 	expected     []*api.Mount    // kept for a further attempt, which may have no parent
 	further      *api.Coverage   // likewise
 	volumes      sync.Map        // by device
@@ -131,14 +129,12 @@ func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
 	}
 	d.patterns.watch(d.top, d.places[""].realPath)
 	table := mountTable() // after opening, which may have had something mounted
-	d.mounts, d.everyMount, d.mountParents = visibleMounts(table), lastMounts(table), map[string]bool{}
-	d.mountWays = map[string]bool{}
+	d.mounts, d.everyMount, d.mountParents = visibleMounts(table), everyMount(table), map[string]bool{}
 	for point := range d.mounts {
 		above, _ := tree.Split(point)
-		for d.mountParents[above] = true; !d.mountWays[above]; above, _ = tree.Split(above) {
-			d.mountWays[above] = true
-		}
+		d.mountParents[above] = true
 	}
+	d.atTop = d.topVolumes()
 	for _, p := range d.places {
 		p.node.mounted = p.node.Kind == tree.File && d.mounts[p.realPath] != nil
 	}

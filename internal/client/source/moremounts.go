@@ -72,7 +72,7 @@ func (r *Review) WithMountsAt(expected []*api.Mount, top string, paths []string)
 		known[string(m.Point)] = true
 	}
 	for _, path := range paths {
-		if point := d.realPath(path); !known[point] && !d.isFolderOfMask(path) {
+		if point := d.realPath(path); !known[point] {
 			all = append(all, d.mountAt(point))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
+	"github.com/lockvault/lockvault/internal/base/mount"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -25,15 +26,6 @@ func mountTable() []*mountinfo.Info {
 	return all
 }
 
-// lastMounts is like visibleMounts, but leaves out only those under another at the same point.
-func lastMounts(all []*mountinfo.Info) mounts {
-	last := mounts{}
-	for _, m := range all {
-		last[strings.TrimSuffix(m.Mountpoint, "/")] = m
-	}
-	return last
-}
-
 // has reports whether a mount is among these, at whatever path.
 func (ms mounts) has(m *mountinfo.Info) bool {
 	for _, other := range ms {
@@ -44,7 +36,17 @@ func (ms mounts) has(m *mountinfo.Info) bool {
 	return false
 }
 
-func visibleMounts(all []*mountinfo.Info) mounts {
+// visibleMounts leaves out the mounts that others hide, and those that are bound on themselves.
+func visibleMounts(all []*mountinfo.Info) mounts { return topMounts(all, mount.BoundOnItself) }
+
+// everyMount leaves out only the mounts that others hide.
+func everyMount(all []*mountinfo.Info) mounts {
+	return topMounts(all, func(_, _ *mountinfo.Info) bool { return false })
+}
+
+// topMounts returns the top mount at each point that can be reached, passing over those to ignore.
+// A mount's parent is the one that it lies on. The table's order says nothing, since a mount can be moved.
+func topMounts(all []*mountinfo.Info, ignore func(m, parent *mountinfo.Info) bool) mounts {
 	type spot struct {
 		parent int
 		point  string
@@ -53,31 +55,26 @@ func visibleMounts(all []*mountinfo.Info) mounts {
 	for _, m := range all {
 		byID[m.ID], taken[spot{m.Parent, m.Mountpoint}] = m, m.ID != m.Parent
 	}
-	// A mount is hidden by a later one on a folder above it.
-	hidden := func(m *mountinfo.Info) bool {
-		for ; m != nil && m.ID != m.Parent; m = byID[m.Parent] {
+	// depth counts the mounts that one lies on. It is -1 if a mount on a folder above hides it, or any of those.
+	depth := func(m *mountinfo.Info) (count int) {
+		for ; m != nil && m.ID != m.Parent && count <= len(all); m = byID[m.Parent] {
 			for above := path.Dir(m.Mountpoint); len(above) > 1; above = path.Dir(above) {
 				if taken[spot{m.Parent, above}] {
-					return true
+					return -1
 				}
 			}
+			count++
 		}
-		return false
+		return count
 	}
-	visible := mounts{}
+	top, depths := mounts{}, map[string]int{}
 	for _, m := range all {
-		if !hidden(m) && !boundOnItself(m, byID[m.Parent]) {
-			visible[strings.TrimSuffix(m.Mountpoint, "/")] = m
+		point, deep := strings.TrimSuffix(m.Mountpoint, "/"), depth(m)
+		if deep >= depths[point] && !ignore(m, byID[m.Parent]) {
+			top[point], depths[point] = m, deep
 		}
 	}
-	return visible
-}
-
-// boundOnItself reports whether a mount shows what would be there without it. Systemd's
-// ProtectSystem makes /usr and /etc such mounts, and they are no other file system for that.
-func boundOnItself(m, parent *mountinfo.Info) bool {
-	return parent != nil && parent != m && m.ID != m.Parent && m.Major == parent.Major && m.Minor == parent.Minor &&
-		m.Root == path.Join(parent.Root, strings.TrimPrefix(m.Mountpoint, parent.Mountpoint))
+	return top
 }
 
 // holding returns the point of the deepest mount at or above a real path. That of "/" is "".
@@ -88,7 +85,7 @@ func (ms mounts) holding(realPath string) string {
 	return realPath
 }
 
-// mountIdentity tells one file system from another at the same point.
+// mountIdentity tells one mount from another at the same point, without touching it. See also volumeID.
 func mountIdentity(m *mountinfo.Info) uint32 {
 	return crc32.ChecksumIEEE(fmt.Append(nil, m.FSType, "\x00", m.Source, "\x00", m.Root))
 }

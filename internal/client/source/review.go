@@ -15,10 +15,10 @@ import (
 
 // Limits of the parts of an api.Coverage, which goes through the log.
 const (
-	maxMountBytes   = 8 << 10
+	maxMountBytes   = 10 << 10
 	maxExcludeBytes = 24 << 10
 	maxLeftOutBytes = 16 << 10
-	mountOverhead   = 12
+	mountOverhead   = 22
 )
 
 // ErrMountGone marks a folder whose files were on a mount that is missing now (R17).
@@ -39,6 +39,7 @@ type Review struct {
 	// mounts holds those that the walk was in, by their real paths.
 	mounts  map[string]*mountTally
 	entered []enteredMount // the innermost last
+	marked  []uint64       // see api.Volumes.Mounts
 
 	// See Expect.
 	sought                 map[uint64]uint64
@@ -49,13 +50,23 @@ type Review struct {
 
 type mountTally struct {
 	identity uint32
+	volume   uint64 // see api.Mount
 	// files says that it had some; unread, that it may have had; gone, that the last backup alone shows it.
 	files, unread, gone bool
+}
+
+// is reports whether a mount is the one that an earlier backup recorded.
+func (t *mountTally) is(earlier *api.Mount) bool {
+	if t.volume != 0 && earlier.Volume != 0 {
+		return t.volume == earlier.Volume // its device may have another name, or another disk may have that name
+	}
+	return t.identity == earlier.Identity
 }
 
 // keptMount is one for the next backup to expect.
 type keptMount struct {
 	identity uint32
+	volume   uint64
 	inTree   bool // this backup has files from it
 }
 
@@ -80,6 +91,7 @@ func (r *Review) Add(n *Node) {
 	}
 	r.walked.add(n, vanished)
 	r.noteACLs(n)
+	r.noteMarked(n)
 
 	for len(r.entered) > 0 && !tree.Within(n.Path, r.entered[len(r.entered)-1].path) {
 		r.entered = r.entered[:len(r.entered)-1]
@@ -96,13 +108,13 @@ func (r *Review) Add(n *Node) {
 	}
 	if p := d.places[n.Path]; p != nil && p.named && !errors.Is(n.Err, ErrMountGone) {
 		if point := d.mounts.holding(p.realPath); point != "" {
-			r.enter(n.Path, point, mountIdentity(d.mounts[point]))
+			r.enter(n, point, mountIdentity(d.mounts[point]))
 		}
 	} else if n.mount != 0 || errors.Is(n.Err, ErrMountGone) {
-		r.enter(n.Path, d.realPath(n.Path), n.mount)
+		r.enter(n, d.realPath(n.Path), n.mount)
 	} else if n.mounted && n.Kind == tree.File {
 		point := d.realPath(n.Path)
-		r.enter(n.Path, point, mountIdentity(d.mounts[point]))
+		r.enter(n, point, mountIdentity(d.mounts[point]))
 	}
 	if len(r.entered) > 0 && (n.Kind != tree.Dir || n.Err != nil) {
 		tally := r.mounts[r.entered[len(r.entered)-1].point]
@@ -112,11 +124,11 @@ func (r *Review) Add(n *Node) {
 	}
 }
 
-func (r *Review) enter(path, point string, identity uint32) {
+func (r *Review) enter(n *Node, point string, identity uint32) {
 	if r.mounts[point] == nil {
-		r.mounts[point] = &mountTally{identity: identity}
+		r.mounts[point] = &mountTally{identity: identity, volume: r.disk.lastingMount(n)}
 	}
-	r.entered = append(r.entered, enteredMount{path, point})
+	r.entered = append(r.entered, enteredMount{n.Path, point})
 }
 
 // Finish is called once every file has been read. It tells missed of each file or folder that the backup
@@ -137,7 +149,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 	keep := map[string]keptMount{}
 	for point, tally := range r.mounts {
 		if tally.files || tally.gone {
-			keep[point] = keptMount{tally.identity, tally.files}
+			keep[point] = keptMount{tally.identity, tally.volume, tally.files}
 		}
 	}
 	for _, m := range r.withSummed(slices.Concat(expected, r.recognized)) {
@@ -145,7 +157,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 		paths, now := d.under(point), r.mounts[point]
 		switch {
 		case len(paths) == 0 && d.isElsewhere(point): // a later backup may have those paths again
-		case len(paths) == 0 || now != nil && (now.files || !now.unread && now.identity == m.Identity):
+		case len(paths) == 0 || now != nil && (now.files || !now.unread && now.is(m)):
 			continue
 		case now != nil && now.unread || now == nil && (d.mounts[point] != nil || len(d.mounts) == 0):
 			// It could not be read tonight, which has been said already.
@@ -153,7 +165,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 			late = append(late, paths...)
 			missed(point, ErrMountGone)
 		}
-		keep[point] = keptMount{identity: m.Identity}
+		keep[point] = keptMount{identity: m.Identity, volume: m.Volume}
 	}
 	for _, sums := range r.summed.carried() {
 		if paths := d.under(string(sums.Folder)); len(paths) > 0 && len(d.mounts) > 0 {
@@ -200,6 +212,7 @@ func (d *Disk) under(point string) (paths []string) {
 
 func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	c := &api.Coverage{TopBytes: uint32(len(r.disk.top)), Rules: currentRules, IgnoredInodes: r.disk.IgnoreInode}
+	c.Volumes = r.disk.atTop.CloneVT()
 	c.Symlinks = r.disk.symlinks.record(room / 2)
 	// If there are too many, those that the tree does not show matter most, and then those that hold others.
 	rank := map[bool]int{true: 1}
@@ -208,7 +221,8 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	})
 	left := min((room-c.SizeVT())/2, maxMountBytes)
 	for len(points) > 0 && len(points[0])+mountOverhead <= left {
-		c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(points[0]), Identity: mounts[points[0]].identity})
+		kept := mounts[points[0]]
+		c.Mounts = append(c.Mounts, &api.Mount{Point: []byte(points[0]), Identity: kept.identity, Volume: kept.volume})
 		left, points = left-len(points[0])-mountOverhead, points[1:]
 	}
 	for _, sums := range r.summed.carried() {
@@ -244,8 +258,13 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 			c.AclAccounts = append(c.AclAccounts, a)
 		}
 	}
-	if c.Grounds = r.grounds.found; c.SizeVT() > room { // the next backup then reads every file
+	c.Grounds = r.grounds.found
+	if c.SizeVT() > room { // the next backup then reads every file
 		c.Grounds = nil
+	}
+	c.Volumes.Mounts = r.marked
+	if c.SizeVT() > room { // a rollback then deletes in no mount under the top
+		c.Volumes.Mounts = nil
 	}
 	return c
 }

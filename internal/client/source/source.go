@@ -52,7 +52,6 @@ type Node struct {
 	mount           uint32 // the identity of the mount that starts at this folder, if any
 	anyInode        bool   // its inode number says nothing
 	mounted         bool   // something was mounted on it when the backup began
-	hollow          bool   // it is a named folder, and a mount that is Formatted, or in one with nothing of its own
 	// displaced marks a file that may be a twin of the last backup's; adrift, one of which the next could not tell that. See grounds.
 	displaced, adrift bool
 	links             uint64 // how many names it has
@@ -103,14 +102,6 @@ func SameVersion(a, b *tree.Entry) bool { return a.Inode == b.Inode && sameStamp
 
 func sameStamps(a, b *tree.Entry) bool {
 	return a.Kind == b.Kind && a.Size == b.Size && a.ModTime.Equal(b.ModTime) && a.ChangeTime.Equal(b.ChangeTime)
-}
-
-// StartsMount reports whether the walk has entered a mount at a folder.
-func (n *Node) StartsMount() bool { return n.mount != 0 }
-
-// MayMask reports whether a node is an empty mount, or a folder in one, which a sandbox may have laid over the real thing. Of folders, it marks only named ones.
-func (n *Node) MayMask() bool {
-	return n.hollow || n.mounted && n.Kind != 0 && n.Kind != tree.Dir && n.Size == 0 && !n.Linked
 }
 
 // EmptySince reports whether a listed folder holds nothing, and has not changed since a time.

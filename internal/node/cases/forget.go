@@ -23,6 +23,9 @@ func blurred(c *api.Coverage, paths []string) *api.Coverage {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(part, name) })
 	}
 	kept := &api.Coverage{Partial: true, TopBytes: c.TopBytes, Mounts: c.Mounts} // it lacks the paths too
+	if v := c.Volumes; v != nil {                                                // a guess of a name could be checked against the digests of the mounts under the top
+		kept.Volumes = &api.Volumes{Top: v.Top, Above: v.Above, System: v.System}
+	}
 	for _, pattern := range c.Exclude {
 		parts := strings.Split(string(pattern), "/")
 		if strings.HasPrefix(parts[0], "!") && slices.ContainsFunc(parts, tells) {

@@ -501,7 +501,9 @@ type Coverage struct {
 	// identify the volume. The next backup takes a file as unchanged only on the same one.
 	Grounds []uint64 `protobuf:"fixed64,194,rep,packed,name=grounds,proto3" json:"grounds,omitempty"`
 	// All those for which mounts has no room.
-	MountSums     []*MountSums `protobuf:"bytes,195,rep,name=mount_sums,json=mountSums,proto3" json:"mount_sums,omitempty"`
+	MountSums []*MountSums `protobuf:"bytes,195,rep,name=mount_sums,json=mountSums,proto3" json:"mount_sums,omitempty"`
+	// What the backup saw at its top and at its mounts. Clients up to 0.5.0 wrote none.
+	Volumes       *Volumes `protobuf:"bytes,300,opt,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +629,86 @@ func (x *Coverage) GetMountSums() []*MountSums {
 	return nil
 }
 
+func (x *Coverage) GetVolumes() *Volumes {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+// Volumes lets a restore tell whether a folder is the one that was saved. Each value is a digest: see docs/formats/tree.md.
+type Volumes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The top folder.
+	Top uint64 `protobuf:"fixed64,1,opt,name=top,proto3" json:"top,omitempty"`
+	// The mount that held the top, if that was mounted on a folder above it.
+	Above uint64 `protobuf:"fixed64,2,opt,name=above,proto3" json:"above,omitempty"`
+	// The volume that was mounted at "/".
+	System uint64 `protobuf:"fixed64,3,opt,name=system,proto3" json:"system,omitempty"`
+	// The entries under the top that the tree marks as mount points. It is empty if they had no room, and in a redacted copy.
+	Mounts        []uint64 `protobuf:"fixed64,4,rep,packed,name=mounts,proto3" json:"mounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Volumes) Reset() {
+	*x = Volumes{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Volumes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Volumes) ProtoMessage() {}
+
+func (x *Volumes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Volumes.ProtoReflect.Descriptor instead.
+func (*Volumes) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Volumes) GetTop() uint64 {
+	if x != nil {
+		return x.Top
+	}
+	return 0
+}
+
+func (x *Volumes) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
+}
+
+func (x *Volumes) GetSystem() uint64 {
+	if x != nil {
+		return x.System
+	}
+	return 0
+}
+
+func (x *Volumes) GetMounts() []uint64 {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
 // MountSums stands for any number of mounts in a folder: see docs/formats/tree.md.
 type MountSums struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +720,7 @@ type MountSums struct {
 
 func (x *MountSums) Reset() {
 	*x = MountSums{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +732,7 @@ func (x *MountSums) String() string {
 func (*MountSums) ProtoMessage() {}
 
 func (x *MountSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +745,7 @@ func (x *MountSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountSums.ProtoReflect.Descriptor instead.
 func (*MountSums) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MountSums) GetFolder() []byte {
@@ -693,7 +775,7 @@ type Symlinks struct {
 
 func (x *Symlinks) Reset() {
 	*x = Symlinks{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +787,7 @@ func (x *Symlinks) String() string {
 func (*Symlinks) ProtoMessage() {}
 
 func (x *Symlinks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +800,7 @@ func (x *Symlinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Symlinks.ProtoReflect.Descriptor instead.
 func (*Symlinks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Symlinks) GetLinks() []*Symlink {
@@ -755,7 +837,7 @@ type Symlink struct {
 
 func (x *Symlink) Reset() {
 	*x = Symlink{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +849,7 @@ func (x *Symlink) String() string {
 func (*Symlink) ProtoMessage() {}
 
 func (x *Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +862,7 @@ func (x *Symlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Symlink.ProtoReflect.Descriptor instead.
 func (*Symlink) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Symlink) GetPath() []byte {
@@ -815,7 +897,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +909,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +922,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Account) GetGroup() bool {
@@ -869,14 +951,16 @@ type Mount struct {
 	// Absolute, without symlinks.
 	Point []byte `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
 	// A checksum of the file system's type, source and root.
-	Identity      uint32 `protobuf:"fixed32,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	Identity uint32 `protobuf:"fixed32,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// A digest of the volume's lasting identity and the mount's root. It is 0 for one in memory, and from clients up to 0.5.0.
+	Volume        uint64 `protobuf:"fixed64,300,opt,name=volume,proto3" json:"volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +972,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +985,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mount) GetPoint() []byte {
@@ -914,6 +998,13 @@ func (x *Mount) GetPoint() []byte {
 func (x *Mount) GetIdentity() uint32 {
 	if x != nil {
 		return x.Identity
+	}
+	return 0
+}
+
+func (x *Mount) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
 	}
 	return 0
 }
@@ -970,7 +1061,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf3\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x04\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -986,7 +1077,13 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\bsymlinks\x18\xc1\x01 \x01(\v2\x17.lockvault.api.SymlinksR\bsymlinks\x12\x19\n" +
 	"\agrounds\x18\xc2\x01 \x03(\x06R\agrounds\x128\n" +
 	"\n" +
-	"mount_sums\x18\xc3\x01 \x03(\v2\x18.lockvault.api.MountSumsR\tmountSums\";\n" +
+	"mount_sums\x18\xc3\x01 \x03(\v2\x18.lockvault.api.MountSumsR\tmountSums\x121\n" +
+	"\avolumes\x18\xac\x02 \x01(\v2\x16.lockvault.api.VolumesR\avolumes\"a\n" +
+	"\aVolumes\x12\x10\n" +
+	"\x03top\x18\x01 \x01(\x06R\x03top\x12\x14\n" +
+	"\x05above\x18\x02 \x01(\x06R\x05above\x12\x16\n" +
+	"\x06system\x18\x03 \x01(\x06R\x06system\x12\x16\n" +
+	"\x06mounts\x18\x04 \x03(\x06R\x06mounts\";\n" +
 	"\tMountSums\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\fR\x06folder\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\fR\x06groups\"k\n" +
@@ -1002,10 +1099,11 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\aAccount\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\bR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"9\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"R\n" +
 	"\x05Mount\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x1a\n" +
-	"\bidentity\x18\x02 \x01(\aR\bidentityB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\bidentity\x18\x02 \x01(\aR\bidentity\x12\x17\n" +
+	"\x06volume\x18\xac\x02 \x01(\x06R\x06volumeB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_backup_proto_rawDescOnce sync.Once
@@ -1019,7 +1117,7 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_backup_proto_rawDescData
 }
 
-var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Span)(nil),      // 0: lockvault.api.Span
 	(*Backup)(nil),    // 1: lockvault.api.Backup
@@ -1027,28 +1125,30 @@ var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Hold)(nil),      // 3: lockvault.api.Hold
 	(*Manifest)(nil),  // 4: lockvault.api.Manifest
 	(*Coverage)(nil),  // 5: lockvault.api.Coverage
-	(*MountSums)(nil), // 6: lockvault.api.MountSums
-	(*Symlinks)(nil),  // 7: lockvault.api.Symlinks
-	(*Symlink)(nil),   // 8: lockvault.api.Symlink
-	(*Account)(nil),   // 9: lockvault.api.Account
-	(*Mount)(nil),     // 10: lockvault.api.Mount
-	nil,               // 11: lockvault.api.Manifest.LabelsEntry
+	(*Volumes)(nil),   // 6: lockvault.api.Volumes
+	(*MountSums)(nil), // 7: lockvault.api.MountSums
+	(*Symlinks)(nil),  // 8: lockvault.api.Symlinks
+	(*Symlink)(nil),   // 9: lockvault.api.Symlink
+	(*Account)(nil),   // 10: lockvault.api.Account
+	(*Mount)(nil),     // 11: lockvault.api.Mount
+	nil,               // 12: lockvault.api.Manifest.LabelsEntry
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
 	2,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
-	11, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	12, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
 	5,  // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	10, // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	9,  // 5: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
-	7,  // 6: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
-	6,  // 7: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
-	8,  // 8: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	10, // 5: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	8,  // 6: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
+	7,  // 7: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
+	6,  // 8: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
+	9,  // 9: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -1062,7 +1162,7 @@ func file_internal_protocol_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_backup_proto_rawDesc), len(file_internal_protocol_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,35 @@
+package source
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// The kernel's XFS_IOC_FSGEOMETRY_V1, the size of its answer, and where that has the UUID.
+const xfsGeometryRequest, xfsGeometryBytes, xfsUUIDAt = 0x80705864, 112, 64
+
+// volumeID tells the volume that holds h from all others, in a way that lasts through a restart. m is its mount.
+// Device numbers and names do not last, so they serve only where a volume has nothing better.
+func (h handle) volumeID(m *mountinfo.Info) string {
+	var fs unix.Statfs_t
+	if unix.Fstatfs(int(h), &fs) != nil {
+		return ""
+	}
+	switch uint32(fs.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsMagic: // these derive the ID from what is on the disk
+		return fmt.Sprintf("fsid %x", fs.Fsid.Val)
+	case unix.XFS_SUPER_MAGIC:
+		var geometry [xfsGeometryBytes]byte
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(h), xfsGeometryRequest, uintptr(unsafe.Pointer(&geometry)))
+		if errno == 0 {
+			return fmt.Sprintf("xfs %x", geometry[xfsUUIDAt:][:16])
+		}
+	}
+	if isVolatile(m) {
+		return fmt.Sprintf("memory %x %d:%d %s", fs.Fsid.Val, m.Major, m.Minor, thisBoot())
+	}
+	return fmt.Sprintf("%s %s %x", m.FSType, m.Source, h.uuid())
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package source
+
+import "github.com/moby/sys/mountinfo"
+
+// volumeID tells a volume from others by its mount.
+func (handle) volumeID(m *mountinfo.Info) string { return m.FSType + " " + m.Source }
