@@ -226,7 +226,7 @@ func (c *Client) Case(ctx context.Context, reference string) (*Case, error) {
 		return nil, vault.Errorf(Invalid, "the case's reference is empty")
 	}
 	var whole *api.Case
-	for request := (&api.CasesRequest{Reference: reference, Paged: true}); ; {
+	for request := (&api.CasesRequest{Reference: reference}); ; {
 		reply, err := api.ListCases.Call(ctx, c.anywhere(0).With(remote.Query), request)
 		switch {
 		case err != nil:

@@ -64,7 +64,7 @@ func (c *Client) acceptOld(ctx context.Context, siteName string, request *api.Ac
 	return replies, outcomeOfWord(replies, failures)
 }
 
-// giveWord first asks what the cell lacks, so that no copy of the word can cover more. A node of an earlier release takes it at once.
+// giveWord first asks what the cell lacks, so that no copy of the word can cover more.
 func (c *Client) giveWord(ctx context.Context, route remote.Route, word *api.AcceptOldRequest) (reply *api.AcceptOldReply, err error) {
 	for range maxLooks {
 		reply, err = api.AcceptOld.Call(ctx, route, &api.AcceptOldRequest{Reason: word.Reason, Afresh: word.Afresh, Look: true, MapVersion: c.cluster.Map().Version})

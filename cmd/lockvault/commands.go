@@ -38,7 +38,7 @@ func (a *app) commands() []commandGroup {
 			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
 			a.checkCommand(),
 			a.quotaCommand(),
-			a.nodeCommand(), a.cellCommand(), a.siteCommand(),
+			a.nodeCommand(), a.cellCommand(), a.siteCommand(), a.upgradeCommand(),
 		}},
 		{"Trying and measuring:", []*cobra.Command{
 			a.demoCommand(), a.devCommand(),

@@ -72,6 +72,9 @@ func writeStatus(w io.Writer, status *client.Status) {
 		}
 	}
 	human.Table(w, header, rows)
+	if status.Upgrade != "" {
+		human.Printf(w, "\n%s\n", human.Line(status.Upgrade))
+	}
 	if r := status.Rehearsal; r != nil {
 		human.Printf(w, "\nLast rehearsal, of %s from %s on %s. %s.\n", human.Name(r.Plan), human.Name(r.Site), human.Time(r.Finished), r.Verdict())
 	}

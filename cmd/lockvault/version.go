@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"runtime/debug"
 	"strings"
-)
 
-// release is the release that this source is, or leads up to.
-const release = "0.5.0"
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
 
 // packaged is set by packaging/build-deb.
 var packaged string
@@ -17,7 +16,7 @@ const archived = "$Format:%h$"
 
 func version() string {
 	info, _ := debug.ReadBuildInfo()
-	text := describeBuild(release, archived, info)
+	text := describeBuild(vault.Release, archived, info)
 	if packaged != "" {
 		text += ", package " + packaged
 	}

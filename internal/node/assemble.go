@@ -23,6 +23,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/node/reshape"
 	"github.com/lockvault/lockvault/internal/node/status"
+	"github.com/lockvault/lockvault/internal/node/upgrade"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/claim"
@@ -77,6 +78,12 @@ func (n *node) assemble() error {
 		Stranded: func() bool { return n.strandedFor() > 0 },
 	})
 	n.reporters = append(n.reporters, n.peers.Report)
+	upgrade.Register(upgrade.Config{
+		Server: twinChecked{n}, UpdateMap: n.settings.Update, SpreadMap: n.settings.Spread,
+		Status: func(ctx context.Context) *api.StatusReply {
+			return n.status.Cluster(ctx, &api.StatusRequest{Quick: true})
+		},
+	})
 	return err
 }
 
@@ -122,8 +129,9 @@ func (n *node) openSettings() (err error) {
 	escrow.Register(n.peers, n.server, n.cell, n.logger)
 	n.settings, err = settings.New(settings.Config{
 		Peers: n.peers, Server: twinChecked{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
-		Trail: trailOf{n},
-		Open:  func() bool { return n.rebuild.Compared() },
+		Trail:      trailOf{n},
+		Open:       func() bool { return n.rebuild.Compared() },
+		ReachLevel: n.level.Reach,
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)

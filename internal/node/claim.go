@@ -26,6 +26,9 @@ func (n *node) claimFolders() error {
 	if err := n.checkTag(); err != nil {
 		return err
 	}
+	if err := n.level.load(); err != nil {
+		return err
+	}
 	if n.config.KeyDir != "" {
 		if err := n.claim(n.keyDir()); err != nil {
 			return err

@@ -25,7 +25,7 @@ func conclude[Request any](
 	unknown, trustedUntil := false, u.began.Add(ticketTrust)
 	*ticket = u.ticket
 	err = u.do(ctx, u.patient(false), func(_ vault.Site, node wire.Caller) (err error) {
-		if *ticket != nil && !time.Now().Before(trustedUntil) {
+		if !time.Now().Before(trustedUntil) {
 			asked := time.Now()
 			fresh, err := api.GetTicket.Call(ctx, node, &api.TicketRequest{Request: u.id[:], Cell: uint32(u.id.Cell())})
 			if err != nil {

@@ -109,6 +109,9 @@ func (g *gateway) listen() {
 			route.Serve = g.serveAt(n.NodeID(), route)
 			server.Register(route)
 		}
+		api.GetTicket.Handle(server, func(_ context.Context, _ *vault.Identity, r *api.TicketRequest) (*api.Ticket, error) {
+			return &api.Ticket{Request: r.Request}, nil
+		})
 		listener, err := network.Listen(n.Address)
 		require.NoError(g.t, err)
 		go func() { _ = server.Serve(listener) }()

@@ -96,6 +96,9 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 	if err := command.UnmarshalVTUnsafe(raw[1:]); err != nil {
 		return nil, vault.Errorf(vault.Invalid, "malformed catalog command: %w", err)
 	}
+	if err := checkKnown(&command); err != nil {
+		return nil, err
+	}
 	m := machines.Get().(*machine)
 	m.Writer, m.at, m.used, m.version = store, at, 0, max(raw[0], plainVersion)
 	before := readMeta(m)
@@ -107,6 +110,16 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 	m.Writer, m.at = nil, nil
 	machines.Put(m)
 	return result, err
+}
+
+// checkKnown comes before any part of a batch is applied.
+func checkKnown(c *Command) error {
+	for _, part := range c.GetBatch().GetCommands() {
+		if err := checkKnown(part); err != nil {
+			return err
+		}
+	}
+	return rsm.CheckKnown("a command of the catalog", c)
 }
 
 func (m *machine) run(c *Command) ([]byte, error) {

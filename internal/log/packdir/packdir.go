@@ -70,6 +70,9 @@ func Apply(store rsm.Writer, at *rsm.Entry, command []byte) ([]byte, error) {
 	if err := c.UnmarshalVTUnsafe(command[1:]); err != nil {
 		return nil, vault.Errorf(vault.Invalid, "pack directory: malformed command: %v", err)
 	}
+	if err := rsm.CheckKnown("a command of the pack directory", &c); err != nil {
+		return nil, err
+	}
 	d := &directory{store: store, at: at, totals: Sum(store), result: Result{Cycle: uint64(Cycle(store))}}
 	if err := d.run(&c); err != nil {
 		return nil, err

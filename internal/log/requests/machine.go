@@ -89,7 +89,7 @@ func ToVoid(token uint64) []byte { return encode(&Command{Op: &Command_Void{Void
 
 // ToWithdraw returns the command whose result is an api.Withdrawal.
 func ToWithdraw(t *api.Ticket) []byte {
-	return encode(&Command{Op: &Command_Withdraw{Withdraw: t.Known()}})
+	return encode(&Command{Op: &Command_Withdraw{Withdraw: t}})
 }
 
 // ToForget returns the command that has the log's present life forget a request, whose change is void.
@@ -110,6 +110,9 @@ func Apply(store rsm.Writer, _ *rsm.Entry, raw []byte) ([]byte, error) {
 	var command Command
 	if err := command.UnmarshalVT(raw[1:]); err != nil {
 		return nil, vault.Errorf(vault.Invalid, "malformed command about requests: %w", err)
+	}
+	if err := rsm.CheckKnown("a command about requests", &command); err != nil {
+		return nil, err
 	}
 	switch op := command.Op.(type) {
 	case *Command_Void:

@@ -70,7 +70,7 @@ func TestARequestsIDServesOneCallerAndOneChange(t *testing.T) {
 	require.ErrorIs(t, err, vault.Invalid)
 
 	_, err = For(carol, &api.QuotaChange{Sources: "a"})
-	require.ErrorContains(t, err, "upgrade")
+	require.ErrorIs(t, err, vault.Invalid)
 }
 
 func FuzzApply(f *testing.F) {

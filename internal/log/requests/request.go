@@ -31,7 +31,7 @@ func For(from *vault.Identity, asked Ticketed) (*Request, error) {
 		return nil, vault.Errorf(vault.Invalid, "malformed request: %v", err)
 	}
 	digest := sha256.Sum256(append(fmt.Appendf(nil, "%q %s ", from.Name, bare.Descriptor().FullName()), raw...))
-	return &Request{Ticket: asked.GetTicket().Known(), Digest: digest[:]}, nil
+	return &Request{Ticket: asked.GetTicket(), Digest: digest[:]}, nil
 }
 
 // Own returns the request for a change that no client asked for, and that belongs in the audit trail.

@@ -44,7 +44,7 @@ func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api
 
 func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (*api.CommitReply, error) {
 	u, err := g.upload(ctx, from, request.Upload)
-	if err == nil && request.Ticket != nil {
+	if err == nil {
 		err = request.Ticket.Check()
 	}
 	if err != nil {

@@ -83,7 +83,7 @@ func withUpload(t *testing.T, test func(t *testing.T, first, second *Gateway, re
 		require.NoError(t, err)
 		time.Sleep(time.Second)
 		root := vault.Pointer{Ref: vault.Ref{Pack: vault.NewPackID(0, 1, 1)}, Size: 1}
-		test(t, gateways[1], gateways[2], &api.CommitRequest{Upload: begun.Upload, Manifest: &api.Manifest{Root: root.Append(nil)}}, root.Ref)
+		test(t, gateways[1], gateways[2], &api.CommitRequest{Upload: begun.Upload, Manifest: &api.Manifest{Root: root.Append(nil)}, Ticket: begun.Ticket}, root.Ref)
 		cancel()
 		time.Sleep(time.Minute) // simulated time stops with the test, and batches may be waiting
 	})

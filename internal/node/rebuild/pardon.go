@@ -71,11 +71,8 @@ func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *
 	return &api.AcceptOldReply{Forgotten: cmp.Or(lack.Removed+lack.Committed, lack.Packs, 1), Afresh: lack.Founded}, err
 }
 
-// checkSeen keeps a late copy of the word from covering a loss that has shown since (R18). A client of an earlier release names no marks.
+// checkSeen keeps a late copy of the word from covering a loss that has shown since (R18).
 func checkSeen(marks highwater.Level, raw []byte) error {
-	if len(raw) == 0 {
-		return nil
-	}
 	seen, err := highwater.ParseLevel(raw)
 	if err != nil {
 		return vault.Errorf(vault.Invalid, "the marks are malformed: %v", err)

@@ -149,7 +149,7 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
 	defer cancel()
 	m := s.config.Peers.Map()
-	reply := &api.StatusReply{MaxSkew: m.Settings.MaxSkew}
+	reply := &api.StatusReply{MaxSkew: m.Settings.MaxSkew, FormatLevel: uint32(m.Level())}
 	arrived := make([]time.Time, len(m.Sites)*len(m.Cells))
 	var asking sync.WaitGroup
 	for at, info := range m.Sites {

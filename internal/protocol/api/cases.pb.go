@@ -612,7 +612,7 @@ type CasesRequest struct {
 	// One case with its paths and backups, or if empty a page of all without them.
 	Reference string `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
 	After     string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	// For one case: its backups may come in pages, and more then says so. Clients up to 0.4.0 get them all at once.
+	// Not read, but sent by clients of 0.5.0. One case's backups always come in pages, and more then says so.
 	Paged bool `protobuf:"varint,190,opt,name=paged,proto3" json:"paged,omitempty"`
 	// The last backup of the page before. The case then has nothing but its backups.
 	AfterBackup   []byte `protobuf:"bytes,191,opt,name=after_backup,json=afterBackup,proto3" json:"after_backup,omitempty"`

@@ -72,7 +72,8 @@ type StatusReply struct {
 	// Both sites, indexed by vault.Site.
 	Sites []*SiteStatus `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
 	// In nanoseconds.
-	MaxSkew       int64 `protobuf:"varint,2,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
+	MaxSkew       int64  `protobuf:"varint,2,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
+	FormatLevel   uint32 `protobuf:"varint,320,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +118,13 @@ func (x *StatusReply) GetSites() []*SiteStatus {
 func (x *StatusReply) GetMaxSkew() int64 {
 	if x != nil {
 		return x.MaxSkew
+	}
+	return 0
+}
+
+func (x *StatusReply) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
 	}
 	return 0
 }
@@ -430,10 +438,11 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/api/health.proto\x12\rlockvault.api\x1a\"internal/protocol/api/status.proto\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05quick\x18\x01 \x01(\bR\x05quick\"Y\n" +
+	"\x05quick\x18\x01 \x01(\bR\x05quick\"}\n" +
 	"\vStatusReply\x12/\n" +
 	"\x05sites\x18\x01 \x03(\v2\x19.lockvault.api.SiteStatusR\x05sites\x12\x19\n" +
-	"\bmax_skew\x18\x02 \x01(\x03R\amaxSkew\"Q\n" +
+	"\bmax_skew\x18\x02 \x01(\x03R\amaxSkew\x12\"\n" +
+	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\"Q\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +

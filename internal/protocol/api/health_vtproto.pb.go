@@ -43,6 +43,7 @@ func (m *StatusReply) CloneVT() *StatusReply {
 	}
 	r := new(StatusReply)
 	r.MaxSkew = m.MaxSkew
+	r.FormatLevel = m.FormatLevel
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*SiteStatus, len(rhs))
 		for k, v := range rhs {
@@ -253,6 +254,13 @@ func (m *StatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormatLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatLevel))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MaxSkew != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSkew))
@@ -627,6 +635,9 @@ func (m *StatusReply) SizeVT() (n int) {
 	if m.MaxSkew != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSkew))
 	}
+	if m.FormatLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatLevel))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -897,6 +908,25 @@ func (m *StatusReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxSkew |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatLevel", wireType)
+			}
+			m.FormatLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1916,6 +1946,25 @@ func (m *StatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxSkew |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatLevel", wireType)
+			}
+			m.FormatLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

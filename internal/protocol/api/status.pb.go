@@ -57,7 +57,10 @@ type NodeReport struct {
 	// It can store no shards, or no keys, because writes to their folder fail.
 	Unwritable bool `protobuf:"varint,170,opt,name=unwritable,proto3" json:"unwritable,omitempty"`
 	// It leads a cell that is behind its high-water marks, and has no twin to catch up from.
-	OldDisks      bool `protobuf:"varint,171,opt,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
+	OldDisks bool   `protobuf:"varint,171,opt,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
+	Release  string `protobuf:"bytes,320,opt,name=release,proto3" json:"release,omitempty"`
+	// The highest format level that its release knows.
+	KnownLevel    uint32 `protobuf:"varint,321,opt,name=known_level,json=knownLevel,proto3" json:"known_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +261,20 @@ func (x *NodeReport) GetOldDisks() bool {
 		return x.OldDisks
 	}
 	return false
+}
+
+func (x *NodeReport) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeReport) GetKnownLevel() uint32 {
+	if x != nil {
+		return x.KnownLevel
+	}
+	return 0
 }
 
 // CellReport is a leader's account of its cell.
@@ -480,7 +497,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x8f\x06\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xcc\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -514,7 +531,10 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
 	"unwritable\x18\xaa\x01 \x01(\bR\n" +
 	"unwritable\x12\x1c\n" +
-	"\told_disks\x18\xab\x01 \x01(\bR\boldDisks\"\xea\x05\n" +
+	"\told_disks\x18\xab\x01 \x01(\bR\boldDisks\x12\x19\n" +
+	"\arelease\x18\xc0\x02 \x01(\tR\arelease\x12 \n" +
+	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
+	"knownLevel\"\xea\x05\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

@@ -17,20 +17,11 @@ var (
 
 // Check refuses a ticket that is absent or malformed.
 func (t *Ticket) Check() error {
-	if t == nil {
-		// Such a client takes any other kind to mean that no try has acted. One that a node of its own release left unanswered may have.
-		return vault.Errorf(vault.Unavailable, "this client is too old to make changes safely: upgrade it. Its backups and restores still work")
-	}
-	if len(t.Request) != RequestIDBytes {
-		return vault.Errorf(vault.Invalid, "a request ID has %d bytes, not %d", RequestIDBytes, len(t.Request))
+	if len(t.GetRequest()) != RequestIDBytes {
+		return vault.Errorf(vault.Invalid, "a request ID has %d bytes, not %d", RequestIDBytes, len(t.GetRequest()))
 	}
 	if t.Site >= vault.Sites {
 		return vault.Errorf(vault.Invalid, "there is no site %d", t.Site)
 	}
 	return nil
-}
-
-// Known returns a copy without the fields that this release does not know, which is fit to be logged.
-func (t *Ticket) Known() *Ticket {
-	return &Ticket{Request: t.Request, Site: t.Site, Cell: t.Cell, Token: t.Token, Issued: t.Issued}
 }

@@ -603,8 +603,7 @@ type CommitRequest struct {
 	SealedRoot []byte `protobuf:"bytes,4,opt,name=sealed_root,json=sealedRoot,proto3" json:"sealed_root,omitempty"`
 	Incomplete bool   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Commit although the source has turned empty (R17).
-	AllowEmpty bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
-	// Clients up to 0.4.0 send none.
+	AllowEmpty    bool    `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -772,11 +771,10 @@ type SaveRequest struct {
 	// The plain tree, of one node, in which those have draft refs. Empty if it is the parent's.
 	Tree []byte `protobuf:"bytes,5,opt,name=tree,proto3" json:"tree,omitempty"`
 	// Without a root.
-	Manifest   *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Incomplete bool      `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	AllowEmpty bool      `protobuf:"varint,8,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
-	// Clients up to 0.4.0 send none.
-	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Manifest      *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Incomplete    bool      `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	AllowEmpty    bool      `protobuf:"varint,8,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	Ticket        *Ticket   `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

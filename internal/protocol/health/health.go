@@ -20,6 +20,11 @@ type Cluster struct {
 	// Writable means that every cell, at both sites, can commit backups.
 	Writable bool   `json:"writable"`
 	Sites    []Site `json:"sites"`
+	// FormatLevel is the level at which the nodes write, and Nodes says which release each runs.
+	FormatLevel int           `json:"format_level"`
+	Nodes       []NodeRelease `json:"nodes"`
+	// Upgrade says how far an upgrade has come and whether the next host may stop. It is empty if none is under way.
+	Upgrade string `json:"upgrade"`
 	// Time is the median of the clocks that answered.
 	Time time.Time `json:"time"`
 	// Rehearsal is the last rehearsal of a recovery, or nil if there has been none.
@@ -143,5 +148,7 @@ func (v *view) judge() *Cluster {
 	j.Warnings = append(j.Warnings, nodeWarnings(reply)...)
 	j.Healthy = len(j.Problems) == 0
 	j.conclude()
+	j.FormatLevel, j.Nodes = int(reply.FormatLevel), releases(reply)
+	j.Upgrade = j.describeUpgrade()
 	return &j.Cluster
 }

@@ -11,17 +11,12 @@ import (
 // postQuantum keeps recorded traffic, which holds backups' keys, from a quantum computer.
 const postQuantum = tls.SecP256r1MLKEM768
 
-// nodeProtocol names what nodes say to each other and log. One of an earlier release would apply the same log differently.
-const nodeProtocol = "lockvault/4"
-
-// protocols has the earlier ones too. Their clients insist on them, and their nodes would end a handshake without them before they could be told apart.
-var protocols = []string{nodeProtocol, "lockvault/3", "lockvault/2"}
+// acceptedProtocols let in the clients of 0.5.0. Earlier releases are refused at their hello.
+var acceptedProtocols = []string{vault.Protocol, "lockvault/4"}
 
 var (
 	fullExchanges    = []tls.CurveID{postQuantum}
 	resumedExchanges = []tls.CurveID{tls.CurveP256}
-	// acceptedExchanges let in clients of 0.3.0 and before, which offer only P-256.
-	acceptedExchanges = []tls.CurveID{postQuantum, tls.CurveP256}
 )
 
 // ServerTLS returns settings that accept connections with a certificate that is never renewed. Nodes use a Renewer.
@@ -42,14 +37,11 @@ func (t *Trust) ClientTLSAt(own *Credential, date int64) *tls.Config {
 }
 
 func (t *Trust) serverTLS(date func() int64) *tls.Config {
-	config := baseTLS(acceptedExchanges)
-	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, protocols
+	config := baseTLS(fullExchanges, acceptedProtocols...)
+	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verify(state.PeerCertificates, x509.VerifyOptions{Roots: t.anyone, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 			return err
-		}
-		if peer, err := Identify(state.PeerCertificates[0]); err == nil && peer.Has(vault.RoleNode) && state.NegotiatedProtocol != nodeProtocol {
-			return errOldNode
 		}
 		// A client's own expiry is judged on each call, where it can be told why.
 		return checkEnd(state.PeerCertificates, date())
@@ -59,15 +51,14 @@ func (t *Trust) serverTLS(date func() int64) *tls.Config {
 
 // clientTLS tells hear when each working certificate that it accepts ends.
 func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Config {
-	config := baseTLS(fullExchanges)
+	config := baseTLS(fullExchanges, vault.Protocol)
 	config.ServerName, config.InsecureSkipVerify = nodeHost, true // VerifyConnection takes its place
-	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		chain := state.PeerCertificates
 		if err := verify(chain, x509.VerifyOptions{Roots: t.nodes, DNSName: nodeHost}); err != nil {
 			return err
 		}
-		if state.NegotiatedProtocol != nodeProtocol {
+		if state.NegotiatedProtocol != vault.Protocol {
 			return errOldNode
 		}
 		if isWorking(chain) {
@@ -80,10 +71,11 @@ func (t *Trust) clientTLS(date func() int64, hear func(expires int64)) *tls.Conf
 
 var errOldNode = vault.Errorf(vault.Unavailable, "the node runs an earlier release: upgrade all nodes together, and before the clients")
 
-func baseTLS(exchanges []tls.CurveID) *tls.Config {
+func baseTLS(exchanges []tls.CurveID, protocols ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            exchanges,
+		NextProtos:                  protocols,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		// Expiry is judged by the cluster's date, and not by one machine's clock.

@@ -23,24 +23,20 @@ func asPrevious(config *tls.Config, offered []string) *tls.Config {
 	return config
 }
 
-func TestNodesOfThePreviousReleaseAreRefusedAndItsClientsAreNot(t *testing.T) {
-	requireOnlyClientsJoin(t, "lockvault/2")
-	requireOnlyClientsJoin(t, "lockvault/3", "lockvault/2")
-}
-
-func requireOnlyClientsJoin(t *testing.T, offered ...string) {
+func TestOnlyThisReleaseAndClientsOfTheLastGetThroughTheHandshake(t *testing.T) {
 	c := newCluster(t, 1)
 	server, dialler := c.node(t, 0).ServerTLS(), c.node(t, 0).ClientTLS()
 	client := c.ClientTLS(issue(t, c.issuer, vault.Identity{Roles: vault.RoleRestore}))
+	last := []string{"lockvault/4", "lockvault/3", "lockvault/2"}
 
-	_, err := handshake(asPrevious(server, offered), asPrevious(dialler, offered))
+	_, err := handshake(server, asPrevious(client, last))
 	require.NoError(t, err)
-	_, err = handshake(server, asPrevious(dialler, offered))
-	require.ErrorContains(t, err, "upgrade all nodes together")
 	for _, caller := range []*tls.Config{dialler, client} {
-		_, err = handshake(asPrevious(server, offered), caller)
-		require.ErrorContains(t, err, "upgrade all nodes together")
+		for _, offered := range [][]string{last[1:], last[2:]} {
+			_, err = handshake(server, asPrevious(caller, offered))
+			require.ErrorContains(t, err, "application protocol")
+		}
+		_, err = handshake(asPrevious(server, last), caller)
+		require.ErrorContains(t, err, "application protocol")
 	}
-	_, err = handshake(server, asPrevious(client, offered))
-	require.NoError(t, err)
 }

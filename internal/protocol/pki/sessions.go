@@ -41,8 +41,8 @@ type Sessions struct {
 func (t *Trust) NewSessions(own *Credential, date int64, cache Cache, siteOf func(vault.NodeID) (vault.Site, bool)) *Sessions {
 	s := &Sessions{trust: t, own: own, date: date, cache: cache, siteOf: siteOf}
 	mac := hmac.New(sha256.New, own.Key)
-	mac.Write([]byte("lockvault sessions v2 " + nodeProtocol)) // a resumed handshake agrees on no protocol
-	mac.Write(own.Certificate)                                 // a renewed certificate starts afresh
+	mac.Write([]byte("lockvault sessions v2 " + vault.Protocol)) // a resumed handshake agrees on no protocol
+	mac.Write(own.Certificate)                                   // a renewed certificate starts afresh
 	s.seal = newSeal(mac.Sum(s.key[:0]))
 	return s
 }

@@ -153,32 +153,23 @@ func BenchmarkWorkingCertificate(b *testing.B) {
 	}
 }
 
-func TestNodesAgreeOnAPostQuantumKeyAndStillTakeP256(t *testing.T) {
-	c := newCluster(t, 1)
-	exchange := func(client *tls.Config) (used tls.CurveID) {
-		server := c.node(t, 0).ServerTLS()
-		server.VerifyConnection = func(state tls.ConnectionState) error { used = state.CurveID; return nil }
-		_, err := handshake(server, client)
-		require.NoError(t, err)
-		return used
-	}
-	dialler := c.node(t, 0).ClientTLS()
-	require.Equal(t, tls.SecP256r1MLKEM768, exchange(dialler))
-	dialler.CurvePreferences = resumedExchanges
-	require.Equal(t, tls.CurveP256, exchange(dialler))
-}
-
-func TestNodesOfAnEarlierReleaseAreRefusedBothWays(t *testing.T) {
+func TestAFullHandshakeNeedsAPostQuantumKey(t *testing.T) {
 	c := newCluster(t, 1)
 	server, dialler := c.node(t, 0).ServerTLS(), c.node(t, 0).ClientTLS()
-	oldServer, oldDialler := server.Clone(), dialler.Clone()
-	oldServer.NextProtos, oldServer.VerifyConnection = nil, nil
-	oldDialler.NextProtos, oldDialler.VerifyConnection = nil, nil
-
-	_, err := handshake(oldServer, oldDialler)
+	var used tls.CurveID
+	server.VerifyConnection = func(state tls.ConnectionState) error { used = state.CurveID; return nil }
+	_, err := handshake(server, dialler)
 	require.NoError(t, err)
-	_, err = handshake(server, oldDialler)
-	require.ErrorContains(t, err, "upgrade all nodes together")
-	_, err = handshake(oldServer, dialler)
+	require.Equal(t, tls.SecP256r1MLKEM768, used)
+	dialler.CurvePreferences = resumedExchanges
+	_, err = handshake(server, dialler)
+	require.ErrorContains(t, err, "no key exchanges supported")
+}
+
+func TestANodeThatNamesNoProtocolIsRefused(t *testing.T) {
+	c := newCluster(t, 1)
+	oldServer := c.node(t, 0).ServerTLS()
+	oldServer.NextProtos, oldServer.VerifyConnection = nil, nil
+	_, err := handshake(oldServer, c.node(t, 0).ClientTLS())
 	require.ErrorContains(t, err, "upgrade all nodes together")
 }

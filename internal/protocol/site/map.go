@@ -14,7 +14,7 @@ const Year = 8766 * time.Hour
 
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() *Settings {
-	return &Settings{
+	s := &Settings{
 		ChunkSize:          64 << 10,
 		MaxSkew:            int64(15 * time.Minute),
 		UploadTimeout:      int64(5 * time.Minute),
@@ -24,6 +24,15 @@ func DefaultSettings() *Settings {
 		CompactionDeadline: int64(7 * 24 * time.Hour),
 		CleanupInterval:    int64(10 * time.Minute),
 	}
+	if vault.KnownLevel > vault.FirstLevel {
+		s.FormatLevel = uint32(vault.KnownLevel)
+	}
+	return s
+}
+
+// Level returns the cluster's format level.
+func (m *Map) Level() vault.Level {
+	return max(vault.Level(m.Settings.GetFormatLevel()), vault.FirstLevel)
 }
 
 // NodeID returns the node's ID.

@@ -582,7 +582,9 @@ type Settings struct {
 	// A change to a retention policy can be undone for this long (R17).
 	PolicyDelay int64 `protobuf:"varint,14,opt,name=policy_delay,json=policyDelay,proto3" json:"policy_delay,omitempty"`
 	// The least number of catalog cells, if the cluster has as many cells.
-	CatalogCells  uint32 `protobuf:"varint,16,opt,name=catalog_cells,json=catalogCells,proto3" json:"catalog_cells,omitempty"`
+	CatalogCells uint32 `protobuf:"varint,16,opt,name=catalog_cells,json=catalogCells,proto3" json:"catalog_cells,omitempty"`
+	// The format level at which nodes write. It can only be raised, and 0 stands for the first.
+	FormatLevel   uint32 `protobuf:"varint,320,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *Settings) GetPolicyDelay() int64 {
 func (x *Settings) GetCatalogCells() uint32 {
 	if x != nil {
 		return x.CatalogCells
+	}
+	return 0
+}
+
+func (x *Settings) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
 	}
 	return 0
 }
@@ -902,7 +911,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
-	"\x04disk\x18\b \x01(\fR\x04disk\"\xd2\x02\n" +
+	"\x04disk\x18\b \x01(\fR\x04disk\"\xf6\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +
@@ -913,7 +922,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x10cleanup_interval\x18\x06 \x01(\x03R\x0fcleanupInterval\x12&\n" +
 	"\x0fmax_source_lock\x18\x0f \x01(\x03R\rmaxSourceLock\x12!\n" +
 	"\fpolicy_delay\x18\x0e \x01(\x03R\vpolicyDelay\x12#\n" +
-	"\rcatalog_cells\x18\x10 \x01(\rR\fcatalogCells\"W\n" +
+	"\rcatalog_cells\x18\x10 \x01(\rR\fcatalogCells\x12\"\n" +
+	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"R\n" +

@@ -237,6 +237,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.MaxSourceLock = m.MaxSourceLock
 	r.PolicyDelay = m.PolicyDelay
 	r.CatalogCells = m.CatalogCells
+	r.FormatLevel = m.FormatLevel
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -855,6 +856,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormatLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatLevel))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.CatalogCells != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogCells))
 		i--
@@ -1294,6 +1302,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.CatalogCells != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogCells))
+	}
+	if m.FormatLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatLevel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2837,6 +2848,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CatalogCells |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatLevel", wireType)
+			}
+			m.FormatLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4678,6 +4708,25 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CatalogCells |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatLevel", wireType)
+			}
+			m.FormatLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,6 +11,7 @@ import (
 const (
 	protocolVersion = 1
 	headerBytes     = 12
+	levelAt         = 3 // the byte of the header that holds the sender's format level
 	maxMethodBytes  = 255
 	maxErrorBytes   = 4 << 10
 	// bulkBytes is the size from which a message would hold up the small ones behind it.

@@ -49,7 +49,10 @@ func (c *outbound) secure(ctx context.Context) error {
 	if refusal, err := c.shakeHands(ctx, settings); err != nil {
 		return err
 	} else if refusal != nil {
-		if errors.Is(refusal, vault.Unavailable) || isAlert(refusal) {
+		if isAlert(refusal) { // a node judges certificates only after this point
+			return fmt.Errorf("%w: it may run an earlier release than %s, and nodes must be upgraded first", c.unreachable(refusal), vault.Release)
+		}
+		if errors.Is(refusal, vault.Unavailable) {
 			return c.unreachable(refusal)
 		}
 		return vault.Errorf(vault.Denied, "%s is not a node of the cluster that this configuration is for: %s", c.remote.address, refusal.Error())

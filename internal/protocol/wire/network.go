@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"net"
+	"net/netip"
 )
 
 // Network makes the connections that TLS runs over.
@@ -22,8 +23,13 @@ func (TCP) Listen(address string) (net.Listener, error) {
 }
 
 // Dial implements Network.
-func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+func (TCP) Dial(ctx context.Context, address string) (conn net.Conn, err error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	if _, notIP := netip.ParseAddrPort(address); notIP != nil {
+		conn, err = dialByName(ctx, dialer, address)
+	} else {
+		conn, err = dialer.DialContext(ctx, "tcp", address)
+	}
 	if err != nil {
 		return nil, err
 	}

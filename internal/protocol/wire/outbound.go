@@ -15,15 +15,16 @@ import (
 // that it is made, and writes them once the handshake is over.
 type outbound struct {
 	stream
-	remote   *Remote
-	lane     int
-	stopDial context.CancelFunc
-	dialled  chan struct{} // closed once dialErr is set
-	dialErr  error
-	load     atomic.Int32 // len(waiting)
-	ended    atomic.Bool
-	heard    atomic.Bool // since the last tick
-	queuing  atomic.Bool // see Pool.Queue
+	remote    *Remote
+	lane      int
+	stopDial  context.CancelFunc
+	dialled   chan struct{} // closed once dialErr is set
+	dialErr   error
+	load      atomic.Int32 // len(waiting)
+	ended     atomic.Bool
+	heard     atomic.Bool // since the last tick
+	queuing   atomic.Bool // see Pool.Queue
+	lookingUp atomic.Bool // the dial waits for a name server, so the silence is not the node's
 
 	// Guarded by mu.
 	waiting     map[uint32]*pending
@@ -48,7 +49,7 @@ var errStale = unanswered{vault.Errorf(vault.Unavailable, "the connection was cl
 func dial(remote *Remote, lane int) *outbound {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &outbound{remote: remote, lane: lane, stopDial: cancel, dialled: make(chan struct{}), waiting: map[uint32]*pending{}}
-	c.writing = true
+	c.writing, c.levels = true, remote.pool.config.Levels
 	c.socket.sent = &remote.pool.sent
 	c.socket.onRead = func() {
 		c.heard.Store(true)
@@ -57,7 +58,7 @@ func dial(remote *Remote, lane int) *outbound {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.startWatch()
-	go c.run(ctx)
+	go c.run(context.WithValue(ctx, lookingUpKey{}, &c.lookingUp))
 	return c
 }
 
@@ -66,6 +67,8 @@ func (c *outbound) run(ctx context.Context) {
 		end := ending{cause: err, state: refusing, nothingRan: true}
 		if errors.Is(err, vault.Busy) {
 			end.state = healthy
+		} else if isSilentResolver(err) {
+			end.state = silent
 		}
 		c.fail(end)
 		return
@@ -97,6 +100,9 @@ func isCertificateAlert(alert error) bool { return strings.Contains(alert.Error(
 func (c *outbound) unreachable(cause error) error {
 	if op, ok := errors.AsType[*net.OpError](cause); ok {
 		cause = op.Err
+	}
+	if isSilentResolver(cause) {
+		return vault.Errorf(vault.Unavailable, "cannot reach %s: no name server answers: %w", c.remote.address, cause)
 	}
 	return vault.Errorf(vault.Unavailable, "cannot reach %s: %s", c.remote.address, cause.Error())
 }

@@ -26,6 +26,7 @@ type PoolConfig struct {
 	TLS      *tls.Config
 	Sessions Sessions // if set, it takes the place of TLS
 	Identify Identify
+	Levels   Levels // a node's; nil for a client
 	// Patience replaces DefaultPatience. It grows by itself for a remote that has been slow lately.
 	Patience time.Duration
 	// OnSuspect, if set, is told of a node that has stopped, or been silent for SuspectAfter, or longer if it is often slow.

@@ -209,7 +209,25 @@ func TestOnlyAPostQuantumHandshakeEarnsATicket(t *testing.T) {
 		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 		pool := wire.NewPool(wire.PoolConfig{Network: c.network, TLS: config, Identify: pki.Identify})
 		defer pool.Close()
-		require.NoError(t, call(t, echo, pool.At("a", 1)))
+		require.ErrorIs(t, call(t, echo, pool.At("a", 1)), vault.Unavailable)
 		require.Empty(t, laptop.cache.values)
+	})
+}
+
+func TestAPeerOfTheLastReleaseIsServedOnlyIfItIsAClient(t *testing.T) {
+	withSessions(t, func(t *testing.T, c *cluster, _ *server, _ *visitor) {
+		as := func(id vault.Identity, protocols ...string) error {
+			config := c.poolConfig(id)
+			config.TLS.NextProtos, config.TLS.VerifyConnection = protocols, nil
+			pool := wire.NewPool(config)
+			defer pool.Close()
+			return call(t, echo, pool.At("a", 1))
+		}
+		laptop := vault.Identity{Name: "laptop", Roles: vault.AnyUser, Source: "laptop"}
+		require.NoError(t, as(laptop, "lockvault/4", "lockvault/3"))
+		require.ErrorIs(t, as(laptop, "lockvault/3"), vault.Unavailable)
+		err := as(nodeIdentity(2), "lockvault/4", "lockvault/3")
+		require.ErrorIs(t, err, vault.Unavailable)
+		require.ErrorContains(t, err, "upgrade all nodes together")
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 // Limits of what waits to be written to one connection.
@@ -23,7 +25,8 @@ type stream struct {
 	socket socket
 	tls    *tls.Conn
 	head   [headerBytes]byte
-	broken bool // the writer's
+	broken bool   // the writer's
+	levels Levels // nil unless both ends are nodes
 
 	mu      sync.Mutex // the connection that embeds the stream shares it
 	queue   []*frame
@@ -45,6 +48,11 @@ func (s *stream) handshake() error {
 func (s *stream) readHeader() (header, error) {
 	if _, err := io.ReadFull(s.tls, s.head[:]); err != nil {
 		return header{}, err
+	}
+	if level := vault.Level(s.head[levelAt]); s.levels != nil && level > s.levels.Reached() {
+		if err := s.levels.Reach(level); err != nil {
+			return header{}, err
+		}
 	}
 	return parseHeader(&s.head)
 }
@@ -70,6 +78,9 @@ func (s *stream) push(f *frame, mayWait bool) {
 		s.mu.Unlock()
 		f.release()
 		return
+	}
+	if s.levels != nil {
+		f.Bytes[levelAt] = byte(s.levels.Reached())
 	}
 	s.queue = append(s.queue, f)
 	s.queued += f.size()

@@ -75,6 +75,11 @@ func (c *outbound) tick() {
 		c.failLocked(ending{cause: errStale})
 		return
 	}
+	if c.lookingUp.Load() {
+		c.tickAfter(tickInterval)
+		c.mu.Unlock()
+		return
+	}
 	heard := c.heard.Swap(false)
 	w.pongOwed = w.pongOwed && !heard
 	c.count(heard, late)

@@ -3,8 +3,6 @@ package wire
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -20,17 +18,20 @@ const (
 
 // scales is what the weighing of a request has found.
 type scales struct {
-	fields  int
-	strange bool // some are unknown to this release
+	fields int
+	newer  bool // a field or an enum's value is unknown to this release
 }
 
 // bytes returns how much memory decoding the request may take.
 func (s scales) bytes() int { return s.fields * fieldBytes }
 
-// weigh refuses a request that is past the limits.
+// weigh refuses a request that is past the limits, or that this release could read only in part.
 func (r *Route) weigh(body []byte) (s scales, _ error) {
 	if request, described := r.NewRequest().(proto.Message); described && !s.add(request.ProtoReflect().Descriptor(), body, maxRequestDepth) {
 		return scales{}, vault.Errorf(vault.Invalid, "%s: the request is malformed, or has over %d fields or %d levels", r.Name, maxRequestFields, maxRequestDepth)
+	}
+	if s.newer {
+		return scales{}, vault.Errorf(vault.Unavailable, "%s: the node runs release %s, which does not know all of this request: upgrade the nodes before the clients", r.Name, vault.Release)
 	}
 	return s, nil
 }
@@ -51,7 +52,10 @@ func (s *scales) add(message protoreflect.MessageDescriptor, raw []byte, depth i
 		}
 		switch field := message.Fields().ByNumber(number); {
 		case field == nil:
-			s.strange = true
+			s.newer = true
+		case field.Enum() != nil && kind == protowire.VarintType:
+			value, _ := protowire.ConsumeVarint(raw)
+			s.newer = s.newer || field.Enum().Values().ByNumber(protoreflect.EnumNumber(value)) == nil
 		case kind != protowire.BytesType:
 			// In a map's entry the decoder would take the number for a length, and read on into what follows.
 			if field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind {
@@ -69,16 +73,6 @@ func (s *scales) add(message protoreflect.MessageDescriptor, raw []byte, depth i
 		}
 	}
 	return true
-}
-
-// dropUnknown keeps what no handler can check out of all that a request is copied into, such as the log and the map.
-func dropUnknown(request proto.Message) {
-	_ = protorange.Range(request.ProtoReflect(), func(path protopath.Values) error { // no step fails
-		if message, is := path.Index(-1).Value.Interface().(protoreflect.Message); is {
-			message.SetUnknown(nil)
-		}
-		return nil
-	})
 }
 
 // packedPerField is how many bytes of packed numbers count as a field. Each may decode to eight.

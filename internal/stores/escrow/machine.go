@@ -84,6 +84,9 @@ func Apply(store rsm.Writer, _ *rsm.Entry, raw []byte) ([]byte, error) {
 	if err := command.UnmarshalVT(raw[1:]); err != nil {
 		return nil, vault.Errorf(vault.Invalid, "malformed deposit: %w", err)
 	}
+	if err := rsm.CheckKnown("a deposit", &command); err != nil {
+		return nil, err
+	}
 	switch op := command.Op.(type) {
 	case *Command_Take:
 		take(store, op.Take, raw[0])

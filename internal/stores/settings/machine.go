@@ -129,6 +129,8 @@ func checkSuccessor(old, next *site.Map) error {
 		return refuse("the chunk size never changes")
 	case next.Settings.MaxSkew < old.Settings.MaxSkew:
 		return refuse("max-skew can only be raised: lowering it would end locks early") // R13
+	case next.Level() < old.Level():
+		return refuse("the format level can only be raised")
 	case next.Sites[0].Incarnation < old.Sites[0].Incarnation || next.Sites[1].Incarnation < old.Sites[1].Incarnation:
 		return refuse("a site's incarnation can only be raised") // R8
 	}

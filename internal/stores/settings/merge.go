@@ -98,6 +98,7 @@ func (p parted) shape() *site.Map {
 	}
 	m := shapeOf(kept)
 	m.Settings.MaxSkew = max(m.Settings.MaxSkew, other.Settings.MaxSkew)
+	m.Settings.FormatLevel = max(m.Settings.FormatLevel, other.Settings.FormatLevel)
 	for id, cell := range other.Cells[:min(len(m.Cells), len(other.Cells))] {
 		if own := m.Cells[id]; own.Joining && (!cell.Joining || cell.HoldsPacks) { // it may have data
 			m.Cells[id] = cell

@@ -33,6 +33,8 @@ type Config struct {
 	Trail  requests.Trail
 	// OnChange is given each newer map, in order, and must hand it to Peers. New may call it.
 	OnChange func(*site.Map)
+	// ReachLevel must succeed before a map of a higher format level is used.
+	ReachLevel func(vault.Level) error
 	// Open reports whether the cell has caught up with its twin (R16).
 	Open func() bool
 }
@@ -117,6 +119,11 @@ func (s *Service) take(m *site.Map) error {
 		}
 		if int(self.Cell) >= len(m.Cells) {
 			return vault.Errorf(vault.Invalid, "the map lacks the cell of %s", self.Name)
+		}
+		if m.Level() > s.Map().Level() {
+			if err := s.config.ReachLevel(m.Level()); err != nil {
+				return err
+			}
 		}
 		if own := lineageOf(s.Map()); !covers(own, lineageOf(sent)) && !covers(lineageOf(sent), own) {
 			s.config.Logger.Warn("two histories of the cluster's map have met, and are merged: check the holds on sources, the policies and the nodes", "version", m.Version)

@@ -86,13 +86,10 @@ func (r request) perished() bool {
 	return !view(r.Service, func(state rsm.Reader) bool { return catalog.TicketValid(state, r.Ticket) })
 }
 
-// KeepFresh renews a ticket until ctx ends, for work that may outlast it. One that has perished stays so, as does nil.
+// KeepFresh renews a ticket until ctx ends, for work that may outlast it. One that has perished stays so.
 func (s *Service) KeepFresh(ctx context.Context, t *api.Ticket) (current func() *api.Ticket) {
 	var last atomic.Pointer[api.Ticket]
-	if t == nil {
-		return last.Load
-	}
-	last.Store(t.Known())
+	last.Store(t)
 	go func() {
 		for pace.Sleep(ctx, requests.TicketLife/8) {
 			s.config.Log.View(func(r rsm.Reader) {

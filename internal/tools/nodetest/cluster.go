@@ -59,6 +59,8 @@ type Machine struct {
 	Config  *config.Node
 	Disk    *disktest.Disk
 	Process *Process
+	// KnownLevel is that of the program which its next start runs, or 0 for this one's.
+	KnownLevel vault.Level
 }
 
 // Process is one run of a node, and its view of the network. Once it is dead it says nothing more.
@@ -160,7 +162,7 @@ func (c *Cluster) Run(machines []*Machine) {
 		ctx, stop := context.WithCancel(context.Background())
 		p := m.Process
 		p.Stop = stop
-		host := node.Host{FS: errorfs.Wrap(c.Mount(m.Disk), p.diskDelay()), Network: p, Logger: logger, ClientBytes: c.ClientBytes}
+		host := node.Host{FS: errorfs.Wrap(c.Mount(m.Disk), p.diskDelay()), Network: p, Logger: logger, ClientBytes: c.ClientBytes, KnownLevel: m.KnownLevel}
 		go func() { p.Ended <- node.RunOn(ctx, m.Config, host) }()
 	}
 }

@@ -70,6 +70,7 @@ var mayCall = map[string]string{
 	"source.hold":         "compliance",
 	"source.holds":        "compliance auditor admin",
 	"status.cluster":      "restore compliance auditor admin",
+	"upgrade.finish":      "admin",
 	"upload.abort":        "source",
 	"upload.begin":        "source",
 	"upload.commit":       "source",

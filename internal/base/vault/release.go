@@ -1,0 +1,32 @@
+package vault
+
+import "strconv"
+
+// Level is a format level: the set of stored formats and messages that the nodes of a cluster may write.
+// A release knows every level up to its highest, and writes only what the cluster's level allows.
+// docs/formats/levels.md lists what each adds.
+type Level uint8
+
+// The format levels. A map that names none is at FirstLevel.
+const (
+	FirstLevel   Level = 1
+	highestLevel       = FirstLevel
+)
+
+// Protocol is what this release agrees on in a TLS handshake. Later releases keep it, and differ by level.
+const Protocol = "lockvault/5"
+
+var (
+	// Release is the release that this source is, or leads up to.
+	Release = "0.6.0"
+	// KnownLevel is the highest level that this program can read and write.
+	KnownLevel = highestLevel
+	// linkedLevel replaces it if the linker sets it. That is how the tests of upgrades make a second release.
+	linkedLevel string
+)
+
+func init() {
+	if level, err := strconv.ParseUint(linkedLevel, 10, 8); err == nil {
+		KnownLevel = Level(level)
+	}
+}
