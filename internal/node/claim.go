@@ -17,6 +17,9 @@ const lockName = "LOCK"
 // claimFolders makes sure that the node's folders are mounted, that no other process uses them, and that they are
 // not another node's. It comes before every write: a start that is refused must change nothing.
 func (n *node) claimFolders() error {
+	if n.config.StateRoot() == "" {
+		return errNoState(errors.New("it has no state folder outside its data folder"))
+	}
 	if err := n.checkMounts(); err != nil {
 		return err
 	}
@@ -34,11 +37,8 @@ func (n *node) claimFolders() error {
 			return err
 		}
 	}
-	if n.config.StateRoot() != "" {
-		// A node works without a state folder that it cannot write, and openState says so.
-		if err := n.claim(n.stateDir()); errors.Is(err, syscall.EAGAIN) {
-			return err
-		}
+	if err := n.claim(n.stateDir()); err != nil {
+		return errNoState(err)
 	}
 	return nil
 }

@@ -33,18 +33,16 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 	if n.config.KeyDir != "" {
 		pulses[n.keyDir()] = func() { _ = n.pulse(n.keyDir()) }
 	}
-	if n.mark != nil {
-		var stateFault atomic.Pointer[string]
-		pulses[n.stateDir()] = func() {
-			problem := n.checkState()
-			stateFault.Store(&problem)
-		}
-		n.reporters = append(n.reporters, func(report *api.NodeReport) {
-			if problem := *stateFault.Load(); problem != "" {
-				report.Problems = append(report.Problems, problem)
-			}
-		})
+	var stateFault atomic.Pointer[string]
+	pulses[n.stateDir()] = func() {
+		problem := n.checkState()
+		stateFault.Store(&problem)
 	}
+	n.reporters = append(n.reporters, func(report *api.NodeReport) {
+		if problem := *stateFault.Load(); problem != "" {
+			report.Problems = append(report.Problems, problem)
+		}
+	})
 	for dir, pulse := range pulses {
 		if err := awaitPulse(dir, pulse); err != nil {
 			return err

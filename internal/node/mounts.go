@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -44,13 +45,13 @@ func (m mounting) continues(was mounting) bool {
 
 // checkMounts refuses folders whose mounts have changed. It writes nothing.
 func (n *node) checkMounts() error {
-	if n.host.Mounts == nil || n.config.StateRoot() == "" {
+	if n.host.Mounts == nil {
 		return nil
 	}
 	statePoints, mountErr := n.host.Mounts(n.stateDir())
 	raw, readErr := n.readSmall(n.mountNotePath(), maxMountsBytes)
-	if mountErr != nil || readErr != nil {
-		return nil //nolint:nilerr // a node works without a state folder that it cannot use, and openState says so
+	if err := cmp.Or(mountErr, readErr); err != nil {
+		return errNoState(err)
 	}
 	note := &mountNote{Version: mountsVersion, Folders: map[string]mounting{}}
 	if raw != nil && (json.Unmarshal(raw, note) != nil || note.Version != mountsVersion || note.Folders == nil) {
@@ -99,7 +100,7 @@ func (n *node) keepMountNote() error {
 		err = n.writeSmall(n.mountNotePath(), raw)
 	}
 	if err != nil {
-		n.warnInStatus("its mounts cannot be noted, so it could start on a disk that is not mounted: give a state_dir that can be written", "error", err)
+		return errNoState(err)
 	}
 	return nil
 }

@@ -11,7 +11,12 @@ import (
 )
 
 // The state folder lies outside the data folder, and outlives an old or empty disk (R16). It holds the
-// high-water mark and a second copy of the map. A node works without it.
+// high-water mark and a second copy of the map.
+
+// errNoState refuses a start. Without its mark, a node on old disks could serve erased backups.
+func errNoState(cause error) error {
+	return fmt.Errorf("%w. A node needs a state folder that it can write: set state_dir in its config", cause)
+}
 
 // stateDir names the cluster, the site's incarnation and the node, so that no successor takes up its mark.
 func (n *node) stateDir() string {
@@ -21,7 +26,7 @@ func (n *node) stateDir() string {
 // knownMap returns the newest of the node's maps.
 func (n *node) knownMap() (*site.Map, error) {
 	known, err := settings.Cached(n.host.FS, n.dir(settingsDir), settings.FromConfig(n.config.Map))
-	if err != nil || n.config.StateRoot() == "" {
+	if err != nil {
 		return known, err
 	}
 	kept, err := settings.Cached(n.host.FS, n.stateDir(), known)
@@ -33,9 +38,6 @@ func (n *node) knownMap() (*site.Map, error) {
 }
 
 func (n *node) keepMap(m *site.Map) {
-	if n.mark == nil {
-		return
-	}
 	if err := settings.Cache(n.host.FS, n.stateDir(), m); err != nil {
 		n.logger.Warn("the map in the state folder is out of date", "error", err)
 	}
@@ -48,12 +50,8 @@ func (n *node) warnInStatus(warning string, logged ...any) {
 }
 
 func (n *node) openState() (err error) {
-	if n.config.StateRoot() != "" {
-		n.mark, err = highwater.Open(n.host.FS, n.stateDir())
-	}
-	if n.mark == nil {
-		n.warnInStatus("no high-water mark is kept, so old disks could bring erased backups back: give a state_dir that can be written", "error", err)
-		return nil
+	if n.mark, err = highwater.Open(n.host.FS, n.stateDir()); err != nil {
+		return errNoState(err)
 	}
 	n.closers = append(n.closers, n.mark.Close)
 	if m := n.peers.Map(); m != n.config.Map {

@@ -9,6 +9,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N5 | [A backup took another program's write error](N5-backup-took-a-write-error.md) | Fixed |
 | N21 | [One silent name server stopped every command](N21-silent-name-server.md) | Fixed |
 | N24 | [Mixed releases blamed the credential](N24-mixed-releases.md) | Fixed |
+| W2 | [A node that kept no mark served erased backups](W2-no-mark-kept.md) | Fixed |
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
 | N2 | [A piped dump that died was committed](N2-failed-pipe-is-committed.md) | Fixed |
 | N12 | [A rollback guessed which mounts were masks, and lost or blank mounts went unnoticed](N12-rollback-guessed-at-mounts.md) | Fixed |

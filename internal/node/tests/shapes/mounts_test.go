@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -82,4 +85,21 @@ func TestAcceptingMountsNeedsTheNodesStateFolder(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "mounts"), []byte("{}"), 0o600))
 	require.NoError(t, node.AcceptMounts(dir))
 	require.NoFileExists(t, filepath.Join(dir, "mounts"))
+}
+
+func TestANodeWithoutAStateFolderDoesNotStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.NewCluster(t)
+		c.Close()
+		cfg := c.Machines[0].Config
+		readOnly := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(op.Path, nodetest.StateDir) {
+				return syscall.EROFS
+			}
+			return nil
+		}))
+		require.ErrorContains(t, refusedStart(t, cfg, readOnly), "set state_dir")
+		cfg.StateDir = cfg.DataDir + "/state"
+		require.ErrorContains(t, refusedStart(t, cfg, vfs.NewMem()), "set state_dir")
+	})
 }
