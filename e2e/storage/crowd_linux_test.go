@@ -17,7 +17,7 @@ func TestACrowdOfSmallCommitsFromOneMachineTakesLittleMemory(t *testing.T) {
 	c := e2e.StartCluster(t)
 	u, zeros := beginRaw(c, "faulty"), make([]byte, 4<<20)
 	root := vault.Pointer{Key: u.codec.Key(zeros), Size: uint32(len(zeros))}
-	request := &api.CommitRequest{Upload: u.id, SealedRoot: u.codec.Seal(nil, &root.Key, zeros), Manifest: &api.Manifest{Root: root.Append(nil)}}
+	request := &api.CommitRequest{Upload: u.id, Ticket: u.ticket(), SealedRoot: u.codec.Seal(nil, &root.Key, zeros), Manifest: &api.Manifest{Root: root.Append(nil)}}
 
 	before := greatestPeak(t, c)
 	var all sync.WaitGroup

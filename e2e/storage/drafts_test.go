@@ -30,6 +30,7 @@ func (u *rawUpload) putDrafts(content []byte, drafts ...[]byte) (refs []vault.Re
 func (u *rawUpload) commitStored(grant, plain []byte, ref vault.Ref) error {
 	root := vault.Pointer{Ref: ref, Key: u.codec.Key(plain), Size: uint32(len(plain))}
 	_, err := api.Commit.Call(u.t.Context(), u.route, &api.CommitRequest{
+		Ticket: u.ticket(),
 		Upload: u.id, Grants: [][]byte{grant}, Manifest: &api.Manifest{Root: root.Append(nil)},
 	})
 	return err

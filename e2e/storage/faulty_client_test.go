@@ -48,6 +48,13 @@ func beginRawWith(c *e2e.Cluster, request *api.BeginRequest) *rawUpload {
 	return u
 }
 
+// ticket returns a fresh one for the upload's commit (R18).
+func (u *rawUpload) ticket() *api.Ticket {
+	ticket, err := api.GetTicket.Call(u.t.Context(), u.route, &api.TicketRequest{Request: u.id})
+	require.NoError(u.t, err)
+	return ticket
+}
+
 // putAs sends content under the key of claimed.
 func (u *rawUpload) putAs(claimed, content []byte) (*api.PutReply, error) {
 	key := u.codec.Key(claimed)
@@ -85,7 +92,7 @@ func (u *rawUpload) save(source string, parent, claimed, content []byte, inherit
 	key := u.codec.Key(claimed)
 	sealed := u.codec.Seal(nil, &key, content)
 	_, err := api.Save.Call(u.t.Context(), u.route, &api.SaveRequest{
-		Begin: &api.BeginRequest{Source: source}, Parent: parent, Manifest: &api.Manifest{},
+		Begin: &api.BeginRequest{Source: source}, Parent: parent, Manifest: &api.Manifest{}, Ticket: u.ticket(),
 		Chunks: &api.PutRequest{Keys: key[:], Lengths: []uint32{uint32(len(sealed))}, Sealed: sealed},
 		Tree:   treeOf(u.t, append(inherited, vault.Pointer{Ref: tree.DraftRef(0), Key: key, Size: uint32(len(content))})...),
 	})
@@ -96,7 +103,7 @@ func (u *rawUpload) commit(grants [][]byte, chunks ...vault.Pointer) error {
 	plain := treeOf(u.t, chunks...)
 	root := vault.Pointer{Key: u.codec.Key(plain), Size: uint32(len(plain))}
 	_, err := api.Commit.Call(u.t.Context(), u.route, &api.CommitRequest{
-		Upload: u.id, Grants: grants,
+		Upload: u.id, Grants: grants, Ticket: u.ticket(),
 		Manifest: &api.Manifest{Root: root.Append(nil)}, SealedRoot: u.codec.Seal(nil, &root.Key, plain),
 	})
 	return err

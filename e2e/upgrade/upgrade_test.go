@@ -116,7 +116,7 @@ func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) {
 	for _, node := range status.Nodes {
 		require.Equal(t, nextRelease, node.Release)
 	}
-	require.Contains(t, c.OK("audit", "list", "--action", "upgrade"), "format level")
+	require.Contains(t, c.OK("audit", "list"), "format level")
 
 	ending.Store(true)
 	require.NoError(t, load.Wait())

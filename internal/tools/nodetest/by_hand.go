@@ -74,7 +74,7 @@ func (h *ByHand) Commit(manifest *api.Manifest, entries ...tree.Entry) (client.B
 	root := vault.Pointer{Key: h.Codec.Key(plain), Size: uint32(len(plain))}
 	manifest.Root = root.Append(nil)
 	_, err = api.Commit.Call(h.Ctx, h.Route, &api.CommitRequest{
-		Upload: h.Begun.Upload, Grants: h.Grants, Manifest: manifest, SealedRoot: h.Codec.Seal(nil, &root.Key, plain),
+		Upload: h.Begun.Upload, Ticket: h.Begun.Ticket, Grants: h.Grants, Manifest: manifest, SealedRoot: h.Codec.Seal(nil, &root.Key, plain),
 	})
 	return client.BackupID(h.Begun.Upload), err
 }

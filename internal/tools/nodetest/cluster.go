@@ -148,6 +148,7 @@ func (c *Cluster) Start(machines []*Machine) {
 // Prepare gives the machines processes that have yet to run.
 func (c *Cluster) Prepare(machines []*Machine) {
 	for _, m := range machines {
+		m.Config.StateDir = cmp.Or(m.Config.StateDir, StateDir)
 		m.Process = &Process{Network: &c.Network, Stop: func() {}, Ended: make(chan error, 1)}
 	}
 }

@@ -21,9 +21,11 @@ func TestWhatNoHandlerChecksDoesNotReachTheMap(t *testing.T) {
 		seen, err := o.Policies(o.Ctx)
 		require.NoError(o, err)
 		rules := &client.PolicyRules{Sources: []string{"*"}, Zone: "UTC", Within: int64(time.Hour), Tiers: []*client.PolicyTier{tier, {}, {}, {}}}
-		set, err := o.SetPolicy(o.Ctx, seen, "padded", rules)
+		_, err = o.SetPolicy(o.Ctx, seen, "padded", rules)
+		require.ErrorContains(o, err, "does not know all of this request")
+		set, err := o.Policies(o.Ctx)
 		require.NoError(o, err)
-		require.Less(o, set.SizeVT(), 1<<10)
+		require.Empty(o, set.GetPolicies())
 
 		padded := &site.Node{Id: uint32(len(o.Cluster.Machines) + 1), Name: "new", Address: "new:1", Rack: strings.Repeat("x", 1<<20)}
 		_, err = o.Reshape(o.Ctx, &client.Reshaping{Add: []*site.Node{padded}})

@@ -88,8 +88,7 @@ func TestTheTrailHasEachChangeAndNoOtherWhateverItsRequestsID(t *testing.T) {
 		for _, change := range []*api.SourceHoldChange{{Name: "order", Release: true}, {Name: "second"}} {
 			change.Sources, change.Reason = "laptop", "None"
 			_, err = api.HoldSources.Call(ctx, route, change)
-			require.ErrorContains(t, err, "upgrade")
-			require.ErrorIs(t, err, vault.Unavailable, "which settles no earlier try")
+			require.ErrorIs(t, err, vault.Invalid, "it has no ticket")
 			change.Ticket = ticket
 			_, err = api.HoldSources.Call(ctx, route, change)
 			require.ErrorIs(t, err, vault.Invalid)

@@ -32,7 +32,7 @@ func TestR17_ABackupThatGetsNoParentStillLearnsTheMounts(t *testing.T) {
 		begun, err := api.Begin.Call(t.Context(), east, &api.BeginRequest{Source: "laptop"})
 		require.NoError(t, err)
 		_, err = api.Commit.Call(t.Context(), east, &api.CommitRequest{
-			Upload: begun.Upload, SealedRoot: codec.Seal(nil, &root.Key, plain),
+			Upload: begun.Upload, Ticket: begun.Ticket, SealedRoot: codec.Seal(nil, &root.Key, plain),
 			Manifest: &api.Manifest{Root: root.Append(nil), Paths: [][]byte{[]byte("/")}, Coverage: &api.Coverage{Mounts: mounts}},
 		})
 		require.NoError(t, err)

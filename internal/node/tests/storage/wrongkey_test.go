@@ -50,7 +50,7 @@ func saveWithWrongKey(c *nodetest.Cluster, source string, parent client.BackupID
 	begun, err := api.Begin.Call(ctx, nodes.Anywhere(0), &api.BeginRequest{Source: source})
 	require.NoError(t, err)
 	_, err = api.Commit.Call(ctx, nodes.Anywhere(0), &api.CommitRequest{
-		Upload: begun.Upload, Manifest: &api.Manifest{Root: root.Append(nil)}, SealedRoot: codec.Seal(nil, &root.Key, plain),
+		Upload: begun.Upload, Ticket: begun.Ticket, Manifest: &api.Manifest{Root: root.Append(nil)}, SealedRoot: codec.Seal(nil, &root.Key, plain),
 	})
 	require.NoError(t, err)
 	return client.BackupID(begun.Upload)
