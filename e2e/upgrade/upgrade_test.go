@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -73,6 +74,15 @@ func nights(ctx context.Context, s *stage.Stage, ending *atomic.Bool) (saved []s
 	return saved, err
 }
 
+// healthyStatus returns a status that is itself healthy. After a restart, health may come and go as the index is refilled.
+func healthyStatus(c *e2e.Cluster) (status client.Status) {
+	e2e.Eventually(c.T, "a healthy cluster", func() bool {
+		status = c.Status()
+		return status.Healthy
+	})
+	return status
+}
+
 func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) {
 	old, next := e2e.Binary(t), buildNextRelease(t)
 	c, ctx := e2e.StartBusyCluster(t, "--nodes", "32", "--chunk-size", "4KiB"), t.Context()
@@ -98,7 +108,7 @@ func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) {
 		for _, name := range host {
 			require.NoError(t, handle.Start(ctx, name))
 		}
-		return c.WaitHealthy()
+		return healthyStatus(c)
 	}
 	all := hosts(c)
 	for _, program := range []string{next, old, next} {
@@ -106,11 +116,13 @@ func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) {
 			require.Contains(t, install(program, host).Upgrade, "The next host may stop.")
 		}
 		require.Contains(t, c.Fails(1, "upgrade", "finish"), "upgrade ")
-		require.EqualValues(t, vault.KnownLevel, install(program, all[len(all)-1]).FormatLevel)
+		status := install(program, all[len(all)-1])
+		require.EqualValues(t, vault.KnownLevel, status.FormatLevel)
+		require.Equal(t, program == next, strings.Contains(status.Upgrade, "lockvault upgrade finish"), status.Upgrade)
 	}
-	require.Contains(t, c.OK("status"), `Run "lockvault upgrade finish"`)
+	require.Contains(t, c.OK("status"), nextRelease+" on 32 nodes")
 	c.OK("upgrade", "finish")
-	status := c.WaitHealthy()
+	status := healthyStatus(c)
 	require.EqualValues(t, vault.KnownLevel+1, status.FormatLevel)
 	require.Len(t, status.Nodes, 32)
 	for _, node := range status.Nodes {

@@ -1,11 +1,11 @@
 package wire_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
 	"net"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,7 +31,7 @@ func slowResolver(t *testing.T, delay time.Duration) *atomic.Int64 {
 				return
 			}
 			const header = 12
-			reply := query[:header+strings.IndexByte(string(query[header:]), 0)+5]
+			reply := query[:header+bytes.IndexByte(query[header:], 0)+5]
 			copy(reply[2:], "\x81\x80\x00\x01\x00\x00\x00\x00\x00\x00")
 			if reply[len(reply)-3] == 1 {
 				asked.Add(1)
