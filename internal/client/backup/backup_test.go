@@ -385,7 +385,7 @@ func TestAnInterruptedBackupAbortsAndIsNotSentAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, data := newGateway(t, 1024), randomText(1, 4<<20)
 		silent, w := io.Pipe()
-		defer func() { _ = w.Close() }()
+		time.AfterFunc(time.Minute, func() { _ = w.Close() }) // the backup waits for its Read
 		ctx, interrupt := context.WithCancel(t.Context())
 		time.AfterFunc(time.Second, interrupt)
 		_, err := g.stream(ctx, io.MultiReader(strings.NewReader(data), silent))
