@@ -3,7 +3,8 @@
 About 55 clients use the command line while faults strike a cluster whose nodes are separate processes. Every request and answer is recorded, and the record is judged
 against [the 133 promises of 0.4.0](promises-0.4.0.md). Its author wrote none of the product. All 17 of its runs failed on 45713c4.
 
-[recorded-check.patch](recorded-check.patch) turns that checker into the one used here: `patch -p1` in its folder. The checker is kept with the brief, and its README says how to run it.
+The checker is in `checker/`, and [the manual](../docs/recorded-check.md) says how to run it. Up to 0.5.0 it was kept outside the project, and only a patch to it was kept here.
+The sections up to "Aimed steps and tools" are from that time, and use the names of its files then.
 
 ## What was adapted
 

@@ -1,0 +1,58 @@
+"""Sources that hold patients' files, and the officer who answers their erasure requests."""
+import random
+import threading
+
+from checker.clients.backups import shared
+from checker.rig.mishaps import mishap
+from checker.rig.record import UNIT
+from checker.rig.run import ANY, Run
+from checker.rig.source import Plan, Source
+
+
+class Ward:
+    """The sources rec-* hold the files of four patients. The first of them is the next to ask for erasure."""
+
+    def __init__(self, sources: list[Source]) -> None:
+        self.sources, self.first = sources, 0
+        self.mutex = threading.Lock()  # held while patients' files are written or deleted
+
+    def files(self, count: int) -> Plan:
+        return {f"patients/{n}": (f"patient{n}", UNIT * 30) for n in range(self.first, self.first + count)}
+
+
+def records(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
+    with ward.mutex:
+        own = (f"{source.name}secret{source.serial // 3}", UNIT * 20)
+        source.fill({**shared(run, rng, rng.choice((0, 1, 4))), "own/secret": own, **ward.files(4)})
+    keep, lock = rng.choice((None, 4, 8, 15, 30, 30)), rng.choice((None, None, None, 4, 12))
+    source.save(rng, keep=keep, lock=lock, **mishap(rng, 0.14))
+    return rng.random() * 2
+
+
+def vault(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
+    """Keeps a patient's file under a lock that outlasts the run, in a source that no case covers."""
+    source.fill({**shared(run, rng, 1), **ward.files(1)})
+    source.save(rng, keep=2, lock=7200)
+    return 12
+
+
+def cases(run: Run, rng: random.Random, ward: Ward) -> float:
+    """Deletes a patient's file at the sources while backups that have read it may still run, and answers the case."""
+    with ward.mutex:
+        name, path = f"case-{ward.first}", f"patients/{ward.first}"
+        ward.first += 1
+        for source in ward.sources:
+            source.remove(path)
+    scope = ("--path", path, "--sources", "rec-*", "--allow-absent")
+    run.persist(lambda: run.call("case-open", "case", "open", name, *scope, who="compliance", path=path))
+    for _ in range(12):  # a lock that was taken under a fast clock keeps a case open for ten minutes
+        if run.stop.wait(0.3):
+            break
+        if rng.random() < 0.8:
+            run.call("case-redact", "case", "redact", name, "--yes", who="compliance", site=rng.choice(ANY), path=path)
+        closing = run.call("case-close", "case", "close", name, who="compliance", site=rng.choice(ANY), path=path)
+        if closing["rc"] in (0, 4) or "is closed" in closing["err"] or "was closed" in closing["err"]:
+            break
+        run.stop.wait(1)
+    run.find("patients/*", rng.choice(ANY))
+    return 2

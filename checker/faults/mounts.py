@@ -1,0 +1,73 @@
+"""Faults for --mounts, where each node's data is on a tmpfs of its own."""
+import os
+import shutil
+import subprocess
+import time
+
+from checker.faults.fault import Fault
+from checker.faults.outages import few, many
+from checker.rig.cluster import Node
+from checker.rig.record import now
+from checker.rig.run import Run
+
+ROOMY = 8 << 30
+
+
+def give_each_node_a_disk(run: Run) -> None:
+    nodes = run.cluster.running()
+    run.cluster.dev("kill", "all")
+    script = f"mv $0 $0.old; mkdir $0; mount -t tmpfs -o size={ROOMY},mode=700 none $0; cp -a $0.old/. $0; rm -r $0.old"
+    for node in nodes:
+        subprocess.run(["bash", "-ec", script, node.data_dir], check=True)
+    run.cluster.dev("start", "all")
+    run.heal("mounts")
+
+
+def resize(node: Node, size: int) -> bool:
+    """Fails if the disk holds more than that."""
+    return subprocess.run(["mount", "-o", f"remount,size={size}", node.data_dir], capture_output=True).returncode == 0
+
+
+def fill(f: Fault, nodes: list[Node], restart: bool = False) -> None:
+    """Each disk shrinks to what it holds, and a little more. A node that stops for it is started once there is room."""
+    with f.own(nodes):
+        slack, began = f.rng.choice((0, 0, 1 << 16, 1 << 20, 8 << 20)), now()
+        for node in nodes:
+            shrunk = False
+            while not shrunk:  # the node goes on writing
+                shrunk = resize(node, shutil.disk_usage(node.data_dir).used + slack)
+        f.wait()
+        if restart:
+            f.restart(nodes)
+        f.wait()
+        for node in nodes:
+            resize(node, ROOMY)
+        f.run.record.note("starved", t0=began, nodes=[node.name for node in nodes], limit=slack, fault=f.name)
+        for _ in range(2):
+            f.start(nodes)
+            time.sleep(1)
+
+
+def fill_two(f: Fault) -> None:
+    fill(f, few(f))
+
+
+def fill_many(f: Fault) -> None:
+    fill(f, many(f))
+
+
+def fill_many_and_restart(f: Fault) -> None:
+    fill(f, many(f), restart=True)
+
+
+def up_to_headroom(f: Fault) -> None:
+    """M77: the disks are full but for their headroom, an eighth. That harms no node, so only backups may fail."""
+    nodes = f.rng.choice((f.at(f.site), f.everyone))
+    for node in nodes:
+        subprocess.run(["fallocate", "-l", "200M", f"{node.data_dir}/other-program"], check=True)
+        if not resize(node, int(shutil.disk_usage(node.data_dir).used * 8 / 7 * 0.99)):
+            raise RuntimeError(f"cannot shrink the disk of {node.name}")
+    time.sleep(25)
+    for node in nodes:
+        os.remove(f"{node.data_dir}/other-program")
+        resize(node, ROOMY)

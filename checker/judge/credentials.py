@@ -1,0 +1,45 @@
+"""A token enrols once. It and a recovery credential last until their cell 0 begins a new life, and no longer.
+
+A recovery credential depends on the site that issued it, and a token on both sites. Each request that uses one has
+"issue", with the times of the request that made it and the sites that it depends on.
+"""
+import collections
+
+from checker.judge.history import History, command, done
+from checker.rig.record import Event
+
+
+def may_have_ended(h: History, e: Event) -> bool:
+    faults = h.during({"t0": e["issue"]["t0"], "t1": e["t1"]})
+    return all(any(site not in f["spared"] for f in faults) for site in e["issue"]["sites"])
+
+
+def must_have_ended(h: History, e: Event) -> bool:
+    kills = [down for down in h.by["down"] if e["issue"]["t1"] < down["since"] and down["t1"] < e["t0"]]
+    return all(any(site in down["new_life"] for down in kills) for site in e["issue"]["sites"])
+
+
+def lives(h: History) -> None:
+    uses = [e for e in h.requests if "issue" in e]
+    due = [e for e in uses if must_have_ended(h, e)]
+    for e in done(due):
+        h.violation("credential-outlives-restart", e, command(e))
+    for e in uses:
+        if e["op"] != "enrol" and e["rc"] == 8 and not may_have_ended(h, e):
+            h.violation("recovery-credential-ended-early", e, command(e))
+    h.figures.append(f"{len(due)} of {len(uses)} uses of tokens and recovery credentials came after a new life")
+
+
+def tokens(h: History) -> None:
+    by_token: dict[float, list[Event]] = collections.defaultdict(list)
+    for e in h.by["enrol"]:
+        by_token[e["issue"]["t0"]].append(e)
+    for tries in by_token.values():
+        exits, last = [e["rc"] for e in tries], tries[-1]
+        if exits.count(0) > 1:
+            h.violation("token-spent-twice", last, exits)
+        if not {0, 6} & set(exits) and last["rc"] != 5 and not may_have_ended(h, last):
+            h.violation("unspent-token-refused", last, exits)
+
+
+CHECKS = (lives, tokens)

@@ -1,0 +1,66 @@
+"""No client sees an error while each cell lacks two nodes at most, and one whole site answers every read: M67, M79."""
+from checker.judge.history import History, command, may_have_acted, unknown
+from checker.rig.record import SITES, Event
+
+ONE_SITE_OPS = ("restore", "list", "latest", "find", "recover", "holds", "use", "recovery-issue")
+BACKUP_OPS = ("backup", "save", "twice")
+POLICY_OPS = ("policy-set", "policy-remove", "policy-reg")
+SETTLED = 180  # seconds after which docs/promises.md calls an unknown outcome settled
+
+
+def in_doubt(h: History, e: Event) -> bool:
+    """Whether a site refused to read a backup whose removal it alone had logged, while the other site was away."""
+    id = e["err"].partition("this site has removed backup ")[2][:32]
+    return e["rc"] == 5 and id in h.origin and h.may_go(id) < e["t1"] and not h.only_mild_during(e)
+
+
+def had_a_rival(h: History, e: Event) -> bool:
+    """Whether another client's change of the policies may have taken effect while this request ran."""
+    others = [other for other in h.ops(*POLICY_OPS) if other is not e and may_have_acted(other)]
+    return any(o["t0"] < e["t1"] and e["t0"] < o["t1"] + (SETTLED if unknown(o) else 0) for o in others)
+
+
+def expected(h: History, e: Event) -> bool:
+    """Whether the checker asked for this error, or another check judges it."""
+    op, err = e["op"], e["err"]
+    if e.get("doomed") or e.get("struck"):
+        return True
+    if op in ("must", "heal", "reshape") or "since" in e or e.get("final"):
+        return True
+    if e["rc"] == 1 and op in ("case-close", "case-open", "recover", "inspect"):  # an answer, such as "files remain"
+        return True
+    if op == "backup" and "quota" in err and e["source"].startswith(("quota-", "tight-")):
+        return True
+    if op in BACKUP_OPS and e["rc"] == 5 and "is full" in err:
+        return any("headroom" in f["name"] for f in h.during(e))
+    if e.get("revoked") and "connection refused" in err:  # nobody tells a revoked client where a replaced site is
+        return True
+    torn_down = not h.by["end"] and e["t1"] > max((f["t1"] for f in h.by["fault"]), default=0)
+    return torn_down
+
+
+def kind_of_error(h: History, e: Event) -> str | None:
+    if in_doubt(h, e):
+        return "read-refused-in-doubt"
+    if expected(h, e):
+        return None
+    if "policies have changed meanwhile" in e["err"]:
+        return None if had_a_rival(h, e) else "needless-policy-clash"
+    if "was being closed while this backup ran" in e["err"]:
+        return "backup-failed-by-case" if h.only_mild_during(e) else None
+    if h.only_mild_during(e):
+        return "needless-error"
+    whole = [site for site in SITES if all(site in f["spared"] for f in h.during(e))]
+    if e["op"] in ONE_SITE_OPS and (e["site"] in whole if e["site"] else whole):
+        return "read-refused-by-whole-site"
+    return "fault-gave-exit-1" if e["rc"] == 1 else None
+
+
+def errors(h: History) -> None:
+    for e in h.requests:
+        kind = kind_of_error(h, e) if e["rc"] in (1, 5, 6) else None
+        if kind:
+            h.violation(kind, e, command(e)[:120])
+
+
+CHECKS = (errors,)

@@ -1,0 +1,34 @@
+"""Runs every check on a record, and prints the verdict."""
+import collections
+
+from checker.judge import answers, credentials, errors, holds, listings, lives, locks, redactions, restores
+from checker.judge import space, stalls, trail
+from checker.judge.history import History
+from checker.rig import record
+
+TOPICS = (lives, locks, holds, redactions, restores, listings, answers, errors, credentials, trail, space)
+
+
+def judge(events: list[record.Event], stall_limit: float) -> History:
+    history = History(events)
+    for topic in TOPICS:
+        for check in topic.CHECKS:
+            check(history)
+    stalls.stalls(history, stall_limit)
+    return history
+
+
+def report(path: str, show: int, stall_limit: float) -> int:
+    """Returns the number of violations."""
+    h = judge(record.read(path), stall_limit)
+    if not h.by["end"]:
+        h.violation("unfinished", h.by["begin"][0], "the run did not reach its end")
+    for op, events in sorted(h.by.items()):
+        if events and "rc" in events[0]:
+            print(f"{op:15} exits", dict(sorted(collections.Counter(e["rc"] for e in events).items())))
+    print(*h.figures, sep="\n")
+    for kind, texts in h.violations.items():
+        print(f"VIOLATION {kind}: {len(texts)}", *texts[:show], sep="\n    ")
+    count = sum(map(len, h.violations.values()))
+    print(f"{sum(f['count'] for f in h.by['fault'])} faults, {len(h.requests)} requests, {count} violations")
+    return count

@@ -1,0 +1,89 @@
+"""Starts the cluster, and keeps the clients at work while faults strike."""
+import random
+import threading
+import time
+
+from checker.clients import cast
+from checker.faults import deck, mounts
+from checker.faults.dealer import Dealer
+from checker.rig import cores, network
+from checker.rig.record import KEEP_ALL, QUOTA, now
+from checker.rig.run import ROLES, Run
+from checker.rig.source import Source
+
+CALM = 10  # seconds before the first fault, from which the judge learns a backup's usual time
+PHASE = 12  # seconds for which each client keeps one pace
+
+
+def start_cluster(run: Run) -> None:
+    args = run.args
+    if args.network:
+        network.set_up()
+    flags = ["--nodes", str(args.nodes), "--chunk-size", args.chunk_size, "--wan-rtt", args.wan_rtt]
+    flags += ["--max-skew", "1s", "--policy-delay", "1s", "--upload-timeout", "6s"]
+    flags += ["--cleanup-interval", args.cleanup_interval]
+    if args.catalog_cells:
+        flags += ["--catalog-cells", str(args.catalog_cells)]
+    run.cluster.dev("up", *flags)
+    if args.mounts:
+        mounts.give_each_node_a_disk(run)
+
+
+def administer(run: Run, sources: list[str]) -> None:
+    """Issues the credentials, sets the lasting quota and policy, and saves the bulk."""
+    roles = {name: "source" for name in (*sources, "bulk-0")} | {role: role for role in ROLES}
+    for name, role in {**roles, "revoked": ",".join(ROLES)}.items():
+        run.call("must", "credential", "issue", name, "--role", role, "--out", f"{run.work}/{name}.json")
+    run.call("must", "credential", "revoke", "revoked")
+    run.call("must", "quota", "set", "quota-*", QUOTA)
+    rules = ("--keep-all", f"{KEEP_ALL}s", "--daily", "7", "--lock-daily", "2h")
+    run.call("must", "policy", "set", "p", "--sources", "pol-*", *rules)
+    bulk = Source(run, "bulk-0")
+    for n in range(run.args.bulk // 8):
+        bulk.fill({"data": (f"bulk{n}", 8 << 20)})
+        bulk.save(random.Random(n))
+
+
+def paced(run: Run, number: int, rest: float) -> float:
+    """Makes traffic uneven: each client has its rushes and lulls, and now and then all fall silent."""
+    phase, into_phase = divmod(now() - run.began, PHASE)
+    hush = random.Random(f"{run.args.seed}/hush/{int(phase)}").random() < 0.1
+    factor = random.Random(f"{run.args.seed}/{number}/{int(phase)}").choice((0.2, 1, 1, 2, 4))
+    return max(PHASE - into_phase if hush else 0, rest * factor * float(run.args.pace))
+
+
+def keep_working(run: Run, number: int, client: cast.Client) -> None:
+    rng, rest = random.Random(f"{run.args.seed}/{number}"), 0.0
+    try:
+        while not run.stop.wait(rest):
+            rest = client.step(run, rng)
+            if client.name != "lister":  # listings are the judge's eyes, so they never pause
+                rest = paced(run, number, rest)
+    except Exception:
+        run.record.note_exception()
+
+
+def under_faults(run: Run) -> bool:
+    """Returns whether the cluster healed after every fault."""
+    rng, names = random.Random(run.args.seed), deck.chosen(run.args)
+    start_cluster(run)
+    dealer = Dealer(run, rng)
+    dealer.settle_in()
+    clients, sources = cast.assemble(run)
+    administer(run, sources)
+    threads = [threading.Thread(target=cores.watch, args=(run.record, run.stop), daemon=True)]
+    for number, client in enumerate(clients):
+        threads.append(threading.Thread(target=keep_working, args=(run, number, client), daemon=True))
+    for thread in threads:
+        thread.start()
+    time.sleep(CALM)
+    hand: list[str] = []
+    healed, end = True, now() + run.args.seconds
+    while healed and now() < end:
+        time.sleep(2 + rng.random() * 3)
+        hand = hand or rng.sample(names, len(names))
+        healed = dealer.deal(hand.pop(), rng.randint(0, run.args.overlap))
+    run.stop.set()
+    for thread in threads if healed else ():
+        thread.join()
+    return healed

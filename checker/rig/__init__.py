@@ -1,0 +1,1 @@
+"""Runs commands against a development cluster, and records them."""

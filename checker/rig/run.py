@@ -1,0 +1,228 @@
+"""One run: the commands that clients give, and what they tell each other."""
+import argparse
+import io
+import json
+import os
+import random
+import signal
+import subprocess
+import tarfile
+import threading
+import time
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from checker.rig import files
+from checker.rig.cluster import Cluster
+from checker.rig.mishaps import Process
+from checker.rig.record import SITES, SOLO, Event, Record, Row, now
+
+ANY = (None, *SITES)  # the choices for --site
+ROLES = ("restore", "compliance", "auditor", "admin")  # each has a credential of that name
+HUNG = 420  # seconds after which a command is stopped and counts as hung
+
+
+class Backup(NamedTuple):
+    id: str
+    source: str
+
+
+class Ack(NamedTuple):
+    id: str
+    began: float
+    ended: float
+
+
+class Run:
+    def __init__(self, args: argparse.Namespace, work: str, cluster_dir: str) -> None:
+        self.args, self.work = args, work
+        self.binary = os.environ["LOCKVAULT_BIN"]
+        self.record = Record(f"{work}/record.jsonl")
+        self.cluster = Cluster(self.binary, cluster_dir, self.record, args.network)
+        self.stop = threading.Event()  # set when the load ends
+        self.began = now()
+        self.known: list[Backup] = []  # oldest first; some are gone
+        self.acked: list[Ack] = []  # the backups that exited 0 or 7
+        self.erased: list[str] = []  # the IDs whose erasure was acknowledged
+        self.revoked: list[str] = []  # the credentials whose revocation was acknowledged
+        self.kept_until = 0.0  # when the last --keep of a Source's backup ends
+        self.skewed = False  # whether any clock has been wrong yet
+        self.record.note("begin", wall=time.time(), args=vars(args))
+
+    def age(self) -> int:
+        return int(now() - self.began)
+
+    def call(
+        self,
+        op: str,
+        *argv: object,
+        who: str = "dev",
+        site: str | None = None,
+        cache: str | None = None,
+        during: Callable[[Process], Event | None] | None = None,
+        then: Callable[[], None] | None = None,
+        parse: Callable[[Event, bytes], None] | None = None,
+        stdin: Any = subprocess.PIPE,
+        **facts: Any,
+    ) -> Event:
+        """Runs one command and records it, with any further facts that the judge needs.
+
+        who names a credential, and "dev" has every role. cache names the client's machine, which is who's by default.
+        during runs beside the command, and then after it. parse adds to the event from standard output.
+        """
+        config = f"{self.cluster.dir}/client.json" if who == "dev" else f"{self.work}/{who}.json"
+        machine = cache or who
+        env = dict(os.environ, XDG_CACHE_HOME=f"{self.work}/cache/{machine}", XDG_STATE_HOME=f"{self.work}/state")
+        words = [str(word) for word in argv]
+        event = dict(who=who, machine=machine, site=site, argv=words, t0=now(), **facts)
+        command = [self.binary, "--config", config, *(["--site", site] if site else []), *words]
+        process = subprocess.Popen(command, env=env, stdin=stdin, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        try:
+            if during:
+                event.update(during(process) or {})
+            out, err = process.communicate(timeout=HUNG)
+        except subprocess.TimeoutExpired:
+            process.send_signal(signal.SIGQUIT)  # for its goroutines
+            out, err = process.communicate()
+            event["hung"] = True
+        event.update(t1=now(), rc=process.returncode, err=err.decode(errors="replace")[-900:])
+        if b"\ngoroutine " in err:
+            event["crash"] = f"{self.work}/crash-{process.pid}.txt"
+            files.write(event["crash"], err)
+        if then:
+            then()
+        if parse:
+            parse(event, out)
+        return self.record.note(op, **event)
+
+    def ask(self, op: str, *argv: object, extract: Callable[[Any], Any] = lambda out: out, **more: Any) -> Event:
+        """Calls with --json. The event's "out" is what extract takes from the answer."""
+
+        def parse(event: Event, out: bytes) -> None:
+            try:
+                event["out"] = extract(json.loads(out))
+            except ValueError:
+                event["out"], event["unparsed"] = None, True
+
+        return self.call(op, "--json", *argv, parse=parse, **more)
+
+    def read(self, op: str, *argv: object, **more: Any) -> Event:
+        """Calls, and records standard output as the text "out"."""
+        return self.call(op, *argv, parse=lambda event, out: event.update(out=out.decode(errors="replace")), **more)
+
+    def demand(self, holds: object, kind: str, event: Event, seen: object = "") -> bool:
+        """Records a client's own verdict on an answer. The judge reports those that do not hold."""
+        failure = dict(text=f"{' '.join(event['argv'])}: exit {event['rc']}: {str(seen)[:700]}", err=event["err"])
+        where = dict(t0=event["t0"], t1=event["t1"], site=event["site"])
+        self.record.note("demand", kind=kind, holds=bool(holds), **where, **({} if holds else failure))
+        return bool(holds)
+
+    def heal(self, after: str) -> bool:
+        return bool(self.call("heal", "status", "--wait-healthy", "240s", fault=after)["rc"] == 0)
+
+    def pick(self, rng: random.Random, *prefixes: str) -> Backup | None:
+        """A backup of a source with one of these prefixes, and most often a recent one."""
+        recent = [b for b in self.known[-120:] if b.source.startswith(prefixes)] if rng.random() < 0.8 else []
+        some = recent or [b for b in self.known if b.source.startswith(prefixes)]
+        return rng.choice(some) if some else None
+
+    def listing(self, site: str | None, keep_solo: bool = False, **more: Any) -> Event:
+        """Lists all backups into the event's "rows". Those of solo sources go into "solo", or nowhere."""
+
+        def parse(event: Event, out: bytes) -> None:
+            if event["rc"] != 0:
+                return
+            rows = [parse_row(entry) for entry in json.loads(out)]
+            event["rows"] = [row for row in rows if not row.source.startswith(SOLO)]
+            if keep_solo:
+                event["solo"] = [row for row in rows if row.source.startswith(SOLO)]
+            have = {backup.id for backup in self.known}
+            self.known += [Backup(row.id, row.source) for row in event["rows"] if row.id not in have]
+
+        return self.call("list", "list", "--json", who="auditor", site=site, parse=parse, **more)
+
+    def find(self, pattern: str, site: str | None, source: str | None = None) -> Event:
+        def extract(out: Any) -> Any:
+            return [[f["id"], f["source"], f["path"], f["size"]] for f in out if not f["source"].startswith(SOLO)]
+
+        flags = ["--source", source] if source else []
+        return self.ask("find", "find", pattern, *flags, who="compliance", site=site, source=source, extract=extract)
+
+    def holds(self, site: str, **more: Any) -> Event:
+        return self.ask("holds", "holds", site=site, extract=lambda out: [hold["name"] for hold in out], **more)
+
+    def restore(self, id: str, site: str | None, dest: str, *flags: str, **more: Any) -> Event:
+        """Restores into a folder. "files" are those that it wrote, and "placed" is when the first one appeared.
+
+        With --overwrite or --delete, "before" and "after" describe the whole folder.
+        """
+        before = files.contents(dest) if {"--overwrite", "--delete"} & set(flags) else None
+
+        def parse(event: Event, _: bytes) -> None:
+            event["left"] = os.listdir(dest) if os.path.isdir(dest) else []
+            event["files"] = files.contents(dest)
+            if before is None:
+                placed = [name for name in event["left"] if not name.startswith(files.HIDDEN)]
+            else:
+                event["before"], event["after"] = before, event["files"]
+                event["files"] = {path: sum for path, sum in event["after"].items() if before.get(path) != sum}
+                placed = list(event["files"])
+            if placed:  # a rename moves the change time
+                event["placed"] = min(os.lstat(f"{dest}/{path}").st_ctime for path in placed) + now() - time.time()
+
+        return self.call("restore", "restore", id, dest, *flags, who="restore", site=site, id=id, parse=parse, **more)
+
+    def tar(self, id: str, site: str | None, who: str = "restore", **more: Any) -> Event:
+        def parse(event: Event, out: bytes) -> None:
+            event["bytes"], event["files"] = len(out), {}
+            if event["rc"] != 0:
+                return
+            with tarfile.open(fileobj=io.BytesIO(out)) as archive:
+                for member in archive:
+                    content = archive.extractfile(member) if member.isfile() else None
+                    if content:
+                        event["files"][os.path.normpath(member.name)] = files.digest(content.read())
+
+        return self.call("restore", "restore", id, "--tar", who=who, site=site, id=id, parse=parse, **more)
+
+    def erase(self, id: str, *flags: str, **more: Any) -> Event:
+        event = self.call("erase", "erase", id, "--yes", *flags, who="compliance", id=id, **more)
+        if event["rc"] == 0:
+            self.erased.append(id)
+        return event
+
+    def redact(self, id: str, path: str, **more: Any) -> Event:
+        argv = ("redact", id, "--path", path, "--yes")
+        more.update(who="compliance", id=id, path=path)
+        return self.ask("redact", *argv, extract=lambda out: {"replacement": out["replacement"]}, **more)
+
+    def lock(self, id: str, seconds: int, **more: Any) -> Event:
+        return self.ask("lock", "lock", id, "--for", f"{seconds}s", id=id, length=seconds, **more)
+
+    def hold(self, id: str, name: str, verb: str = "hold", who: str = "compliance", **more: Any) -> Event:
+        return self.call(verb, verb, id, "--name", name, "--reason", "test", who=who, id=id, name=name, **more)
+
+    def release(self, id: str, name: str, **more: Any) -> Event:
+        return self.hold(id, name, verb="release", **more)
+
+    def persist(self, request: Callable[[], Event]) -> Event:
+        """Repeats a change until it has had an answer, or the load ends."""
+        while True:
+            event = request()
+            if event["rc"] not in (5, 6) and "policies have changed meanwhile" not in event["err"]:
+                return event
+            if self.stop.wait(1):
+                return event
+
+
+def parse_row(entry: dict[str, Any]) -> Row:
+    return Row(
+        id=entry["id"],
+        source=entry["source"],
+        state=entry["state"],
+        size=entry["logical_bytes"],
+        locked_until=entry["locked_until"],
+        holds=[hold["name"] for hold in entry["holds"]],
+        damaged=entry["damaged"],
+        created=entry["created"],
+    )

@@ -1,0 +1,127 @@
+"""Each test writes a short record with one broken promise, or with its lawful twin, and looks at the verdict."""
+import unittest
+
+from checker.judge.verdict import judge
+
+ID = "a" * 32
+FILES = {"serial": ["digest", 1]}
+
+
+def request(op, t0, rc=0, took=0.1, **facts):
+    return {"op": op, "t0": t0, "t1": t0 + took, "rc": rc, "err": "", "who": "dev", "site": None, "argv": [op], **facts}
+
+
+def backup(t0, rc=0, **facts):
+    facts = {"keep": None, "lock": None, "out": {"id": ID, "logical_bytes": 1}, **facts}
+    return request("backup", t0, rc, source="s", serial=1, files=FILES, optional=[], **facts)
+
+
+def listing(t0, has=True, holds=(), lock=None):
+    return request("list", t0, rows=[[ID, "s", "committed", 1, lock, list(holds), False, "2027"]] * has)
+
+
+def restore(t0, rc=0, **facts):
+    return request("restore", t0, rc, **{"id": ID, "files": {"serial": "digest"} if rc == 0 else {}, **facts})
+
+
+def fault(name, t0, t1, spared=("east", "west"), **facts):
+    return {
+        "op": "fault",
+        "name": name,
+        "t0": t0,
+        "t1": t1,
+        "count": 1,
+        "mild": len(spared) == 2,
+        "spared": spared,
+        **facts,
+    }
+
+
+def small_backup(t0, took=0.1):
+    return request("save", t0, took=took, out={"id": str(t0), "logical_bytes": 1})
+
+
+def kinds(*events):
+    calm = [small_backup(-t) for t in range(10, 40)]
+    later = fault("last", 1000, 1001)  # errors after the last fault of an unfinished run are not judged
+    return set(judge([{"op": "begin", "t0": -50, "t1": -50}, *calm, later, *events], stall_limit=2).violations)
+
+
+class Lives(unittest.TestCase):
+    def test_a_lawful_life_passes(self):
+        life = backup(0), listing(1), restore(2), request("erase", 3, id=ID), listing(4, has=False), restore(5, 4)
+        self.assertEqual(kinds(*life), set())
+
+    def test_a_saved_backup_stays_for_its_keep(self):
+        self.assertEqual(kinds(backup(0, keep=9), listing(5, has=False)), {"saved-backup-missing"})
+        self.assertEqual(kinds(backup(0, keep=4), listing(5, has=False)), set())
+
+    def test_a_gap_in_the_listings(self):
+        self.assertEqual(kinds(backup(0), listing(1, has=False), listing(2)), {"listing-lacks-saved-backup"})
+
+    def test_a_failed_backup_is_never_listed_but_an_unknown_one_may_be(self):
+        self.assertIn("failed-backup-listed", kinds(backup(0, 5), listing(1)))
+        self.assertEqual(kinds(fault("cut", 0, 1, spared=()), backup(0, 6, err=ID), listing(1)), set())
+
+    def test_a_lock_holds_for_its_length(self):
+        self.assertEqual(kinds(backup(0, lock=9), request("erase", 5, id=ID)), {"lock-broken"})
+        self.assertEqual(kinds(backup(0, lock=4), request("erase", 5, id=ID)), set())
+
+    def test_a_lock_date_never_goes_back(self):
+        found = kinds(backup(0, lock=9), listing(1, lock="2030"), listing(2, lock="2029"))
+        self.assertEqual(found, {"lock-date-went-back", "lock-date-fell"})
+
+    def test_a_hold_stands_until_its_release(self):
+        held = backup(0), request("hold", 1, id=ID, name="h")
+        self.assertEqual(kinds(*held, request("erase", 3, id=ID)), {"hold-broken"})
+        self.assertEqual(kinds(*held, listing(3)), {"hold-forgotten"})
+        release = request("release", 2, id=ID, name="h")
+        self.assertEqual(kinds(*held, release, listing(3, holds="h")), {"released-hold-listed"})
+        self.assertEqual(kinds(*held, release, request("erase", 3, id=ID)), set())
+
+    def test_erased_means_gone(self):
+        erased = backup(0), request("erase", 1, id=ID)
+        self.assertEqual(kinds(*erased, restore(2)), {"erased-data-restored"})
+        self.assertEqual(kinds(*erased, listing(2)), {"erased-backup-listed"})
+
+    def test_wrong_bytes(self):
+        self.assertEqual(kinds(backup(0), restore(1, files={"serial": "other"})), {"wrong-bytes", "files-missing"})
+
+    def test_a_lone_site_restores_what_it_lists(self):
+        lone = backup(0), fault("empty", 5, 9, spared=())
+        self.assertEqual(kinds(*lone, restore(7, 5, since=6, listed=True)), {"listed-before-copied"})
+        self.assertEqual(kinds(*lone, restore(7, 5, since=6, listed=False)), set())
+
+
+class Errors(unittest.TestCase):
+    def test_the_checkers_own_step_excuses_only_its_own_time(self):
+        faults = fault("kill_one", 0, 20), fault("just_saved", 10, 20, spared=["east"])
+        self.assertEqual(kinds(*faults, request("save", 5, 5)), {"needless-error"})
+        self.assertEqual(kinds(*faults, request("save", 15, 5)), set())
+        self.assertEqual(kinds(*faults, request("use", 15, 5)), {"read-refused-by-whole-site"})
+
+    def test_a_clash_of_policies_needs_a_rival(self):
+        clash = request("policy-reg", 5, 1, err="the policies have changed meanwhile")
+        self.assertEqual(kinds(clash, request("policy-reg", 4)), {"needless-policy-clash"})
+        self.assertEqual(kinds(clash, request("policy-reg", 4, took=1.05)), set())
+
+    def test_a_recovery_credential_ends_with_its_sites_life(self):
+        issue = {"t0": 0, "t1": 1, "sites": ["east"]}
+        down = {"op": "down", "since": 2, "t0": 2, "t1": 3, "new_life": ["east"]}
+        restart = fault("kill_site", 2, 4, spared=["west"]), down
+        self.assertEqual(kinds(request("use", 9, 8, issue=issue)), {"recovery-credential-ended-early"})
+        self.assertEqual(kinds(*restart, request("use", 9, 8, issue=issue)), set())
+        self.assertEqual(kinds(*restart, request("use", 9, issue=issue)), {"credential-outlives-restart"})
+
+
+class Stalls(unittest.TestCase):
+    def test_each_cause_has_its_kind(self):
+        self.assertEqual(kinds(small_backup(1, 3)), {"stall-without-fault"})
+        self.assertEqual(kinds(fault("kill_leader", 0, 9), small_backup(1, 3)), {"stall-on-node-failure"})
+        self.assertEqual(kinds(fault("net_one_link", 0, 9), small_backup(1, 3)), {"stall-on-broken-link"})
+        refill = fault("empty_site", 0, 20, spared=["east"], forgets=True, mended=2)
+        self.assertEqual(kinds(refill, small_backup(3), small_backup(5, 3)), {"stall-in-refill"})
+
+    def test_a_short_wait_passes_and_so_does_a_wait_for_a_site(self):
+        self.assertEqual(kinds(fault("kill_leader", 0, 9), small_backup(1, 2)), set())
+        self.assertEqual(kinds(fault("kill_site", 0, 9, spared=["east"]), small_backup(1, 8)), set())
