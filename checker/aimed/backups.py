@@ -44,6 +44,7 @@ def incomplete(c: Cluster) -> None:
 @step()
 def left_out(c: Cluster) -> None:
     put("s/plain")
+    c.save("s", "first")  # so that there are key shards
     node = f"{c.dir}/nodes/east-0"
     must(f"cp {c.config} s/a.jpg", f"cp {c.dir}/dev-cluster.json s/b", f"cp {node}/node.json s/c")
     must(f"cp -a {node}/data s/d", f"cat {c.dir}/nodes/east-[0-2]/data/keys/slots >s/e")

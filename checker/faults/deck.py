@@ -22,7 +22,8 @@ STORMS = """storm_of_starts storm_of_pauses roll_back_storm roll_back_to_a_cut r
     empty_under_skew""".split()
 LIMITS = "limit_writes_two limit_writes_many limit_files_two limit_files_many terminate_in_turn terminate_many".split()
 LONG = "long_cut long_pause".split()
-MOUNTS = "up_to_headroom fill_two fill_many fill_many_and_restart".split()
+MOUNTS = """up_to_headroom fill_two fill_many fill_many_and_restart
+    mount_missing_two mount_missing_many mount_empty_disks""".split()
 NETWORK_MILD = "net_one_node net_one_link net_two_from_twin net_leader_from_twin net_node_from_clients".split()
 NETWORK = """net_cell_from_cell_0 net_cell_from_site net_cell_alone net_split_cell net_cell_from_twin net_one_way
     net_lossy net_large_packets net_site_from_clients net_random""".split()
@@ -52,9 +53,15 @@ def side_faults(args: argparse.Namespace) -> list[str]:
 def chosen(args: argparse.Namespace) -> list[str]:
     """A part of --only that is the whole name of a fault means that fault alone."""
     mild = MILD + (NETWORK_MILD if args.network else [])
-    groups = {"mild": mild, "disks": DISKS, "storms": STORMS, "long": LONG}
+    groups = {
+        "mild": [name for name in mild if not (args.mounts and touches_disks(name))],
+        "disks": DISKS,
+        "storms": STORMS,
+        "long": LONG,
+    }
     names = mild + SEVERE + DISKS + STORMS + LIMITS
-    names += MOUNTS if args.mounts else []
+    if args.mounts:  # a mount point cannot be removed or renamed
+        names = [name for name in names if not touches_disks(name)] + MOUNTS
     names += NETWORK + NETWORK_AND_KILLS if args.network else []
     found = []
     for part in args.only.split(","):

@@ -1,4 +1,5 @@
 """Faults for --mounts, where each node's data is on a tmpfs of its own."""
+import glob
 import os
 import shutil
 import subprocess
@@ -7,18 +8,22 @@ import time
 from checker.faults.fault import Fault
 from checker.faults.outages import few, many
 from checker.rig.cluster import Node
-from checker.rig.record import now
+from checker.rig.record import now, other
 from checker.rig.run import Run
+from checker.rig.threads import for_each
 
 ROOMY = 8 << 30
+MOUNT = f"mount -t tmpfs -o size={ROOMY},mode=700 none $0"
 
 
 def give_each_node_a_disk(run: Run) -> None:
     nodes = run.cluster.running()
     run.cluster.dev("kill", "all")
-    script = f"mv $0 $0.old; mkdir $0; mount -t tmpfs -o size={ROOMY},mode=700 none $0; cp -a $0.old/. $0; rm -r $0.old"
+    script = f"mv $0 $0.old; mkdir $0; {MOUNT}; cp -a $0.old/. $0; rm -r $0.old"
     for node in nodes:
         subprocess.run(["bash", "-ec", script, node.data_dir], check=True)
+        for state in glob.glob(f"{node.home}/state-*"):
+            subprocess.run([run.binary, "node", "accept-mounts", state], check=True, stdout=subprocess.DEVNULL)
     run.cluster.dev("start", "all")
     run.heal("mounts")
 
@@ -58,6 +63,41 @@ def fill_many(f: Fault) -> None:
 
 def fill_many_and_restart(f: Fault) -> None:
     fill(f, many(f), restart=True)
+
+
+def start_on_bare_mount_points(f: Fault, nodes: list[Node]) -> None:
+    """Starts nodes while their disks are not mounted. None may run, or write to the folder beneath."""
+    with f.down(nodes):
+        for node in nodes:
+            os.makedirs(node.data_dir + ".away", exist_ok=True)
+            subprocess.run(["mount", "--move", node.data_dir, node.data_dir + ".away"], check=True)
+        began = now()
+        for_each(nodes, lambda node: f.cluster.start(node, may_fail=True))
+        f.wait()
+        running = [node for node in f.cluster.running() if node in nodes]
+        wrong = {node.name: os.listdir(node.data_dir) for node in nodes if node in running or os.listdir(node.data_dir)}
+        f.run.record.note("demand", t0=began, kind="ran-on-bare-mount-point", holds=not wrong, text=str(wrong))
+        f.signal("kill", running)
+        for node in nodes:
+            subprocess.run(["mount", "--move", node.data_dir + ".away", node.data_dir], check=True)
+
+
+def mount_missing_two(f: Fault) -> None:
+    start_on_bare_mount_points(f, f.members[:2])
+
+
+def mount_missing_many(f: Fault) -> None:
+    three_at_each_site = f.members[:3] + f.cell_at(f.cell, other(f.site))[:3]
+    start_on_bare_mount_points(f, f.rng.choice((three_at_each_site, many(f), f.everyone)))
+
+
+def mount_empty_disks(f: Fault) -> None:
+    """A failed disk is swapped for an empty one, which needs no command."""
+
+    def swap(node: Node) -> None:
+        subprocess.run(["bash", "-ec", f"umount $0; {MOUNT}", node.data_dir], check=True)
+
+    f.lose(f.rng.choice((f.members[:2], f.members)), swap)
 
 
 def up_to_headroom(f: Fault) -> None:

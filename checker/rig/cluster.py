@@ -35,15 +35,15 @@ class Cluster:
         self.binary, self.dir, self.record = binary, folder, record
         self.use_groups = use_groups  # each node runs under the group that network.py knows it by
 
-    def dev(self, verb: str, *argv: str, group: int | None = None) -> str:
+    def dev(self, verb: str, *argv: str, group: int | None = None, may_fail: bool = False) -> str:
         command = [self.binary, "dev", verb, "--dir", self.dir, *argv]
         done = subprocess.run(command, capture_output=True, text=True, group=group)
-        if done.returncode:
+        if done.returncode and not may_fail:
             self.record.note("rig", err=f"dev {verb} {argv}: {done.stderr}")
         return done.stdout
 
-    def start(self, node: Node) -> None:
-        self.dev("start", node.name, group=node.port if self.use_groups else None)
+    def start(self, node: Node, may_fail: bool = False) -> None:
+        self.dev("start", node.name, group=node.port if self.use_groups else None, may_fail=may_fail)
 
     def pids(self) -> dict[Node, int]:
         """The process of each node that is up."""
