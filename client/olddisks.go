@@ -15,8 +15,9 @@ import (
 const maxLooks = 3
 
 // AcceptOld lets a site that is on old disks serve reads without the other, although it has forgotten backups,
-// locks, holds, cases or erasures. It returns how many changes that were, at least. Each cell that has forgotten any
-// records the reason in its audit trail; the others do nothing. It fails as Unknown if some cells have taken it and others are out of reach.
+// locks, holds, cases or erasures. It returns how many changes that were, at least. Each cell that is without a current twin
+// records the reason in its audit trail, and clients no longer refuse it for a backup that they remember.
+// It fails as Unknown if some cells have taken it and others are out of reach.
 func (c *Client) AcceptOld(ctx context.Context, siteName, reason string) (forgotten uint64, err error) {
 	replies, err := c.acceptOld(ctx, siteName, &api.AcceptOldRequest{Reason: reason})
 	for _, reply := range replies {
@@ -90,7 +91,7 @@ func outcomeOfWord(replies []*api.AcceptOldReply, failures []error) error {
 		err       error
 	)
 	for cell, reply := range replies {
-		if reply.GetForgotten() > 0 {
+		if reply.GetTaken() {
 			taken, forgotten = append(taken, cell), forgotten+reply.Forgotten
 		}
 		if err == nil || vault.KindOf(failures[cell]) == Unknown {

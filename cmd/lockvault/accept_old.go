@@ -15,7 +15,10 @@ func (a *app) acceptOldCommand() *cobra.Command {
 		Long: `A cell that finds itself on old disks serves nothing until it has caught up with the other site.
 If that site is gone, or old too, this lets it serve what it has. That lacks later backups, locks,
 holds and cases, and includes backups that were erased or expired since. Repeat those changes afterwards.
-It needs only the one site, and goes into the audit trail. Cells that have forgotten nothing ignore it.
+It needs only the one site, and goes into the audit trail. Cells whose other site is current ignore it.
+
+A site that went back to images of whole machines cannot know that. A machine that remembers a later
+backup refuses it, with exit 5. This command ends that too, for all machines.
 
 A cell that has served before and is now empty at both sites serves nothing either. Mostly its disks
 are not mounted: mount them, and restart its nodes. If they are really gone, --afresh starts it
@@ -53,7 +56,7 @@ again with nothing, and cleanup then frees the data of its backups in all other 
 		}
 		a.printDone(map[string]uint64{"forgotten": forgotten}, func(w io.Writer) {
 			if forgotten == 0 {
-				fmt.Fprintf(w, "No cell at %s is waiting for this.\n", name)
+				fmt.Fprintf(w, "No cell at %s knows of a loss. Machines that remember later backups no longer refuse it.\n", name)
 			} else {
 				fmt.Fprintf(w, "%s serves again. It has forgotten at least %s.\n", name, human.Count(forgotten, "change"))
 			}

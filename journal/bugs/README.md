@@ -10,6 +10,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N21 | [One silent name server stopped every command](N21-silent-name-server.md) | Fixed |
 | N24 | [Mixed releases blamed the credential](N24-mixed-releases.md) | Fixed |
 | W2 | [A node that kept no mark served erased backups](W2-no-mark-kept.md) | Fixed |
+| N11 | [A machine took an erased backup for `latest`, though it had been told of a later one](N11-client-forgot-its-commit.md) | Fixed |
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
 | N2 | [A piped dump that died was committed](N2-failed-pipe-is-committed.md) | Fixed |
 | N12 | [A rollback guessed which mounts were masks, and lost or blank mounts went unnoticed](N12-rollback-guessed-at-mounts.md) | Fixed |
@@ -91,7 +92,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | D71 | [Data disks of an abandoned history outcount an erasure](D71-abandoned-disks-outcount-an-erasure.md) | Fixed |
 | D72 | [Nodes that were removed during a commit took its key with them](D72-removed-nodes-took-a-key.md) | Fixed |
 | D73 | [Replaced nodes took the only key of a backup that was held back](D73-replaced-nodes-took-a-held-key.md) | Fixed |
-| D74 | [A loss of power takes the marks of the last second's backups](D74-power-takes-the-last-marks.md) | Partly fixed |
+| D74 | [A loss of power takes the marks of the last second's backups](D74-power-takes-the-last-marks.md) | Fixed |
 | D75 | [A case's entry came ahead of the case, and passed the marks](D75-entry-ahead-of-its-case.md) | Fixed |
 | D76 | [A leaving node that restarted was dismissed with the only key of a backup that was held back](D76-restart-took-a-held-key.md) | Fixed |
 | D77 | [A replaced site or cell took the only key of a backup that was held back](D77-replacement-took-a-held-key.md) | Fixed |

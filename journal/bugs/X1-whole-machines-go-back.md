@@ -1,6 +1,6 @@
 # X1: A site that goes back together with its marks restores erased backups
 
-Open. No fix is possible for a client that has not itself seen the erasure.
+Open. No fix is possible for a client that has itself seen neither the erasure nor a later commit.
 
 **Who found it.** The review of 0.4.0.
 
@@ -31,6 +31,7 @@ East's disks, its messages and the client are the same in both, so it gives the 
 | Marks that stayed on any node that answers | The site [serves nothing](D9-empty-twin-opens-old-site.md). |
 | One node of the twin cell, in the site's reach or the client's, even without a leader | Exit 4. |
 | The cache of the machine that erased or redacted the backup | Exit 5. It is not 4, since the backup may have been reinstated from another machine. |
+| The cache of a machine that has [saved a backup since](N11-client-forgot-its-commit.md) | Exit 5 for all that it asks of that cell, until `accept-old`. |
 | The twin, for images that hold memory too, so that nothing restarts | The cell [finds it ahead](D30-twin-ahead-of-running-cell.md), and starts again. A client that reaches both takes the twin's answers meanwhile. |
 
 **Attacked.** The argument had left out what the client remembers, and the first script for this bug erased and restored on one machine. That case is now closed (`remote/witness.go`), at the cost of one small file in the cache for each erasure.

@@ -98,6 +98,7 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	job.Cluster.NoteSaved(job.Source, result.Listing)
 	return result, nil
 }
 

@@ -299,6 +299,10 @@ func (r Route) askNode(
 	if seen, watched := ctx.Value(aloneWatch{}).(*atomic.Bool); watched {
 		seen.Store(true)
 	}
+	if err := r.cluster.CheckSaved(ctx, s, node, r.cell, sourceOf(request)); err != nil {
+		reply.Reset()
+		return nil, err
+	}
 	return api.AskNode.Call(ctx, node, &api.BackupIDs{Protections: protections})
 }
 

@@ -110,6 +110,9 @@ func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) 
 	} else if err == nil && reply.Alone {
 		err = s.cluster.CheckBackup(ctx, site, node, s.chunks.ID, remote.ElectionPatience)
 	}
+	if err == nil && reply.Alone {
+		err = s.cluster.CheckSaved(ctx, site, node, s.chunks.ID.Cell(), reply.Backup.GetSource())
+	}
 	if err == nil {
 		s.granted(site, sent, &lease{reply.Lease, time.Duration(reply.LeaseFor), node})
 	}

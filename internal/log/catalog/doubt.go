@@ -53,6 +53,17 @@ func SettledAmong(r rsm.Reader, ids []byte) *Settled {
 	return settled
 }
 
+// WasFiled reports whether an ID is a backup here, or has been one. An upload that was ended without a commit is not.
+func WasFiled(r rsm.Reader, id vault.BackupID) bool {
+	b := storedBackup(r, id)
+	return b != nil && (b.Gone == nil || b.removed())
+}
+
+// AtBothSites reports whether this log knows that both sites have filed a backup.
+func AtBothSites(r rsm.Reader, id vault.BackupID) bool {
+	return GetIntent(r, id).GetAction() != Action_COMMIT && WasFiled(r, id)
+}
+
 // ToTell returns the command that ends the twin's doubts, or nil if the word is empty.
 func (s *Settled) ToTell() *Command {
 	if len(s.Committed)+len(s.Removed) == 0 {

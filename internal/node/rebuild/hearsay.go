@@ -30,6 +30,12 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 	}
 	reply.Protections, reply.MapEdits = s.lastProtections(state, reply.Compared), s.Peers.Map().Lineage.RatifiedEdits()
 	reply.LacksProtection = slices.ContainsFunc(request.Protections, func(p *api.Protection) bool { return s.lacksProtection(state, reply.Compared, p) })
+	if !reply.Compared {
+		var err error
+		if reply.Forgotten, err = forgottenAmong(state, request.Saved); err != nil {
+			return nil, err
+		}
+	}
 	for _, raw := range request.Ids {
 		id, err := vault.ID16[vault.BackupID](raw)
 		if err != nil {

@@ -87,6 +87,8 @@ func raiseNumber(store rsm.Writer, key []byte, to uint64) {
 
 func established(r rsm.Reader) bool { return r.Get(establishedKey) != nil }
 
+func hasPardon(r rsm.Reader) bool { return r.Get(pardonKey) != nil }
+
 func pardoned(r rsm.Reader) (level highwater.Level) {
 	if command := r.Get(pardonKey); command != nil {
 		level, _ = highwater.ParseLevel(command[1:]) // Apply has checked its length

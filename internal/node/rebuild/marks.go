@@ -41,6 +41,7 @@ func (s *Service) registerMarks() {
 		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})).withNames(s.Mark.Names()).withMilestones(s.Mark.Milestones()), nil
 	})
 	raiseCall.Handle(s.Server, s.serveRaise)
+	markCommitsCall.Handle(s.Server, s.serveMarkCommits)
 	recallCall.Handle(s.Server, s.serveRecall)
 	handle(s, marksCall, func(ctx context.Context, state rsm.Reader, _ *Nothing) (*Marks, error) {
 		if s.Compared() {
@@ -53,12 +54,10 @@ func (s *Service) registerMarks() {
 		return marks, err
 	})
 	s.Log.Watch(rsm.Catalog, func(event []byte) {
-		id, isNew := catalog.NewBackupIn(event)
-		if isNew && s.Stage() >= Stage_OPEN {
-			s.commitNamer.newest.Store(new(id))
-		}
-		if isNew || event == nil {
-			s.grew.Ring()
+		if id, isNew := catalog.NewBackupIn(event); isNew {
+			s.commits.filed.add(id)
+		} else if event == nil {
+			s.commits.filed.clear()
 		}
 	})
 	s.Log.Watch(rsm.Packdir, func(event []byte) {

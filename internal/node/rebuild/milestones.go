@@ -2,8 +2,6 @@ package rebuild
 
 import (
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -12,40 +10,7 @@ import (
 )
 
 // A history that was abandoned unnoticed may count more backups and removals than the present one. So a node also names the last
-// erasures, and one recent backup, once both sites have logged them. No log ever drops an ID, so one that lacks any is of another history (R16).
-
-// commitNamedEvery is how often a node names a newer backup. Any since the histories parted will do, so only the first is urgent.
-const commitNamedEvery = time.Minute
-
-// commitNamer is one node's choice of a backup to name.
-type commitNamer struct {
-	newest atomic.Pointer[vault.BackupID]
-	// Only KeepMark uses the rest.
-	chosen *vault.BackupID // it may still be unconfirmed
-	next   time.Time
-}
-
-// nameCommit is for a node whose cell is known to be current.
-func (s *Service) nameCommit() error {
-	n := &s.commitNamer
-	if n.chosen == nil && !time.Now().Before(n.next) {
-		n.chosen = n.newest.Swap(nil)
-	}
-	if n.chosen == nil {
-		return nil
-	}
-	var b *catalog.Backup
-	id, doubted := *n.chosen, false
-	s.Log.View(func(r rsm.Reader) { b, doubted = catalog.GetBackup(r, id), catalog.InDoubt(r, id) })
-	if b != nil && (b.Unconfirmed || doubted) {
-		return nil
-	}
-	if n.chosen = nil; b == nil {
-		return nil
-	}
-	n.next = time.Now().Add(commitNamedEvery)
-	return s.Mark.NameCommit(id)
-}
+// erasures, and the last commit, once both sites have logged them. No log ever drops an ID, so one that lacks any is of another history (R16).
 
 // keepMilestones is for a node whose cell has just been found current.
 func (s *Service) keepMilestones() error {
@@ -56,7 +21,7 @@ func (s *Service) keepMilestones() error {
 
 func hasMilestone(r rsm.Reader, m highwater.Milestone) bool {
 	if !m.Erased {
-		return catalog.Ended(r, m.Backup)
+		return catalog.WasFiled(r, m.Backup)
 	}
 	return catalog.WasRemoved(r, m.Backup) || catalog.GetBackup(r, m.Backup).GetReinstated() > 0
 }
@@ -72,8 +37,8 @@ func milestoneOf(m highwater.Milestone, nodes uint32) *Milestone {
 	return &Milestone{Backup: m.Backup[:], Era: m.Era, Erased: m.Erased, Nodes: nodes}
 }
 
-// missedIn returns the milestones that a log lacks, of those that more than two nodes name. Each node chooses its own
-// commit, so those count together. An operator may have given up any of an earlier era.
+// missedIn returns the milestones that a log lacks, of those that more than two nodes name. Nodes may name different
+// commits, so those count together. An operator may have given up any of an earlier era.
 func (all shown) missedIn(r rsm.Reader) []*Milestone {
 	era, namers := numberAt(r, eraKey), map[highwater.Milestone]uint32{}
 	for _, member := range all {

@@ -25,7 +25,8 @@ func (s *Service) serveAcceptOld(ctx context.Context, from *vault.Identity, requ
 	return reply, err
 }
 
-// acceptOld logs an operator's word that the cell may serve, although it is behind the marks.
+// acceptOld logs an operator's word that the cell may serve, although it is behind the marks. A cell that is behind
+// none logs a word that covers no mark, since those may have gone back too, and clients may remember later backups.
 func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *api.AcceptOldRequest) (*api.AcceptOldReply, error) {
 	if request.Reason == "" || len(request.Reason) > catalog.MaxReasonBytes {
 		return nil, vault.Errorf(vault.Invalid, "give a reason of 1 to %d bytes", catalog.MaxReasonBytes)
@@ -42,16 +43,21 @@ func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *
 		twin, twinErr = call(ctx, leaderlessCalls.outline, s.twin(), &Nothing{})
 	}
 	marks, lack, err := s.shortfall(ctx, theirs, twin.GetEstablished())
-	action := "accept-old"
+	action, finding := acceptOldAction, describeLack(lack)
+	forgotten := cmp.Or(lack.Removed+lack.Committed, lack.Packs, 1)
 	switch {
-	case err != nil || lack == highwater.Level{}:
+	case err != nil:
 		return &api.AcceptOldReply{}, err
+	case lack == highwater.Level{} && (request.Afresh || view(s, hasPardon)):
+		return &api.AcceptOldReply{}, nil
+	case lack == highwater.Level{}:
+		marks, finding, forgotten = highwater.Level{}, "is without its twin, and knows of no loss", 0
 	case lack.Founded && twinErr != nil:
 		return nil, vault.Errorf(vault.Unavailable, "it is empty, and its twin, which may have everything, does not answer: %v", twinErr.Error())
 	case lack.Founded && !request.Afresh:
 		return nil, vault.Errorf(vault.Failed, "it %s: mount them, or give up all that it held with --afresh", describeLack(lack))
 	case lack.Founded:
-		action = "start-afresh"
+		action = startAfreshAction
 	case request.Afresh:
 		return &api.AcceptOldReply{}, nil
 	}
@@ -63,12 +69,12 @@ func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *
 		return nil, err
 	}
 	// The entry goes first, so that the word never holds without it.
-	detail := fmt.Sprintf("cell %d %s: %s", s.Peers.Self().Cell, describeLack(lack), request.Reason)
+	detail := fmt.Sprintf("cell %d %s: %s", s.Peers.Self().Cell, finding, request.Reason)
 	if err := s.Audit(ctx, &catalog.Event{Action: action, By: from.Name, Detail: detail}); err != nil {
 		return nil, err
 	}
 	_, err = s.Log.Propose(ctx, rsm.Rebuild, marks.Append([]byte{pardonCommand}))
-	return &api.AcceptOldReply{Forgotten: cmp.Or(lack.Removed+lack.Committed, lack.Packs, 1), Afresh: lack.Founded}, err
+	return &api.AcceptOldReply{Taken: true, Forgotten: forgotten, Afresh: lack.Founded}, err
 }
 
 // checkSeen keeps a late copy of the word from covering a loss that has shown since (R18).
@@ -85,7 +91,7 @@ func checkSeen(marks highwater.Level, raw []byte) error {
 
 // endPardon, on the leader, keeps a pardon until both sites have lowered their marks, so that a restart meanwhile needs no second one.
 func (s *Service) endPardon(ctx context.Context, _ uint64) {
-	for view(s, func(r rsm.Reader) bool { return r.Get(pardonKey) != nil }) {
+	for view(s, hasPardon) {
 		self := s.Peers.Self()
 		own, members, err := s.cellsMarks(ctx)
 		twins := askMarks(ctx, s, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), markCall, &Nothing{})

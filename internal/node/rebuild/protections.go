@@ -17,15 +17,16 @@ import (
 // So a mark holds the number of each trail's last such entry, once both sites have it. A log with none from there on is old (R16).
 
 const (
-	// protectionsEvery is how often a node looks for such entries that no client has waited for.
-	protectionsEvery = time.Second
 	// furthestBack bounds a node's first look, which finds what earlier releases did not mark.
 	furthestBack = 1 << 16
 	// raisePatience bounds how long a change that is made waits for the marks.
 	raisePatience = 5 * time.Second
 )
 
-var raiseCall = wire.NewMethod[Marks, Nothing]("rebuild.raise", vault.RoleNode, wire.OnceJoined)
+var (
+	raiseCall      = wire.NewMethod[Marks, Nothing]("rebuild.raise", vault.RoleNode, wire.OnceJoined)
+	errTooFewMarks = vault.Errorf(vault.Unavailable, "too few nodes have raised their high-water marks")
+)
 
 // protections is what one node has read of the trails. While its cell is current, they only grow.
 type protections struct {
@@ -96,7 +97,7 @@ func (s *Service) RaiseMarks(ctx context.Context, copied uint64) error {
 		sites.Go(func() { done[at] = s.raiseAt(ctx, s.Peers.Map().Members(at, self.CellID()), marksAt(level)) })
 	}
 	if sites.Wait(); !done[0] || !done[1] {
-		return vault.Errorf(vault.Unavailable, "too few nodes have raised their high-water marks")
+		return errTooFewMarks
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -128,7 +129,10 @@ func (s *Service) raiseAt(ctx context.Context, nodes []*site.Node, marks *Marks)
 
 func (s *Service) serveRaise(ctx context.Context, _ *vault.Identity, marks *Marks) (*Nothing, error) {
 	if s.Stage() < Stage_OPEN {
-		return nil, vault.Errorf(vault.Unavailable, "%s is catching up", s.Peers.Self().Name)
+		return nil, s.errCatchingUp()
+	}
+	if len(marks.Milestones) > 0 {
+		return new(Nothing), s.raiseCommit(marks)
 	}
 	level := highwater.Level{Protected: marks.level().Protected}
 	if err := s.Mark.Raise(level); err != nil {
@@ -136,6 +140,10 @@ func (s *Service) serveRaise(ctx context.Context, _ *vault.Identity, marks *Mark
 	}
 	s.nameRaised(ctx, level)
 	return new(Nothing), nil
+}
+
+func (s *Service) errCatchingUp() error {
+	return vault.Errorf(vault.Unavailable, "%s is catching up", s.Peers.Self().Name)
 }
 
 func (s *Service) levelNow(marks highwater.Level) highwater.Level {

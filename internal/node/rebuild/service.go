@@ -90,11 +90,11 @@ type Service struct {
 	unadopted atomic.Pointer[string] // what the leader has found that a comparison did not take up
 	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
 	twinCame  pace.Bell              // the twin has called
-	grew      pace.Bell              // the cell has gained a backup or a pack
+	grew      pace.Bell              // the cell has gained a pack
 	lacks     pace.Bell              // there may be keys or packs to fetch
 
 	protections protections
-	commitNamer commitNamer
+	commits     commitMarker
 	foundAlone  atomic.Pointer[finding] // as leader, without the twin
 
 	looks   *batch.Batcher[struct{}, uint64]
@@ -106,6 +106,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{Config: config, twinCame: pace.NewBell(), grew: pace.NewBell(), lacks: pace.NewBell()}
 	s.looks, s.counts = batch.New(lookLimits, s.look), batch.New(lookLimits, s.count)
+	s.commits.here, s.commits.atTwin = batch.New(markingLimits, s.markHere), batch.New(twinMarkingLimits, s.markAtTwin)
 	s.register()
 	s.registerMarks()
 	s.Log.Watch(rsm.Packdir, func(event []byte) {

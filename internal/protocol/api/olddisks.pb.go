@@ -26,7 +26,9 @@ type BackupIDs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// Only to a node: others' Hearsay.protections.
-	Protections   []*Protection `protobuf:"bytes,120,rep,name=protections,proto3" json:"protections,omitempty"`
+	Protections []*Protection `protobuf:"bytes,120,rep,name=protections,proto3" json:"protections,omitempty"`
+	// Only to a node: the client's last backups in its cell.
+	Saved         []*Saved `protobuf:"bytes,250,rep,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,67 @@ func (x *BackupIDs) GetProtections() []*Protection {
 	return nil
 }
 
+func (x *BackupIDs) GetSaved() []*Saved {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+// Saved is a backup that was acknowledged.
+type Saved struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Its date, by the servers' clocks.
+	Created       int64 `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Saved) Reset() {
+	*x = Saved{}
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Saved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Saved) ProtoMessage() {}
+
+func (x *Saved) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Saved.ProtoReflect.Descriptor instead.
+func (*Saved) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Saved) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *Saved) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
 // Protection names a change that both sites have had: to a lock, a hold or a case, or else to the holds on sources.
 type Protection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -93,7 +156,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +168,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +181,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Protection) GetOrigin() uint32 {
@@ -184,14 +247,16 @@ type Hearsay struct {
 	// It has no record at all of one of the backups asked about.
 	LacksBackup bool `protobuf:"varint,240,opt,name=lacks_backup,json=lacksBackup,proto3" json:"lacks_backup,omitempty"`
 	// That of its log.
-	Era           uint64 `protobuf:"varint,241,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,241,opt,name=era,proto3" json:"era,omitempty"`
+	// One of the saved backups that its cell, which has restarted without its twin, has no record of. No operator has given it up.
+	Forgotten     []byte `protobuf:"bytes,250,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hearsay) Reset() {
 	*x = Hearsay{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +268,7 @@ func (x *Hearsay) String() string {
 func (*Hearsay) ProtoMessage() {}
 
 func (x *Hearsay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +281,7 @@ func (x *Hearsay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hearsay.ProtoReflect.Descriptor instead.
 func (*Hearsay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hearsay) GetRemoved() [][]byte {
@@ -317,6 +382,13 @@ func (x *Hearsay) GetEra() uint64 {
 	return 0
 }
 
+func (x *Hearsay) GetForgotten() []byte {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
 type AcceptOldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Goes into the audit trail.
@@ -335,7 +407,7 @@ type AcceptOldRequest struct {
 
 func (x *AcceptOldRequest) Reset() {
 	*x = AcceptOldRequest{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +419,7 @@ func (x *AcceptOldRequest) String() string {
 func (*AcceptOldRequest) ProtoMessage() {}
 
 func (x *AcceptOldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +432,7 @@ func (x *AcceptOldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldRequest.ProtoReflect.Descriptor instead.
 func (*AcceptOldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AcceptOldRequest) GetReason() string {
@@ -405,17 +477,18 @@ type AcceptOldReply struct {
 	// Only after a look, if the node has a later one. A cell that serves nothing gives its map in no other way.
 	Map *site.Map `protobuf:"bytes,201,opt,name=map,proto3" json:"map,omitempty"`
 	// How many backups, erasures and expiries the cell has forgotten, or else how many packs.
-	// With neither field set, it needed no word and none was recorded.
 	Forgotten uint64 `protobuf:"varint,1,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The cell starts again with nothing.
-	Afresh        bool `protobuf:"varint,120,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	Afresh bool `protobuf:"varint,120,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	// The cell has recorded the word. It may know of no loss, since its marks can have gone back too.
+	Taken         bool `protobuf:"varint,250,opt,name=taken,proto3" json:"taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcceptOldReply) Reset() {
 	*x = AcceptOldReply{}
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +500,7 @@ func (x *AcceptOldReply) String() string {
 func (*AcceptOldReply) ProtoMessage() {}
 
 func (x *AcceptOldReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_olddisks_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +513,7 @@ func (x *AcceptOldReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldReply.ProtoReflect.Descriptor instead.
 func (*AcceptOldReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_olddisks_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AcceptOldReply) GetMarks() []byte {
@@ -471,21 +544,32 @@ func (x *AcceptOldReply) GetAfresh() bool {
 	return false
 }
 
+func (x *AcceptOldReply) GetTaken() bool {
+	if x != nil {
+		return x.Taken
+	}
+	return false
+}
+
 var File_internal_protocol_api_olddisks_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"`\n" +
+	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\x8d\x01\n" +
 	"\tBackupIDs\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12;\n" +
-	"\vprotections\x18x \x03(\v2\x19.lockvault.api.ProtectionR\vprotectionsJ\x04\bu\x10v\"\x9f\x01\n" +
+	"\vprotections\x18x \x03(\v2\x19.lockvault.api.ProtectionR\vprotections\x12+\n" +
+	"\x05saved\x18\xfa\x01 \x03(\v2\x14.lockvault.api.SavedR\x05savedJ\x04\bu\x10v\"9\n" +
+	"\x05Saved\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x03R\acreated\"\x9f\x01\n" +
 	"\n" +
 	"Protection\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x127\n" +
-	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xe0\x03\n" +
+	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xff\x03\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -501,19 +585,21 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\x0eholds_revision\x18w \x01(\x04R\rholdsRevision\x121\n" +
 	"\tmap_edits\x18y \x03(\v2\x14.lockvault.site.StepR\bmapEdits\x12\"\n" +
 	"\flacks_backup\x18\xf0\x01 \x01(\bR\vlacksBackup\x12\x11\n" +
-	"\x03era\x18\xf1\x01 \x01(\x04R\x03eraJ\x04\bu\x10v\"\x90\x01\n" +
+	"\x03era\x18\xf1\x01 \x01(\x04R\x03era\x12\x1d\n" +
+	"\tforgotten\x18\xfa\x01 \x01(\fR\tforgottenJ\x04\bu\x10v\"\x90\x01\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\x12\x13\n" +
 	"\x04look\x18\xc8\x01 \x01(\bR\x04look\x12\x15\n" +
 	"\x05marks\x18\xc9\x01 \x01(\fR\x05marks\x12 \n" +
 	"\vmap_version\x18\xca\x01 \x01(\x04R\n" +
-	"mapVersion\"\x85\x01\n" +
+	"mapVersion\"\x9c\x01\n" +
 	"\x0eAcceptOldReply\x12\x15\n" +
 	"\x05marks\x18\xc8\x01 \x01(\fR\x05marks\x12&\n" +
 	"\x03map\x18\xc9\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x1c\n" +
 	"\tforgotten\x18\x01 \x01(\x04R\tforgotten\x12\x16\n" +
-	"\x06afresh\x18x \x01(\bR\x06afreshB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x06afresh\x18x \x01(\bR\x06afresh\x12\x15\n" +
+	"\x05taken\x18\xfa\x01 \x01(\bR\x05takenB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_olddisks_proto_rawDescOnce sync.Once
@@ -527,27 +613,29 @@ func file_internal_protocol_api_olddisks_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_olddisks_proto_rawDescData
 }
 
-var file_internal_protocol_api_olddisks_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_api_olddisks_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_protocol_api_olddisks_proto_goTypes = []any{
 	(*BackupIDs)(nil),        // 0: lockvault.api.BackupIDs
-	(*Protection)(nil),       // 1: lockvault.api.Protection
-	(*Hearsay)(nil),          // 2: lockvault.api.Hearsay
-	(*AcceptOldRequest)(nil), // 3: lockvault.api.AcceptOldRequest
-	(*AcceptOldReply)(nil),   // 4: lockvault.api.AcceptOldReply
-	(*site.Step)(nil),        // 5: lockvault.site.Step
-	(*site.Map)(nil),         // 6: lockvault.site.Map
+	(*Saved)(nil),            // 1: lockvault.api.Saved
+	(*Protection)(nil),       // 2: lockvault.api.Protection
+	(*Hearsay)(nil),          // 3: lockvault.api.Hearsay
+	(*AcceptOldRequest)(nil), // 4: lockvault.api.AcceptOldRequest
+	(*AcceptOldReply)(nil),   // 5: lockvault.api.AcceptOldReply
+	(*site.Step)(nil),        // 6: lockvault.site.Step
+	(*site.Map)(nil),         // 7: lockvault.site.Map
 }
 var file_internal_protocol_api_olddisks_proto_depIdxs = []int32{
-	1, // 0: lockvault.api.BackupIDs.protections:type_name -> lockvault.api.Protection
-	5, // 1: lockvault.api.Protection.source_holds:type_name -> lockvault.site.Step
-	1, // 2: lockvault.api.Hearsay.protections:type_name -> lockvault.api.Protection
-	5, // 3: lockvault.api.Hearsay.map_edits:type_name -> lockvault.site.Step
-	6, // 4: lockvault.api.AcceptOldReply.map:type_name -> lockvault.site.Map
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: lockvault.api.BackupIDs.protections:type_name -> lockvault.api.Protection
+	1, // 1: lockvault.api.BackupIDs.saved:type_name -> lockvault.api.Saved
+	6, // 2: lockvault.api.Protection.source_holds:type_name -> lockvault.site.Step
+	2, // 3: lockvault.api.Hearsay.protections:type_name -> lockvault.api.Protection
+	6, // 4: lockvault.api.Hearsay.map_edits:type_name -> lockvault.site.Step
+	7, // 5: lockvault.api.AcceptOldReply.map:type_name -> lockvault.site.Map
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_olddisks_proto_init() }
@@ -561,7 +649,7 @@ func file_internal_protocol_api_olddisks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_olddisks_proto_rawDesc), len(file_internal_protocol_api_olddisks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

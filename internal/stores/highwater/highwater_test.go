@@ -114,9 +114,7 @@ func TestR16_NoReleaseTakesALaterOnesMarkForARottenOne(t *testing.T) {
 	require.NoError(t, m.Raise(Level{Removed: 7, Committed: 9, Era: 1}))
 	_, err := m.file.ReadAt(raw, 0)
 	require.NoError(t, err)
-	for _, at := range []int{9, 26} {
-		require.Equal(t, crc32.ChecksumIEEE(raw[:at]), binary.BigEndian.Uint32(raw[at:]))
-	}
+	require.Equal(t, crc32.ChecksumIEEE(raw[:9]), binary.BigEndian.Uint32(raw[9:]))
 	later := append([]byte{version + 1}, raw[1:9]...)
 	_, err = m.file.WriteAt(binary.BigEndian.AppendUint32(later, crc32.ChecksumIEEE(later)), 0)
 	require.NoError(t, err)

@@ -1,7 +1,9 @@
 package highwater
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -21,76 +23,89 @@ type Milestone struct {
 	Erased bool
 }
 
+// Commit is the backup that a mark names: the last in its cell's log, of those that both sites have logged.
+// It is written in place with the mark, since every acknowledgement waits for it. The zero Commit names none.
+type Commit struct {
+	Backup vault.BackupID
+	// Era and Committed are those of the log when this was its last. They put late requests in order.
+	Era, Committed uint64
+}
+
+func (c Commit) follows(other Commit) bool {
+	return cmp.Or(cmp.Compare(c.Era, other.Era), cmp.Compare(c.Committed, other.Committed)) > 0
+}
+
+func (c Commit) milestone() Milestone { return Milestone{Backup: c.Backup, Era: c.Era} }
+
 // readMilestones finds none in an annex that is missing, damaged or of another version.
-func (m *Mark) readMilestones() *[]Milestone {
+func (m *Mark) readMilestones() []Milestone {
 	raw, err := m.Annex(milestonesAnnex)
 	if err == nil && len(raw) > 0 && raw[0] == milestonesVersion {
 		all := make([]Milestone, (len(raw)-1)/binary.Size(Milestone{}))
 		if _, err := binary.Decode(raw[1:], binary.BigEndian, all); err == nil {
-			return &all
+			return all
 		}
 	}
-	return new([]Milestone)
+	return nil
 }
 
-// Milestones returns one commit at most, and the last erasures. The caller must not change them.
+// Milestones returns the last erasures, and one commit at most.
 func (m *Mark) Milestones() []Milestone {
 	if m == nil {
 		return nil
 	}
-	return *m.milestones.Load()
-}
-
-// NameCommit returns once the annex names a backup in the place of any earlier one.
-func (m *Mark) NameCommit(id vault.BackupID) error {
-	return m.editMilestones(func(all []Milestone) []Milestone {
-		return append(slices.DeleteFunc(all, func(one Milestone) bool { return !one.Erased }), Milestone{Backup: id, Era: m.era})
-	})
+	all := slices.Clone(*m.erasures.Load())
+	if named := m.stored().Commit; named != (Commit{}) {
+		all = append(all, named.milestone())
+	}
+	return all
 }
 
 // NameErasures returns once the annex names the last of these backups as erased. It syncs only if it must.
 func (m *Mark) NameErasures(ids []vault.BackupID) error {
-	if len(ids) == 0 {
+	if m == nil || len(ids) == 0 {
 		return nil
 	}
-	return m.editMilestones(func(all []Milestone) []Milestone {
-		for _, id := range ids[max(len(ids)-MaxErasures, 0):] {
-			if erasure := (Milestone{Backup: id, Era: m.era, Erased: true}); !slices.Contains(all, erasure) {
-				all = append(all, erasure)
-			}
+	m.writing.Lock()
+	defer m.writing.Unlock()
+	all := slices.Clone(*m.erasures.Load())
+	for _, id := range ids[max(len(ids)-MaxErasures, 0):] {
+		if erasure := (Milestone{Backup: id, Era: m.era, Erased: true}); !slices.Contains(all, erasure) {
+			all = append(all, erasure)
 		}
-		commits := slices.DeleteFunc(slices.Clone(all), func(one Milestone) bool { return one.Erased })
-		erasures := slices.DeleteFunc(all, func(one Milestone) bool { return !one.Erased })
-		return append(erasures[max(len(erasures)-MaxErasures, 0):], commits...)
-	})
+	}
+	return m.setErasures(all[max(len(all)-MaxErasures, 0):])
 }
 
 // KeepMilestones is for a cell that is known to be current, after Reset. It drops those that the log lacks, and takes the others into its era.
 func (m *Mark) KeepMilestones(has func(Milestone) bool) error {
-	return m.editMilestones(func(all []Milestone) []Milestone {
-		all = slices.DeleteFunc(all, func(one Milestone) bool { return !has(one) })
-		for i := range all {
-			all[i].Era = m.era
-		}
-		return all
-	})
-}
-
-func (m *Mark) editMilestones(edit func([]Milestone) []Milestone) error {
 	if m == nil {
 		return nil
 	}
 	m.writing.Lock()
 	defer m.writing.Unlock()
-	all := edit(slices.Clone(m.Milestones()))
-	if slices.Equal(all, m.Milestones()) {
+	var erasures []Milestone
+	for _, one := range *m.erasures.Load() {
+		if has(one) {
+			erasures = append(erasures, Milestone{Backup: one.Backup, Era: m.era, Erased: true})
+		}
+	}
+	kept := record{Level: m.Value()}
+	if named := m.stored().Commit; named != (Commit{}) && has(named.milestone()) {
+		kept.Commit = Commit{Backup: named.Backup, Era: m.era, Committed: min(named.Committed, kept.Level.Committed)}
+	}
+	return errors.Join(m.set(kept, true), m.setErasures(erasures))
+}
+
+func (m *Mark) setErasures(all []Milestone) error {
+	if slices.Equal(all, *m.erasures.Load()) {
 		return nil
 	}
 	if m.file == nil {
 		return errClosed
 	}
 	// Even if the write fails, so that what was dropped closes nothing while the node runs.
-	m.milestones.Store(&all)
+	m.erasures.Store(&all)
 	raw, _ := binary.Append([]byte{milestonesVersion}, binary.BigEndian, all) // it fails only for types of no fixed size
 	if err := m.SetAnnex(milestonesAnnex, raw); err != nil {
 		return vault.Errorf(vault.Unavailable, "name backups beside the high-water mark: %w", err)

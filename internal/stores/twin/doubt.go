@@ -24,21 +24,29 @@ const (
 
 var settledCall = wire.NewMethod[Subject, catalog.Settled]("twin.settled", vault.RoleNode, wire.NeedsLeader)
 
-// Confirm tells the twin of those commits that this home has settled. A commit is acknowledged only afterwards,
-// so that both sites list it as committed by then (R6).
+// Confirm tells the twin of those commits that this home has settled, which must be of one intent. A commit is acknowledged
+// only afterwards, so that both sites list it as committed by then (R6), and have it in their high-water marks (R16).
 func (s *Service) Confirm(ctx context.Context, ids ...vault.BackupID) error {
 	var raw []byte
 	for _, id := range ids {
 		raw = append(raw, id[:]...)
 	}
-	word := view(s, func(r rsm.Reader) *catalog.Settled { return catalog.SettledAmong(r, raw) }).ToTell()
+	settled := view(s, func(r rsm.Reader) *catalog.Settled { return catalog.SettledAmong(r, raw) })
+	word := settled.ToTell()
 	if word == nil {
 		return nil
 	}
-	return pace.Retry(ctx, site.ElectionPatience, func() error {
+	tell := func() error {
 		_, err := s.relay(ctx, s.relays, word)
 		return err
-	})
+	}
+	mark := func() error {
+		if len(settled.Committed) == 0 || s.config.MarkCommit == nil {
+			return nil
+		}
+		return s.config.MarkCommit(ctx, vault.BackupID(settled.Committed))
+	}
+	return pace.Retry(ctx, site.ElectionPatience, func() error { return both(tell, mark) })
 }
 
 // ConfirmRemovals returns once the twin lists none of the backups that this home has removed.

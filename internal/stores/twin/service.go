@@ -74,6 +74,8 @@ type Config struct {
 	Compared func() bool
 	// RaiseMarks, if set, is told how many entries of this site's trail the twin has, before a change is acknowledged.
 	RaiseMarks func(ctx context.Context, copied uint64) error
+	// MarkCommit, if set, returns once the high-water marks of both sites cover a settled commit, and all of its group.
+	MarkCommit func(context.Context, vault.BackupID) error
 	// Credential is the node's own. It signs erasure receipts and the audit trail.
 	Credential *pki.Credential
 }

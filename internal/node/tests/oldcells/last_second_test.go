@@ -1,7 +1,9 @@
 package oldcells_test
 
 import (
+	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,43 +11,94 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// forgetsLastBackup saves a backup, and takes images of east a while later. It saves another, and soon all power fails.
-// It reports whether east then answers alone from the images.
-func forgetsLastBackup(t *testing.T, s *nodetest.Steered, imagesAfter time.Duration) bool {
-	const soon = 300 * time.Millisecond
-	s.Save("east", "first")
-	time.Sleep(imagesAfter)
+// requireLastIsMissed takes images of east's data disks, saves a backup, and cuts all power at its acknowledgement.
+// East must then refuse to answer alone from the images.
+func requireLastIsMissed(t *testing.T, s *nodetest.Steered, home string, input client.Input) {
 	old := &nodetest.ErasedSince{Cluster: s.Cluster, Images: map[*nodetest.Machine]*disktest.Disk{}}
 	for _, m := range s.Site(0) {
 		old.Images[m] = m.Disk.CrashClone(vfs.CrashCloneCfg{})
 	}
-	last := s.Save("east", "the last")
-	time.Sleep(soon)
+	last, err := s.Client(home).Backup(t.Context(), input, client.BackupOptions{Source: "the last"})
+	require.NoError(t, err)
 	s.CutPower(s.Machines, 0, rand.New(rand.NewPCG(1, 1)))
 	old.PutBack(s.Site(0))
 	s.BootAndSettle(s.Site(0))
-	err := s.ReadAt("east", last)
-	for _, failure := range s.Client("east").List(t.Context(), "the last") {
-		require.ErrorIs(t, failure, client.Unavailable)
-		require.ErrorIs(t, err, client.Unavailable)
-		return false
-	}
-	return true
+	require.ErrorIs(t, s.ReadAt("east", last.ID), client.Unavailable)
+	_, err = s.Client("east").Newest(t.Context(), client.NewestOptions{Source: "the last"})
+	require.ErrorIs(t, err, client.Unavailable)
 }
 
 func TestR16_ALossOfPowerDoesNotTakeTheMarkOfASingleBackup(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		require.False(t, forgetsLastBackup(t, s, time.Minute))
+		s.Save("east", "first")
+		time.Sleep(time.Minute)
+		requireLastIsMissed(t, s, "east", nodetest.Text("stream"))
 	})
 }
 
-func TestKnownBug_D74_ALossOfPowerTakesTheMarksOfTheLastSecond(t *testing.T) {
+func TestR16_ALossOfPowerTakesTheMarkOfNoAcknowledgedBackup(t *testing.T) {
+	for _, home := range nodetest.SiteNames {
+		for kind, input := range map[string]client.Input{"upload": nodetest.Text("stream"), "group": nodetest.Rota()} {
+			t.Run(home+" "+kind, func(t *testing.T) {
+				nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+					s.Save("east", "first")
+					time.Sleep(300 * time.Millisecond)
+					requireLastIsMissed(t, s, home, input)
+				})
+			})
+		}
+	}
+}
+
+// The images count as many backups as the marks do, since they have a commit that west never decided.
+func TestR16_AnUndecidedCommitDoesNotPassForAnAcknowledgedOne(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		knowntest.Expect(t, !forgetsLastBackup(t, s, 300*time.Millisecond), "a site that has forgotten a backup serves nothing")
+		s.Save("east", "first")
+		time.Sleep(2 * time.Second)
+		held := make(chan struct{}, 1)
+		s.Steer(func(h *nodetest.HeldCall) error {
+			command, _ := h.Request.(*catalog.Command)
+			decides := func(c *catalog.Command) bool { return c.GetDecide() != nil }
+			if !h.FromSite(0) || !slices.ContainsFunc(command.GetBatch().GetCommands(), decides) {
+				return h.Send()
+			}
+			select {
+			case held <- struct{}{}:
+			default:
+			}
+			return h.Until(nil)
+		})
+		ctx, giveUp := context.WithCancel(t.Context())
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			_, _ = s.Client("east").Backup(ctx, nodetest.Text("stream"), client.BackupOptions{Source: "undecided"})
+		}()
+		defer func() { giveUp(); <-ended }()
+		<-held
+		requireLastIsMissed(t, s, "west", nodetest.Text("stream"))
 	})
+}
+
+func TestR16_ABackupIsNotAcknowledgedWhileEitherSiteCannotMarkIt(t *testing.T) {
+	for at := range vault.Site(vault.Sites) {
+		nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+			s.Steer(func(h *nodetest.HeldCall) error {
+				if h.Method == "rebuild.raise" && h.FromSite(at) {
+					return vault.Errorf(vault.Unavailable, "the state folder fails")
+				}
+				return h.Send()
+			})
+			_, err := s.Client("east").Backup(t.Context(), nodetest.Rota(), client.BackupOptions{Source: "rota"})
+			require.ErrorIs(t, err, client.Unknown)
+			s.Steer(nil)
+			s.Save("east", "rota")
+		})
+	}
 }
