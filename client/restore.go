@@ -43,7 +43,8 @@ type (
 	Action = restore.Action
 )
 
-// ErrPathsMissed is in the error of a restore, or a dry run, that came to its end without some paths.
+// ErrPathsMissed is in the error of a restore, or a dry run, that came to its end without some paths,
+// or without some of their metadata.
 var ErrPathsMissed = restore.ErrPathsMissed
 
 // The actions.

@@ -140,7 +140,7 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 		a.note("%s got owners by name, such as %s: %v. --numeric-owner keeps the numbers", human.Count(of.Count, "path"), showPath(of.Path), of.Why)
 	}
 	if of := result.Strangers; of.Count > 0 {
-		a.note("%s may now belong to somebody else, such as %s: %v", human.Count(of.Count, "path"), showPath(of.Path), of.Why)
+		a.note("%s went to you in place of an account that is unknown here, such as %s: %v", human.Count(of.Count, "path"), showPath(of.Path), of.Why)
 	}
 	if spared.Count > 0 {
 		a.note("--delete spared %s that the backup does not speak for, such as %s. --dry-run lists them", human.Count(spared.Count, "path"), showPath(spared.Path))

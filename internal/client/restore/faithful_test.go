@@ -95,7 +95,7 @@ func TestATimeThatTheVolumeCannotHoldIsCounted(t *testing.T) {
 	e := g.file("f", nil)
 	e.ModTime = time.Date(1800, 1, 1, 0, 0, 0, 0, time.UTC)
 	result, err := g.client("").Restore(t.Context(), g.save(e), dest, client.RestoreOptions{})
-	require.NoError(t, err)
+	require.Equal(t, result.Attributes.Count == 1, err != nil, err)
 	require.Equal(t, statOf(t, dest+"/f").Mtim.Sec != e.ModTime.Unix(), result.Attributes.Count == 1)
 }
 

@@ -99,7 +99,8 @@ func TestARefusedACLOpensAFileToNobody(t *testing.T) {
 	file := g.file("payroll", []byte("secret"))
 	file.Mode, file.Xattrs = 0o664, []tree.Xattr{{Name: tree.AccessACL, Value: "no file system takes this"}}
 	dest, err := restoreTo(t, g.client(""), g.save(file), client.RestoreOptions{})
-	require.NoError(t, err)
+	require.ErrorIs(t, err, client.ErrPathsMissed)
+	require.ErrorContains(t, err, `"payroll"`)
 	info, err := os.Stat(dest + "/payroll")
 	require.NoError(t, err)
 	require.EqualValues(t, 0o600, info.Mode())

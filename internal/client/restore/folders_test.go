@@ -41,12 +41,12 @@ func TestAttributesOfFoldersThatWaitForAMergeAreBounded(t *testing.T) {
 	id := g.save(append(entries, last, g.file("z", []byte("z")))...)
 
 	before, atTheMerge := liveHeap(), int64(0)
-	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Delete: true, Confirm: func() error { return nil }, Changed: func(_ client.Action, path string) {
+	result, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Delete: true, Confirm: func() error { return nil }, Changed: func(_ client.Action, path string) {
 		if path == "y/unsaved" {
 			atTheMerge = liveHeap()
 		}
 	}})
-	require.NoError(t, err)
+	require.Equal(t, result.Attributes.Count > 0, err != nil, "only a volume that refuses them fails it: %v", err)
 	require.NotZero(t, atTheMerge)
 	require.Less(t, atTheMerge-before, int64(128<<20))
 	value := make([]byte, 16)
@@ -74,12 +74,12 @@ func TestAttributesOfFoldersThatWaitForTheirFilesAreBounded(t *testing.T) {
 		}
 		id := g.save(append(entries, folder("d", 0o755))...)
 		before, most := liveHeap(), int64(0)
-		_, err := restoreTo(t, g.client(""), id, client.RestoreOptions{Progress: func(done, _ uint64) {
+		result, err := g.client("").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{Progress: func(done, _ uint64) {
 			if most == 0 || done > 290 {
 				most = max(most, liveHeap())
 			}
 		}})
-		require.NoError(t, err)
+		require.Equal(t, result.Attributes.Count > 0, err != nil, "only a volume that refuses them fails it: %v", err)
 		require.Less(t, most-before, int64(200<<20), "nested: %v", nested)
 	}
 }

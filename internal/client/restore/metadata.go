@@ -24,7 +24,8 @@ type target struct {
 
 // setMetadata gives t what e says, in the one order that works: a new owner clears
 // the set-ID bits and capabilities, and a mode or an ACL can forbid the rest.
-// What the destination refuses is counted; only a full one is an error, and owners that cannot be told.
+// What the destination refuses is counted, and fails the restore at its end: see noteFlaw.
+// Only a full one is an error here, and owners that cannot be told.
 func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	mode := e.Mode
 	xattrs, inACLs := j.owners.xattrs(e)
@@ -43,6 +44,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 			return err
 		} else if err != nil {
 			j.fallShort(&j.result.Owners, e, err)
+			j.noteOwnerFlaw(e, fmt.Errorf("set its owner: %w", err))
 			_ = t.chown(-1, int(group.id)) // a group of our own may still do
 			if e.Kind != tree.Dir {
 				mode &^= setUserID | setGroupID // it would run as somebody that it never did
@@ -54,6 +56,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	keep := func(err error) {
 		if err != nil && !isFull(refused) {
 			refused = err
+			j.noteRefusal(e, err)
 		}
 	}
 	if !fresh && e.Kind == tree.Dir && !j.lacksAttributes(e) {
@@ -100,6 +103,7 @@ func (j *job) noteOwners(e *tree.Entry, accounts []local) {
 	for _, l := range accounts {
 		if l.stranger {
 			j.fallShort(&j.result.Strangers, e, l.remark)
+			j.noteOwnerFlaw(e, fmt.Errorf("%w; create that account, or use --numeric-owner", l.remark))
 			return
 		}
 		remark = cmp.Or(remark, l.remark)
@@ -112,6 +116,9 @@ func (j *job) noteOwners(e *tree.Entry, accounts []local) {
 // sameMetadata reports whether setMetadata would change nothing. Without self it leaves attributes aside.
 func (j *job) sameMetadata(e *tree.Entry, found status, self *target) bool {
 	owner, group := j.owners.of(e)
+	if isRoot() && (owner.stranger || group.stranger) { // each try is to report it
+		return false
+	}
 	if found.uid != owner.id || found.gid != group.id || !found.modified.Equal(e.ModTime) || found.mode != e.Mode && e.Kind != tree.Symlink {
 		return false
 	}
@@ -119,7 +126,10 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *target) bool {
 		return true
 	}
 	names, err := self.xattrNames()
-	xattrs, _ := j.owners.xattrs(e)
+	xattrs, inACLs := j.owners.xattrs(e)
+	if isRoot() && slices.ContainsFunc(inACLs, func(l local) bool { return l.stranger }) {
+		return false
+	}
 	return err == nil && (j.lacksAttributes(e) || !hasOthers(names, e)) &&
 		!slices.ContainsFunc(xattrs, func(x tree.Xattr) bool { return !self.hasXattr(x) })
 }

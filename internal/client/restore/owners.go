@@ -3,6 +3,7 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/user"
 	"slices"
 	"strconv"
@@ -24,7 +25,8 @@ type account struct {
 // local is what an account is on this machine.
 type local struct {
 	id uint32
-	// remark says how it differs, if it does. A stranger's number is somebody else's here.
+	// remark says how it differs, if it does. A stranger is unknown here, and its number is
+	// somebody else's, who must not get its files. So id is then that of whoever restores.
 	remark   error
 	stranger bool
 }
@@ -109,9 +111,10 @@ func (o *owners) find(a account) local {
 
 func (a account) lookUp() local {
 	var number, holder string
+	restorer := os.Geteuid()
 	what, saved := "user", strconv.FormatUint(uint64(a.id), 10)
 	if a.group {
-		what = "group"
+		what, restorer = "group", os.Getegid()
 		if g, err := user.LookupGroup(a.name); err == nil {
 			number = g.Gid
 		} else if g, err := user.LookupGroupId(saved); err == nil {
@@ -126,7 +129,7 @@ func (a account) lookUp() local {
 		return local{id: uint32(id), remark: fmt.Errorf("%s %s was %d, and is %d here", what, a.name, a.id, id)}
 	}
 	if holder != "" {
-		return local{a.id, fmt.Errorf("%s %s is unknown here, and %d is %s", what, a.name, a.id, holder), true}
+		return local{uint32(restorer), fmt.Errorf("%s %s is unknown here, and %d is %s", what, a.name, a.id, holder), true}
 	}
 	return local{id: a.id}
 }

@@ -15,7 +15,7 @@ import (
 // that finds it touches nothing that is in place. It checks and completes the rest, as any resume does.
 
 const (
-	noteVersion = 2
+	noteVersion = 3
 	noteSuffix  = ".whole"
 	// maxNoteBytes bounds what is read of one. It fits millions of names.
 	maxNoteBytes = 128 << 20
@@ -27,6 +27,7 @@ var errEarlierTry = errors.New("in an earlier try of this restore")
 type note struct {
 	Version                                  uint8
 	Files, Bytes, Missed, Owners, Attributes uint64
+	Flawed                                   bool
 }
 
 // unplaced lists the entries of a staged folder, without the restore's own.
@@ -38,7 +39,8 @@ func (d *destination) unplaced(staged handle) ([]string, error) {
 // writeNote does not fail: without a note, a kill only makes the next try need Overwrite.
 func (j *job) writeNote() {
 	r := &j.result
-	raw, _ := binary.Append(nil, binary.BigEndian, note{noteVersion, r.Files, r.Bytes, r.Missed, r.Owners.Count, r.Attributes.Count})
+	counts := note{noteVersion, r.Files, r.Bytes, r.Missed, r.Owners.Count, r.Attributes.Count, j.firstFlaw != nil}
+	raw, _ := binary.Append(nil, binary.BigEndian, counts)
 	for _, path := range j.toRename(j.staging, j.root, "", slices.Clone(j.placed)) {
 		raw = append(append(raw, path...), 0)
 	}
@@ -201,6 +203,9 @@ func (j *job) recall() {
 	if n.Missed > r.Missed {
 		r.Files, r.Bytes, r.ReusedBytes, r.Missed = n.Files, n.Bytes, min(r.ReusedBytes, n.Bytes), n.Missed
 		j.firstCause = errors.New("what an earlier try of this restore left out")
+	}
+	if n.Flawed && j.firstFlaw == nil {
+		j.firstFlaw = errors.New("a path that an earlier try of this restore has placed")
 	}
 	for shortfall, count := range map[*Shortfall]uint64{&r.Owners: n.Owners, &r.Attributes: n.Attributes} {
 		if count > shortfall.Count {

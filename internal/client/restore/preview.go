@@ -108,6 +108,11 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedN
 	if j.present.of(e.Path).whole {
 		j.result.ReusedBytes += uint64(e.Size)
 	}
+	if j.selection.Contains(e.Path) && !e.Implied {
+		_, inACLs := j.owners.xattrs(e)
+		owner, group := j.owners.of(e)
+		j.noteOwners(e, append(inACLs, owner, group))
+	}
 	action := j.actionAt(e, t, opened)
 	if action == Adjusted && folder != nil {
 		if spared, err := j.sparesFolder(e, t.status, targetOf(opened)); spared || err != nil {

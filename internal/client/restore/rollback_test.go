@@ -291,7 +291,8 @@ func TestOwnersGoByNameUnlessTheirOwnAccountsComeBack(t *testing.T) {
 	stranger.User, stranger.UID, stranger.Mode = "nobody-of-this-name", here, 0o4755
 	dest := t.TempDir()
 	result, err := g.client("").Restore(t.Context(), g.save(moved, stranger), dest, client.RestoreOptions{})
-	require.NoError(t, err)
+	require.Equal(t, os.Geteuid() == 0 || result.Attributes.Count > 0, err != nil, err)
+	require.EqualValues(t, os.Geteuid(), statOf(t, dest+"/stranger").Uid)
 	require.Equal(t, here, statOf(t, dest+"/moved").Uid)
 	require.Equal(t, []string{"moved", "stranger"}, []string{result.Renumbered.Path, result.Strangers.Path})
 	require.EqualValues(t, 0o755, statOf(t, dest+"/stranger").Mode&0o7777)
