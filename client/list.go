@@ -36,6 +36,8 @@ type Listing struct {
 	// Took is how long the source was read, if its program said. DatedEarly is set if the sites' clocks were over a day apart,
 	// so that the earlier gave Created, while the source's agreed with the later. Both rest on the source's clock.
 	Took, DatedEarly time.Duration
+	// SourceSince is when the source first backed up. It is zero if no earlier backup was left when this one was made.
+	SourceSince time.Time
 	// Details is nil unless they were asked for, and the credential may read the backup.
 	Details *Details
 }
@@ -72,6 +74,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Incomplete: b.Incomplete, Damaged: b.Damaged, Copying: b.Copying, ShrunkFrom: b.ShrunkFrom,
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
+		SourceSince: dateOf(b.Timing.GetSourceSince()),
 	}
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))

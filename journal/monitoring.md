@@ -28,6 +28,7 @@ on a snapshot, still away from commits.
   so credentials count too. Revoking them retires a source, and it stays visible in a list of its own.
 - **Whose clock.** The window ends at the median of the nodes' clocks. By the viewer's slow clock, old backups would pass as last night's.
 - **Space over time** cannot be worked out from listings, which forget what expired. The dashboard samples it into a file.
+- **No field on a page that refreshes.** The refresh wiped a search as it was typed. A script could refresh around it, but the policy below would have to allow scripts, so the overview links to the search.
 - **No script.** Charts are inline SVG, so the content security policy allows no script at all.
 - **CSV.** The usual guard against formulas is a leading apostrophe, which cannot be told from a name that starts with one.
   Listings already have a reversible `\xHH` escape, so the report uses that.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -8,7 +9,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,6 +37,7 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 		Example: `  lockvault dashboard --config auditor.json
   lockvault dashboard --listen :8443 --tls-cert cert.pem --tls-key key.pem --password-file password.txt`,
 		RunE: func(command *cobra.Command, _ []string) error {
+			signal.Ignore(syscall.SIGHUP) // renewal hooks send it, and the certificate is read again in any case
 			path, err := a.auditorConfig()
 			if err != nil {
 				return err
@@ -49,7 +53,7 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 			if err != nil {
 				return err
 			}
-			listener, url, err := dashboard.Listen(address, certificate, key)
+			listener, url, err := board.Listen(address, certificate, key)
 			if err != nil {
 				return err
 			}
@@ -100,10 +104,13 @@ func dashboardPassword(file string) (password, made string, err error) {
 		return made, made, nil
 	}
 	raw, err := config.ReadFile(file)
+	if err == nil {
+		password, err = config.ReadText(bytes.NewReader(raw))
+	}
 	if err != nil {
 		return "", "", vault.Errorf(vault.Invalid, "read the password from %q: %v", file, err)
 	}
-	return strings.TrimSpace(string(raw)), "", nil
+	return strings.TrimSpace(password), "", nil
 }
 
 // eachTime reads the config afresh for each use, because a dashboard outlives its certificate.

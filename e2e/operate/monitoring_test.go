@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -141,6 +142,7 @@ func checkDashboard(t *testing.T, config, metrics string, down install.Node) (st
 	require.NoError(t, command.Start())
 	var board struct{ URL, Password string }
 	require.NoError(t, json.NewDecoder(output).Decode(&board))
+	require.NoError(t, command.Process.Signal(syscall.SIGHUP), "which it must outlive")
 	jar, err := cookiejar.New(nil)
 	require.NoError(t, err)
 	browser := &http.Client{Jar: jar, Timeout: e2e.Patience}

@@ -14,6 +14,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
 | N2 | [A piped dump that died was committed](N2-failed-pipe-is-committed.md) | Fixed |
 | N12 | [A rollback guessed which mounts were masks, and lost or blank mounts went unnoticed](N12-rollback-guessed-at-mounts.md) | Fixed |
+| N15a | [A restore lost metadata, or gave files to the wrong user, with exit 0](N15a-metadata-lost-with-exit-0.md) | Fixed |
+| N18 | [The report, the dashboard and `status` misled](N18-reports-misled.md) | Fixed |
 
 ## Old, empty and mistaken disks
 
@@ -475,10 +477,10 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | T37 | [After `accept-old`, `status` called restorable backups unrestorable](T37-lone-cell-called-unrestorable.md) | Fixed |
 | T38 | [With both sites on old disks, `status` said to wait](T38-closed-sites-told-to-wait.md) | Fixed |
 | T39 | [A state disk that filled up was not reported](T39-state-disk-fills-later.md) | Fixed |
-| T40 | [`status` counts duplicates that the site does not store](T40-unstored-packs-count-as-duplicates.md) | Open |
+| T40 | [`status` counts duplicates that the site does not store](T40-unstored-packs-count-as-duplicates.md) | Fixed |
 | T41 | [A quota counts only one cell of a source that a client up to 0.3.0 has split](T41-quota-counts-one-cell.md) | Open |
 | T42 | [No alert told of a cut between a site's cells](T42-cut-between-cells-raised-no-alert.md) | Fixed |
-| T43 | [The report calls a source new once its older backups have expired](T43-old-source-passes-for-new.md) | Open |
+| T43 | [The report calls a source new once its older backups have expired](T43-old-source-passes-for-new.md) | Fixed |
 | T44 | [A token that was spent on full state disks could enrol twice](T44-spent-tokens-on-a-full-disk.md) | Fixed |
 
 ## Broken promises that may have no fix

@@ -1,6 +1,6 @@
 # T40: `status` counts duplicates that the site does not store
 
-Open. The figure is too high for some seconds after packs have failed to be stored, and then mends itself.
+Fixed in 0.6.0: see [N18](N18-reports-misled.md). The rest of this page describes 0.5.0.
 
 **Who found it.** A tester of the core.
 

@@ -1,6 +1,6 @@
 # T43: The report calls a source new once its older backups have expired
 
-Open. A source without a credential of its own that missed the window, and has backed up since, can count as new. No alert depends on that.
+Fixed in 0.6.0: see [N18](N18-reports-misled.md). The rest of this page describes 0.5.0.
 
 **Who found it.** A tester, by reading.
 

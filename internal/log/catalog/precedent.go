@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -17,6 +18,7 @@ func PrecedentOf(r rsm.Reader, source string) *Precedent {
 	}
 	newest := liveBackup(r, idAtEnd(head))
 	p := &Precedent{Order: newest.Order, Files: newest.Files, LogicalBytes: newest.LogicalBytes, Baseline: newest.ShrunkFrom}
+	p.SourceSince = min(cmp.Or(newest.Timing.GetSourceSince(), newest.Created), newest.Created)
 	if p.Baseline == nil {
 		p.Baseline = newest.asBaseline(r)
 		return p

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -86,7 +87,7 @@ func (b *browser) textAt(page string, selector css) string {
 
 func TestThePagesSayWhatTheCommandsWould(t *testing.T) {
 	c, night := new(clinic), now.Add(-8*time.Hour)
-	c.add(client.Listing{Source: "mended", Created: now.Add(-3 * day), Damaged: true})
+	damaged := c.add(client.Listing{Source: "mended", Created: now.Add(-3 * day), Damaged: true})
 	c.add(client.Listing{Source: "freed", Created: night, LockedUntil: now.Add(-time.Hour)})
 	c.add(client.Listing{Source: "mended", Created: night, Took: 4 * time.Minute})
 	counting := c.add(client.Listing{Source: "counting", Created: night, LockedUntil: now.Add(-time.Hour)})
@@ -117,9 +118,22 @@ func TestThePagesSayWhatTheCommandsWould(t *testing.T) {
 		}
 	})
 	t.Run("latest", func(t *testing.T) {
-		for _, page := range []string{"/sources?q=mended", "/sources/damaged"} {
-			require.Regexp(t, `mended\s+damaged\s+4 May 2031 00:00`, b.textAt(page, "table"))
+		require.Regexp(t, `mended\s+damaged backup of 1 May 2031 08:00\s+4 May 2031 00:00`, b.textAt("/sources?q=mended", "table"))
+		for page, table := range map[string]css{"/": "#damaged table", "/sources/damaged": "table"} {
+			require.Regexp(t, `mended\s+1 May 2031 08:00\s+`+damaged.String()+`\s+0 B\s+4 May 2031 00:00`, b.textAt(page, table))
+			b.picture("damaged" + strings.ReplaceAll(page, "/", "-"))
 		}
+	})
+	t.Run("search", func(t *testing.T) {
+		require.Equal(t, "1", b.textAt("/backups/held?q=N", "#found"), "a hold's name")
+		require.Contains(t, b.textAt("/sources?q=inquiry", "main"), "No source's name in this list contains “inquiry”")
+	})
+	t.Run("no field on a page that refreshes", func(t *testing.T) {
+		b.do(chromedp.Navigate(b.url))
+		b.holds(`document.querySelector('[http-equiv=refresh]') && !document.querySelector('input')`)
+		b.follow("#find")
+		b.do(chromedp.WaitVisible(css("main input:focus")))
+		b.holds(`!document.querySelector('[http-equiv=refresh]')`)
 	})
 	t.Run("no count", func(t *testing.T) {
 		c.paused.Store(true)

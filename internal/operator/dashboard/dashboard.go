@@ -74,7 +74,7 @@ func New(config Config) (d *Dashboard, err error) {
 }
 
 // Listen opens an address and returns its URL. Without a certificate it must be loopback.
-func Listen(address, certificateFile, keyFile string) (net.Listener, string, error) {
+func (d *Dashboard) Listen(address, certificateFile, keyFile string) (net.Listener, string, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, "", vault.Rekind(vault.Invalid, err)
@@ -84,11 +84,11 @@ func Listen(address, certificateFile, keyFile string) (net.Listener, string, err
 	}
 	var secure *tls.Config
 	if certificateFile != "" {
-		pair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-		if err != nil {
+		served := &certificate{file: certificateFile, keyFile: keyFile, logger: d.config.Logger}
+		if err := served.load(); err != nil {
 			return nil, "", vault.Errorf(vault.Invalid, "load --tls-cert and --tls-key: %v", err)
 		}
-		secure = &tls.Config{Certificates: []tls.Certificate{pair}}
+		secure = &tls.Config{GetCertificate: served.get}
 	} else if !resolved.IP.IsLoopback() {
 		return nil, "", vault.Errorf(vault.Invalid, "%q is not a loopback address, so it needs --tls-cert and --tls-key", address)
 	}

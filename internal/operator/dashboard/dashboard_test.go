@@ -126,6 +126,26 @@ func TestOldFiguresAreNeverShownAsFresh(t *testing.T) {
 	})
 }
 
+func TestTheAdviceStaysWhileAFrozenSiteSlowsTheNextReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := open(t, new(hospital))
+		v := &visitor{Handler: d.handler()}
+		v.logIn(password)
+		d.status.take = func(context.Context) (*client.Status, error) {
+			time.Sleep(6 * time.Second)
+			return outage(8, 0), nil
+		}
+		for _, look := range []struct {
+			after time.Duration
+			says  string
+		}{{time.Minute, "Unknown"}, {time.Minute, "What to do"}, {time.Minute, "What to do"}, {time.Hour, "Unknown"}} {
+			time.Sleep(look.after)
+			require.Contains(t, v.get("/").Body.String(), look.says)
+		}
+		d.status.get(t.Context())
+	})
+}
+
 func TestALoginLeadsOnlyToTheDashboardsOwnPages(t *testing.T) {
 	for next, want := range map[string]string{
 		"/source?name=a%2Fb&page=2": "/source?name=a%2Fb&page=2", "/report.csv": "/report.csv",
@@ -140,7 +160,7 @@ func TestSearchIgnoresCaseSpacesAndTheFormOfAccents(t *testing.T) {
 	for typed, want := range map[string][]string{
 		" WARD-7\u00a0": {"ward-7", "ward-70"}, "ward  7 bu\u0308ro\u200b": {"Ward 7 Büro"}, "straße": {"STRASSE"}, `d\xff`: {"bad\xff"}, "x-ray": nil,
 	} {
-		require.Equal(t, want, search(&listPage{Search: typed}, names, func(name string) string { return name }), typed)
+		require.Equal(t, want, search(&listPage{Search: typed}, names, func(name string) []string { return []string{name} }), typed)
 	}
 }
 
@@ -172,7 +192,7 @@ func TestHistorySurvivesARestartAndSparesOtherFiles(t *testing.T) {
 
 func TestUnsafeSettingsAreRefused(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		_, _, err := Listen(address, "", "")
+		_, _, err := open(t, new(hospital)).Listen(address, "", "")
 		require.ErrorContains(t, err, "needs --tls-cert")
 	}
 	config := configFor(t, new(hospital))

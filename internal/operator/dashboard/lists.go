@@ -29,12 +29,15 @@ const (
 type listPage struct {
 	readings
 	Title, Search, Note string
+	Focus               bool   // the search field takes the keyboard at once
+	SearchedBy          string // what a search looks at
 	Found               int
 	Previous, Next      string
 
 	// The rows are in one of these.
 	Sources   []report.Summary
 	Protected []report.Protected
+	Damaged   []report.Summary
 	Erasures  []report.Erasure
 	Backups   []report.Backup
 
@@ -54,18 +57,24 @@ func searchKey(text string) string {
 	}, norm.NFKC.String(cases.Fold().String(text)))
 }
 
-// search keeps the items whose names hold the page's search, as they are or as they are shown.
-func search[T any](page *listPage, items []T, nameOf func(T) string) (found []T) {
+// search keeps the items with a name that holds the page's search, as it is or as it is shown. Whole matches come first.
+func search[T any](page *listPage, items []T, namesOf func(T) []string) (found []T) {
 	wanted := searchKey(page.Search)
 	if wanted == "" {
 		return items
 	}
+	isWhole := func(name string) bool { return searchKey(name) == wanted }
+	holds := func(name string) bool {
+		shown := human.Name(name)
+		return strings.Contains(searchKey(name), wanted) || shown != name && strings.Contains(searchKey(shown), wanted)
+	}
 	var exact []T
 	for _, item := range items {
-		name := nameOf(item)
-		if key, shown := searchKey(name), human.Name(name); key == wanted {
+		switch names := namesOf(item); {
+		case !slices.ContainsFunc(names, holds):
+		case slices.ContainsFunc(names, isWhole):
 			exact = append(exact, item)
-		} else if strings.Contains(key, wanted) || shown != name && strings.Contains(searchKey(shown), wanted) {
+		default:
 			found = append(found, item)
 		}
 	}
@@ -92,7 +101,7 @@ func turn[T any](page *listPage, r *http.Request, items []T) []T {
 // list serves a page that fill makes from the last report. Until there is one, the page waits in its place.
 func (d *Dashboard) list(fill func(*listPage, *report.Report, *http.Request) (exists bool)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		page := &listPage{readings: d.read(r), Search: strings.TrimSpace(r.FormValue("q"))}
+		page := &listPage{readings: d.read(r), Search: strings.TrimSpace(r.FormValue("q")), Focus: r.URL.Query().Has("find")}
 		if page.Report.Value == nil {
 			page.Title = "No figures yet"
 		} else if !fill(page, page.Report.Value, r) {
@@ -124,7 +133,13 @@ func sources(page *listPage, made *report.Report, r *http.Request) bool {
 		}
 		page.Title, all = findings[at].Title, summaries(made, findings[at].Sources)
 	}
-	page.Sources = turn(page, r, search(page, all, func(s report.Summary) string { return s.Name }))
+	page.SearchedBy = "source's name"
+	rows := turn(page, r, search(page, all, func(s report.Summary) []string { return []string{s.Name} }))
+	if kind == "damaged" {
+		page.Damaged = rows
+	} else {
+		page.Sources = rows
+	}
 	return true
 }
 
@@ -141,13 +156,20 @@ func protected(page *listPage, made *report.Report, r *http.Request) bool {
 	if len(all) == report.MaxProtected {
 		page.Note = "These are the newest " + human.Count(len(all), "backup") + ". A source's page has all of its own."
 	}
-	page.Protected = turn(page, r, search(page, all, func(p report.Protected) string { return p.Source }))
+	page.SearchedBy = "source's or hold's name"
+	page.Protected = turn(page, r, search(page, all, func(p report.Protected) []string {
+		names := []string{p.Source}
+		for _, hold := range p.Holds {
+			names = append(names, hold.Name)
+		}
+		return names
+	}))
 	return true
 }
 
 func erasures(page *listPage, made *report.Report, r *http.Request) bool {
-	page.Title = "Erasure requests"
-	page.Erasures = turn(page, r, search(page, made.Erasures, func(e report.Erasure) string { return e.Reference }))
+	page.Title, page.SearchedBy = "Erasure requests", "case's reference"
+	page.Erasures = turn(page, r, search(page, made.Erasures, func(e report.Erasure) []string { return []string{e.Reference} }))
 	return true
 }
 

@@ -22,6 +22,8 @@ import (
 const (
 	// pagePatience is how long a page waits for fresh readings before it shows the last ones.
 	pagePatience = 2 * time.Second
+	// badNewsLife covers the minute between two refreshes, and a slow reading at each end.
+	badNewsLife  = 2 * time.Minute
 	overviewRows = 6
 	maxDown      = 12
 )
@@ -32,8 +34,10 @@ type readings struct {
 }
 
 // Unsure reports whether the last reading of the health may no longer be true.
+// While a slow one is being taken, recent bad news stands, and good news does not.
 func (r readings) Unsure() bool {
-	return r.Status.Value == nil || r.Status.Failure != nil || r.Status.Busy
+	s := r.Status
+	return s.Value == nil || s.Failure != nil || s.Busy && (s.Value.Healthy || s.Age > badNewsLife)
 }
 
 // Silent reports whether no node answered the last attempt.

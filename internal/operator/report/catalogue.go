@@ -26,6 +26,8 @@ type Summary struct {
 	// State is "ok", "new" or the kind of a finding.
 	State   string
 	Backups int
+	// Damaged is its newest damaged backup, if it has one.
+	Damaged Source
 }
 
 // Protected is a backup that cannot be erased.

@@ -73,13 +73,16 @@ type Window struct {
 	Last         time.Time `json:"last_backup,omitzero"`
 	Backups      int       `json:"backups"`
 	LogicalBytes uint64    `json:"logical_bytes"`
-	// Later counts the backups since the window.
+	// Overran counts those of Backups that began in time and ended after the window.
+	Overran int `json:"overran"`
+	// Later counts the backups that began after it.
 	Later int `json:"later_backups"`
 	// Slices counts the backups in equal parts of the window.
 	Slices [windowSlices]int `json:"slices"`
 }
 
-// Source is one source and its newest backup, if it has any. Under Damaged it is the newest damaged one.
+// Source is one source and its newest backup, if it has any. Under Damaged it is the newest
+// damaged one, and under Incomplete the newest of the window.
 type Source struct {
 	Name         string    `json:"source"`
 	Backup       string    `json:"backup,omitempty"`

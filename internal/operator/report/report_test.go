@@ -142,6 +142,31 @@ func TestADaytimeBackupNeitherStretchesTheNightNorHidesAMiss(t *testing.T) {
 	require.Equal(t, "new", r.Catalogue.Source("first today").State)
 }
 
+func TestABackupThatOverrunsTheWindowCountsInTheTimeUsed(t *testing.T) {
+	at := func(hour int) time.Time { return time.Date(2031, 5, 4, hour, 0, 0, 0, time.UTC) }
+	f := &fake{status: client.Status{Time: at(15)}, listings: []*client.Listing{
+		{Source: "quick", Created: at(-2), Took: time.Hour}, {Source: "slow", Created: at(9), Took: 8 * time.Hour},
+		{Source: "quick", Created: at(12), Took: time.Hour},
+	}}
+	r, err := Make(t.Context(), f, Night, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, 12*time.Hour, r.Window.Used())
+	require.Equal(t, []int{2, 1, 1, 0}, []int{r.Window.Backups, r.Window.Overran, r.Window.Later, r.New})
+	var text strings.Builder
+	r.WriteText(&text, 1)
+	require.Contains(t, text.String(), "in 12 h; 1 overran it")
+}
+
+func TestAnIncompleteNightIsNotShownByALaterWholeBackup(t *testing.T) {
+	night := now.Add(-8 * time.Hour)
+	f := &fake{status: client.Status{Time: now}, listings: []*client.Listing{
+		{Source: "a", Created: night, Incomplete: true}, {Source: "a", Created: now.Add(-time.Minute)},
+	}}
+	r, err := Make(t.Context(), f, Night, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, night, r.Incomplete[0].Created)
+}
+
 func TestTheWindowIsTheLastSetHoursToHaveEnded(t *testing.T) {
 	london, err := time.LoadLocation("Europe/London")
 	require.NoError(t, err)

@@ -29,7 +29,8 @@ type history struct {
 	backups                 int
 	since                   time.Time       // when it first had a backup or a credential, if that is known
 	newest, before, damaged *client.Listing // before is the newest that is older than the window
-	inWindow, complete      bool
+	inWindow                *client.Listing // the newest of the window
+	complete                bool
 	credited, revoked       bool // it has a credential that works; one that was revoked
 }
 
@@ -73,10 +74,11 @@ func (t *tally) expect(credentials []client.Credential) {
 	}
 }
 
-// expectLapsed notes the sources whose backups have all expired, unless the last was made since the window began.
+// expectLapsed notes the sources that an expiry has left without a backup. One that has none now is
+// left out if its last was made since the window began.
 func (t *tally) expectLapsed(lapsed map[string]time.Time) {
 	for name, last := range lapsed {
-		if last.Before(t.Window.From) {
+		if h := t.sources[name]; last.Before(t.Window.From) || h != nil && h.newest != nil {
 			t.source(name).saw(last)
 		}
 	}
@@ -117,6 +119,9 @@ func (t *tally) add(b Backup) {
 	}
 	h.newest = later(h.newest, l)
 	h.saw(l.Created)
+	if !l.SourceSince.IsZero() {
+		h.saw(l.SourceSince)
+	}
 	if day := sort.Search(len(t.dayStarts), func(i int) bool { return t.dayStarts[i].After(l.Created) }) - 1; day >= 0 && day < growthDays {
 		t.Days[day].Backups++
 		t.Days[day].LogicalBytes = plus(t.Days[day].LogicalBytes, l.LogicalBytes)
@@ -125,11 +130,14 @@ func (t *tally) add(b Backup) {
 		h.before = later(h.before, l)
 		return
 	}
-	if l.Created.After(t.closed) {
+	if l.Created.Add(-l.Took).After(t.closed) {
 		t.Window.Later++
 		return
 	}
-	h.inWindow, h.complete = true, h.complete || !l.Incomplete
+	if l.Created.After(t.closed) {
+		t.Window.Overran++
+	}
+	h.inWindow, h.complete = later(h.inWindow, l), h.complete || !l.Incomplete
 	t.Window.add(l)
 }
 
@@ -152,7 +160,7 @@ func (w *Window) add(l *client.Listing) {
 // Length returns how long the window is.
 func (w Window) Length() time.Duration { return w.To.Sub(w.From) }
 
-// Used returns the time from the start of the window's first backup to the end of its last.
+// Used returns the time from the start of the window's first backup to the end of its last, which may overrun it.
 func (w Window) Used() time.Duration { return w.Last.Sub(w.Began) }
 
 // Slice is the length of each of Slices.
@@ -208,7 +216,7 @@ func (t *tally) finish() *Report {
 			state = "damaged"
 		}
 		if r.Catalogue != nil {
-			r.Catalogue.Sources = append(r.Catalogue.Sources, Summary{s, state, h.backups})
+			r.Catalogue.Sources = append(r.Catalogue.Sources, Summary{s, state, h.backups, describe(name, h.damaged)})
 		}
 	}
 	if r.Catalogue != nil {
@@ -228,23 +236,27 @@ func (t *tally) finish() *Report {
 // judge counts a source by its backups in the window, and returns its state.
 func (t *tally) judge(r *Report, h *history, s *Source) string {
 	switch {
-	case !h.inWindow && h.revoked && !h.credited:
+	case h.inWindow == nil && h.revoked && !h.credited:
 		r.Retired = append(r.Retired, *s)
 		return "retired"
-	case !h.inWindow && h.since.After(t.closed) && !h.since.After(t.Made.Add(lateSlack)):
+	case h.inWindow == nil && h.since.After(t.closed) && !h.since.After(t.Made.Add(lateSlack)):
 		r.New++
 		return "new"
 	}
 	r.Sources++
 	switch {
-	case !h.inWindow:
+	case h.inWindow == nil:
 		if s.CaughtUp = s.Created.After(t.closed); s.CaughtUp {
 			r.CaughtUp++
 		}
 		r.Missed = append(r.Missed, *s)
 		return "missed"
 	case !h.complete:
-		r.Incomplete = append(r.Incomplete, *s)
+		incomplete := *s
+		if h.inWindow != h.newest { // the newest may be whole
+			incomplete = describe(s.Name, h.inWindow)
+		}
+		r.Incomplete = append(r.Incomplete, incomplete)
 		return "incomplete"
 	}
 	return "ok"

@@ -21,8 +21,12 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 	if r.Rehearsal != nil {
 		rehearsal = human.Time(r.Rehearsal.Finished) + ", from " + human.Name(r.Rehearsal.Site) + ". " + r.Rehearsal.Verdict()
 	}
+	overran := ""
+	if r.Window.Overran > 0 {
+		overran = fmt.Sprintf("; %s overran it, until %s", comma(r.Window.Overran), human.Time(r.Window.Last))
+	}
 	human.Table(w, []string{"Sources", fmt.Sprintf("%s: %s missed, %s incomplete", comma(r.Sources), comma(len(r.Missed)), comma(len(r.Incomplete)))}, [][]string{
-		{"In the window", human.Count(r.Window.Backups, "backup") + " of " + human.Bytes(r.Window.LogicalBytes) + " in " + Length(r.Window.Used())},
+		{"In the window", human.Count(r.Window.Backups, "backup") + " of " + human.Bytes(r.Window.LogicalBytes) + " in " + Length(r.Window.Used()) + overran},
 		{"In all", human.Count(r.Space.Backups, "backup") + " of " + human.Bytes(r.Space.LogicalBytes)},
 		{"Deduplication", r.Space.Saving()},
 		{"Protected", fmt.Sprintf("%s locked (%s ending within 7 days), %s held", comma(r.Locks.Locked), comma(r.Locks.EndingSoon), comma(r.Locks.Held))},

@@ -254,7 +254,9 @@ type Timing struct {
 	// How long the client read.
 	Took int64 `protobuf:"varint,1,opt,name=took,proto3" json:"took,omitempty"`
 	// How far its date is behind the other site's clocks, if those agreed better with the client's.
-	DatedEarly    int64 `protobuf:"varint,2,opt,name=dated_early,json=datedEarly,proto3" json:"dated_early,omitempty"`
+	DatedEarly int64 `protobuf:"varint,2,opt,name=dated_early,json=datedEarly,proto3" json:"dated_early,omitempty"`
+	// When its source first backed up, by the servers' clocks, if it had an earlier backup at the time.
+	SourceSince   int64 `protobuf:"varint,310,opt,name=source_since,json=sourceSince,proto3" json:"source_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Timing) GetTook() int64 {
 func (x *Timing) GetDatedEarly() int64 {
 	if x != nil {
 		return x.DatedEarly
+	}
+	return 0
+}
+
+func (x *Timing) GetSourceSince() int64 {
+	if x != nil {
+		return x.SourceSince
 	}
 	return 0
 }
@@ -1039,11 +1048,12 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\acopying\x18n \x01(\bR\acopying\x12\x1f\n" +
 	"\vshrunk_from\x18( \x01(\x04R\n" +
 	"shrunkFrom\x12.\n" +
-	"\x06timing\x18\xc8\x01 \x01(\v2\x15.lockvault.api.TimingR\x06timing\"=\n" +
+	"\x06timing\x18\xc8\x01 \x01(\v2\x15.lockvault.api.TimingR\x06timing\"a\n" +
 	"\x06Timing\x12\x12\n" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +
-	"datedEarly\"\x81\x01\n" +
+	"datedEarly\x12\"\n" +
+	"\fsource_since\x18\xb6\x02 \x01(\x03R\vsourceSince\"\x81\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +

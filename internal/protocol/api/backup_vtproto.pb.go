@@ -88,6 +88,7 @@ func (m *Timing) CloneVT() *Timing {
 	r := new(Timing)
 	r.Took = m.Took
 	r.DatedEarly = m.DatedEarly
+	r.SourceSince = m.SourceSince
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -615,6 +616,13 @@ func (m *Timing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceSince))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.DatedEarly != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedEarly))
@@ -1394,6 +1402,9 @@ func (m *Timing) SizeVT() (n int) {
 	}
 	if m.DatedEarly != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DatedEarly))
+	}
+	if m.SourceSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2230,6 +2241,25 @@ func (m *Timing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DatedEarly |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceSince", wireType)
+			}
+			m.SourceSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceSince |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4594,6 +4624,25 @@ func (m *Timing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DatedEarly |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceSince", wireType)
+			}
+			m.SourceSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceSince |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

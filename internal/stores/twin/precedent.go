@@ -33,6 +33,7 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmp
 			return vault.Errorf(vault.Unavailable, "source %q is empty, and its earlier backups cannot be looked at: %v", b.Source, err.Error())
 		}
 	}
+	noteSourceAge(b, p)
 	return p.Judge(b, stream, allowEmpty)
 }
 

@@ -1,8 +1,10 @@
 package twin
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -23,4 +25,12 @@ func (s *Service) timing(scan Scan) *api.Timing {
 		timing.DatedEarly = d.behind
 	}
 	return timing
+}
+
+// noteSourceAge hands the date of a source's first backup on to its next, so that it outlasts the first's expiry.
+func noteSourceAge(b *catalog.Backup, p *catalog.Precedent) {
+	if p.GetSourceSince() != 0 {
+		b.Timing = cmp.Or(b.Timing, new(api.Timing))
+		b.Timing.SourceSince = p.SourceSince
+	}
 }

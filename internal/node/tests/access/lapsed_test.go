@@ -10,7 +10,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/operator/report"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -44,7 +43,7 @@ func TestASourceIsStillMissedOnceItsLastBackupHasExpired(t *testing.T) {
 	})
 }
 
-func TestKnownBug_T43_ASourceWhoseOlderBackupsHaveExpiredPassesForNew(t *testing.T) {
+func TestASourceWhoseOlderBackupsHaveExpiredIsNotNew(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		ctx, admin := t.Context(), s.Client("east")
 		from := time.Now().UTC().Add(2 * time.Minute).Truncate(time.Minute)
@@ -62,6 +61,6 @@ func TestKnownBug_T43_ASourceWhoseOlderBackupsHaveExpiredPassesForNew(t *testing
 		require.Equal(t, 1, missed())
 		time.Sleep(time.Minute)
 		s.Await("the first has expired", func() bool { time.Sleep(time.Second); return len(s.ListedAt(0)) == 1 })
-		knowntest.Expect(t, missed() == 1, "a source that had a backup by the window's end is expected in it")
+		require.Equal(t, 1, missed(), "a source that had a backup by the window's end is expected in it")
 	})
 }

@@ -132,3 +132,18 @@ func TestShardsMoveToAddedNodesThroughPowerCutsAndErasures(t *testing.T) {
 		c.isWholeAtEast()
 	})
 }
+
+// Room only shrinks here, so a backup that fits just after status has called the cell full would have fitted before.
+func TestStatusCallsACellFullBeforeItRefusesAWholePack(t *testing.T) {
+	withCrowded(t, func(c *crowded) {
+		via := c.Client("west")
+		for writable := true; writable; {
+			require.Equal(c.T, 1, c.fill(1))
+			status, err := via.Status(c.T.Context())
+			require.NoError(c.T, err)
+			writable = status.Writable
+		}
+		_, err := via.Backup(c.T.Context(), nodetest.Noise(0, 4900<<10), client.BackupOptions{Source: "large"})
+		require.NoError(c.T, err)
+	})
+}

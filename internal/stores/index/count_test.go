@@ -1,0 +1,19 @@
+package index_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/stores/index"
+)
+
+func TestAPackThatWasNeverStoredAddsNoDuplicates(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		ids, _ := c.store(100)
+		c.nodes[0].index.Publish(t.Context(), ids, c.pack(1, ids))
+		time.Sleep(index.Grace / 2)
+		c.requireCounts(100, 0)
+		settle()
+		c.requireCounts(100, 0)
+	})
+}
