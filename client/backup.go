@@ -93,6 +93,9 @@ type BackupOptions struct {
 	Reread bool
 	// IgnoreInode is for file systems whose inode numbers change with each mount.
 	IgnoreInode bool
+	// TrustShareTimes takes a file on a network share or FUSE as unchanged if its size, times and inode are.
+	// Each backup still reads a thirtieth of those files. Without it, each reads all of them.
+	TrustShareTimes bool
 	// BytesPerSecond limits what is sent; 0 means no limit.
 	BytesPerSecond int64
 
@@ -109,6 +112,8 @@ type BackupResult struct {
 	// NewBytes is the plain size of the chunks that had to be sent, and SentBytes
 	// their size once compressed and encrypted.
 	NewBytes, SentBytes uint64
+	// ReadBytes is how much content was read from the source. Holes and unchanged files are not.
+	ReadBytes uint64
 	// Retries counts the calls that had to be repeated.
 	Retries uint64
 	// These are by the servers' clocks, and zero for none.
@@ -148,7 +153,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	}
 	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
 	result.KeepUntil, result.LockedUntil = dateOf(made.Listing.GetKeepUntil()), dateOf(made.Listing.GetLockedUntil())
-	result.ShrunkFrom = made.Listing.GetShrunkFrom()
+	result.ShrunkFrom, result.ReadBytes = made.Listing.GetShrunkFrom(), made.ReadBytes
 	if missed := made.Unreadable + made.Torn; missed > 0 {
 		return result, vault.Errorf(vault.Incomplete, "backup %s is committed but incomplete: %d of its paths could not be read whole", result.ID, missed)
 	}
@@ -203,7 +208,8 @@ func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Sec
 	if err != nil {
 		return nil, err
 	}
-	job.Tree, job.Paths, disk.Secrets, disk.IgnoreInode = disk, disk.Named(), secrets, options.IgnoreInode
+	disk.Secrets, disk.IgnoreInode, disk.TrustShareTimes = secrets, options.IgnoreInode, options.TrustShareTimes
+	job.Tree, job.Paths = disk, disk.Named()
 	return disk.Close, nil
 }
 

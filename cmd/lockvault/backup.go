@@ -83,6 +83,11 @@ ended, so one on standard input is refused without --trust-pipe.`,
 	// Gains fewer files read again (not measured). Off, since a changed inode is one sign of a replaced file. Turn it on when a share
 	// renumbers its files at each mount. See journal/bugs/C13-no-change-time.md.
 	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed")
+	// Gains reading a thirtieth of a share's unchanged files, and not all. Off, since a file server can show the
+	// same times for other bytes. Turn it on when a share is too large to read each night.
+	// See journal/bugs/N13-unproved-files-were-not-read.md.
+	flags.BoolVar(&f.TrustShareTimes, "trust-share-times", false,
+		"on network shares and FUSE, read only the files that look changed, and a thirtieth of the rest")
 	// Gains a listing that needs no cluster (not measured). Off, since it saves nothing. Turn it on when trying out exclusions. It has no
 	// journal entry.
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only list what would be backed up")
@@ -139,6 +144,7 @@ type backupJSON struct {
 	ID           *client.BackupID `json:"id"`
 	LogicalBytes uint64           `json:"logical_bytes"`
 	NewBytes     uint64           `json:"new_bytes"`
+	ReadBytes    uint64           `json:"read_bytes"`
 	SentBytes    uint64           `json:"sent_bytes"`
 	Files        uint64           `json:"files"`
 	Folders      uint64           `json:"folders"`
@@ -208,6 +214,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	}
 	summary.setCounts(result.Counts)
 	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
+	summary.ReadBytes = result.ReadBytes
 	summary.KeepUntil, summary.LockedUntil = dateOrNull(result.KeepUntil), dateOrNull(result.LockedUntil)
 	if summary.Shrunk = result.ShrunkFrom > 0; summary.Shrunk {
 		a.note("this backup has shrunk to %s, from %s: check that its source is whole", human.Bytes(result.LogicalBytes), human.Bytes(result.ShrunkFrom))

@@ -15,7 +15,7 @@ A manifest records the rules under which it was made, so the first backup after 
 
 **Weighed.** Never to inherit a recent file needs no lease, but reads every changed file twice. To ask for the lease at any age would read an idle virtual machine's disk every night.
 
-**Not covered.** The backup that ran during the write holds what any reader saw then, and is not marked as torn. Nothing tells that from a program that pauses between two writes. One `write()` that lasts over 24 hours is still missed.
+**Not covered.** The backup that ran during the write holds what any reader saw then, and is not marked as torn. Nothing tells that from a program that pauses between two writes. One `write()` that lasts over 24 hours is still missed. [N13](N13-unproved-files-were-not-read.md) has since added a second reading.
 
 **Tests.** `TestR17_AFileThatHadAWriterIsReadAgain` and `TestR17_NothingIsInheritedFromABackupThatAskedForLessProof`. Both fail without the fix.
 

@@ -1,6 +1,6 @@
 # C54: Every later backup saved another file's bytes
 
-Partly fixed. A file's stamps count only on the volume on which the last backup found them, but a file server that shows the same stamps for other bytes is believed.
+Fixed. A file's stamps count only on the volume on which the last backup found them. What this page leaves open is closed by [N13](N13-unproved-files-were-not-read.md): shares are read.
 
 **How it showed.** Found by a tester of the clients. A loop wrote a file of one size to two btrfs subvolumes in one tick, and a symlink was then turned from the first to the second. Each later backup exited 0 with the first one's bytes. With `--ignore-inode` two plain folders were enough.
 

@@ -16,6 +16,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N12 | [A rollback guessed which mounts were masks, and lost or blank mounts went unnoticed](N12-rollback-guessed-at-mounts.md) | Fixed |
 | N15a | [A restore lost metadata, or gave files to the wrong user, with exit 0](N15a-metadata-lost-with-exit-0.md) | Fixed |
 | N18 | [The report, the dashboard and `status` misled](N18-reports-misled.md) | Fixed |
+| N13 | [A share's stale times kept old bytes for good, and a long write was saved torn](N13-unproved-files-were-not-read.md) | Fixed |
 
 ## Old, empty and mistaken disks
 
@@ -289,7 +290,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C51 | [An incremental backup parted two hard links](C51-older-link-comes-later.md) | Fixed |
 | C52 | [A pattern with `[!...]` left out files that it did not name](C52-class-matches-slash.md) | Fixed |
 | C53 | [`find --json` printed none of its matches after a failure](C53-json-rows-lost-on-failure.md) | Fixed |
-| C54 | [Every later backup saved another file's bytes](C54-twin-taken-as-unchanged.md) | Partly fixed |
+| C54 | [Every later backup saved another file's bytes](C54-twin-taken-as-unchanged.md) | Fixed |
 | C55 | [A file that moved on an overlay or between bind mounts was missed](C55-move-copies-on-one-device.md) | Partly fixed |
 | C56 | [A new plan restored the backup that another plan had chosen days before](C56-recovery-takes-another-plans-choice.md) | Fixed |
 | C57 | [A killed `restore --tar` left an archive that tar took for whole](C57-killed-tar-reads-as-whole.md) | Fixed |

@@ -72,6 +72,8 @@ type Result struct {
 	// NewBytes is the plain size of the chunks that the cluster lacked, the tree's
 	// included, and SentBytes the sealed size of all that were sent.
 	NewBytes, SentBytes uint64
+	// ReadBytes is how much content was read from the source. A reading that only checks another does not count.
+	ReadBytes uint64
 	// Retries counts the calls that were repeated.
 	Retries uint64
 }
@@ -134,6 +136,7 @@ type run struct {
 	told       uint64     // to Progress
 	began      time.Time
 	sizes      sizes
+	readBytes  atomic.Uint64
 	attributes atomic.Int64 // see holdAttributes
 
 	// These belong to whichever goroutine adds batches to the tree.
@@ -206,6 +209,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	r.check(err) // a call that was given up may still read its buffer
 	result.Counts, result.Retries, result.Listing = r.counts, r.upload.retries.Load(), reply.GetBackup()
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
+	result.ReadBytes = r.readBytes.Load()
 	// A first backup says nothing of the size of the next.
 	job.Cluster.NoteSize(job.Source, result.SentBytes > smallBackupBytes && len(begun.Parent) > 0)
 	return result, len(begun.Parent) > 0, err

@@ -68,6 +68,7 @@ func (p *pipeline) read(b *batch) (wants []want) {
 		var length int
 		if p.ctx.Err() == nil {
 			length = s.file.read(p.run, s, b.bytes()[at:at+s.length])
+			p.readBytes.Add(uint64(length))
 		}
 		if s.file.release(s.node) {
 			if p.holdAttributes(s.file); s.last && s.offset == 0 && p.again(s.node, s.file) {
@@ -184,10 +185,10 @@ func (f *file) release(n *source.Node) bool {
 		return false
 	}
 	if f.handle != nil {
+		f.compare(n)
 		if !f.hopeless() && !f.handle.Held() {
 			f.note(io.EOF)
 		}
-		f.compare(n)
 		f.handle.Close()
 	}
 	return true

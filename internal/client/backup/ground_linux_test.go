@@ -13,7 +13,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // twins gives all files the same times, as if they had been written in one tick.
@@ -151,14 +150,4 @@ func TestR17_FilesAreReadAgainByAProcessThatIsShownMoreAttributes(t *testing.T) 
 			require.Equal(t, reads, m.bytesRead.Load() > 0, "with capabilities %x", effective)
 		}
 	}
-}
-
-// So does a file server that has crashed, or has had a volume exchanged for its clone.
-func TestKnownBug_C54_AVolumeShowsTheSameStampsForOtherBytes(t *testing.T) {
-	g, dir := newGateway(t, 1024), t.TempDir()
-	for _, content := range []string{"one", "two"} {
-		writeFiles(t, dir, map[string]string{"db": content})
-		require.Empty(t, g.paths(source.Filter{}, func(job *Job, disk *source.Disk) { job.Tree = twins{disk} }, dir))
-	}
-	knowntest.Expect(t, g.files()["db"] == "two", "a file is taken as unchanged only if it is")
 }

@@ -62,6 +62,9 @@ type Disk struct {
 	Secrets Secrets
 	// IgnoreInode, if set before the walk, lets a file with a new inode number count as unchanged.
 	IgnoreInode bool
+	// TrustShareTimes, if set before the walk, lets a file count as unchanged on the word of a file server,
+	// or of any file system that is not known to be local. Such files are still read in turn: see Round.
+	TrustShareTimes bool
 
 	filter   Filter
 	patterns *Patterns

@@ -27,6 +27,7 @@ const maxGrounds = 2048
 type grounds struct {
 	earlier map[uint32]uint32 // identities by the checksum of their paths
 	since   time.Time         // when the earlier backup began
+	round   Round
 	found   []uint64
 	open    []footing // the top's, and then those of the folders that the walk is in
 }
@@ -45,6 +46,7 @@ type footing struct {
 // Follow takes the record of the backup that files may be inherited from, before the walk.
 func (r *Review) Follow(earlier *api.Coverage, began time.Time) {
 	r.grounds.earlier, r.grounds.since = map[uint32]uint32{}, began
+	r.grounds.round = NextRound(earlier.GetRoundEnd(), time.Since(began))
 	for _, digest := range earlier.GetGrounds() {
 		r.grounds.earlier[uint32(digest>>32)] = uint32(digest)
 	}
@@ -89,6 +91,8 @@ func (r *Review) Place(n *Node, old *tree.Entry) {
 	}
 	n.adrift = f.unrecorded || f.now == 0
 	n.displaced = n.adrift || f.exchanged || f.now != f.before
+	// A server that has crashed, or has had a volume exchanged for a clone, can show the same stamps for other bytes.
+	n.unproved = !f.volume.local && (!d.TrustShareTimes || g.round.Has(n.Path))
 }
 
 // start returns the footing at a named path, a mount or a subvolume.

@@ -25,7 +25,7 @@ func TestR17_FilesOnAShareAreDoubtedUnderFoldersThatMayHaveBeenExchanged(t *test
 		d, err := OpenDisk([]string{dir}, Filter{})
 		require.NoError(t, err)
 		defer d.Close()
-		d.IgnoreInode = ignoreInode
+		d.IgnoreInode, d.TrustShareTimes = ignoreInode, true
 		d.volumes.Store(d.places[""].node.Device, on)
 		r := d.Review()
 		r.Follow(earlier, since)

@@ -54,6 +54,7 @@ type Node struct {
 	mounted         bool   // something was mounted on it when the backup began
 	// displaced marks a file that may be a twin of the last backup's; adrift, one of which the next could not tell that. See grounds.
 	displaced, adrift bool
+	unproved          bool   // its stamps do not count tonight
 	links             uint64 // how many names it has
 	listed            int64  // when a folder's names had been read, in Unix nanoseconds
 }

@@ -38,14 +38,15 @@ const (
 	inMemory            // they never are clean
 )
 
-// stampsProve reports whether any change to an open file from now on will show in its stamps.
-func (d *Disk) stampsProve(h handle, n *Node) bool {
-	v := d.volumeOf(n.Device, h)
-	if n.Mappable || v.changeTime == notKept || v.changeTime == perhapsKept && !n.ChangeTime.After(n.ModTime) {
-		return false
-	}
-	// A write sets the times as it begins, and nothing marks its end.
-	return time.Since(n.ChangeTime) > longestWrite || v.local && !h.mayHaveWriter()
+// stampsProve reports whether any change to a file that nobody is writing will show in its stamps.
+func (v volume) stampsProve(n *Node) bool {
+	return !n.Mappable && (v.changeTime == kept || v.changeTime == perhapsKept && n.ChangeTime.After(n.ModTime))
+}
+
+// mayBeInWrite reports whether a write to an open file may be under way.
+// A write sets the times as it begins, and nothing marks its end.
+func (v volume) mayBeInWrite(h handle, n *Node) bool {
+	return time.Since(n.ChangeTime) <= longestWrite && (!v.local || h.mayHaveWriter())
 }
 
 // MayHaveChangedSince allows for a file server whose clock is behind.
@@ -64,5 +65,5 @@ func (d *Disk) volumeOf(device uint64, on handle) volume {
 
 // Unchanged reports whether a listed file's stamps show it to be as it was in an earlier backup.
 func (n *Node) Unchanged(old *tree.Entry) bool {
-	return !n.displaced && old.Stamped() && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
+	return !n.displaced && !n.unproved && old.Stamped() && sameStamps(old, &n.Entry) && (n.anyInode || old.Inode == n.Inode)
 }

@@ -27,6 +27,7 @@ func (h handle) volumeName() []byte {
 }
 
 func (handle) cleanPages(volume) bool { return true }
+func (handle) dropCache()             {}
 func (handle) mayHaveWriter() bool    { return true }
 func (handle) loading(uint64) uint64  { return 0 }
 func thisSight() string               { return "" }

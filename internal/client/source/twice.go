@@ -6,7 +6,8 @@ import (
 	"sync"
 )
 
-// readTwice is a file that a write through a memory map can change with no trace in its stamps, even while it is read.
+// readTwice is a file that can change with no trace in its stamps, even while it is read:
+// by a write that began before the reading, or by one through a memory map.
 // If a second reading, begun after the first, finds all as that did, then the file held just that between the two.
 type readTwice struct {
 	File

@@ -512,7 +512,9 @@ type Coverage struct {
 	// All those for which mounts has no room.
 	MountSums []*MountSums `protobuf:"bytes,195,rep,name=mount_sums,json=mountSums,proto3" json:"mount_sums,omitempty"`
 	// What the backup saw at its top and at its mounts. Clients up to 0.5.0 wrote none.
-	Volumes       *Volumes `protobuf:"bytes,300,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	Volumes *Volumes `protobuf:"bytes,300,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	// Where its part of the round of reading ended, and the next backup's begins: see source.Round.
+	RoundEnd      uint32 `protobuf:"fixed32,301,opt,name=round_end,json=roundEnd,proto3" json:"round_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,13 @@ func (x *Coverage) GetVolumes() *Volumes {
 		return x.Volumes
 	}
 	return nil
+}
+
+func (x *Coverage) GetRoundEnd() uint32 {
+	if x != nil {
+		return x.RoundEnd
+	}
+	return 0
 }
 
 // Volumes lets a restore tell whether a folder is the one that was saved. Each value is a digest: see docs/formats/tree.md.
@@ -1071,7 +1080,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x04\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -1088,7 +1097,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\agrounds\x18\xc2\x01 \x03(\x06R\agrounds\x128\n" +
 	"\n" +
 	"mount_sums\x18\xc3\x01 \x03(\v2\x18.lockvault.api.MountSumsR\tmountSums\x121\n" +
-	"\avolumes\x18\xac\x02 \x01(\v2\x16.lockvault.api.VolumesR\avolumes\"a\n" +
+	"\avolumes\x18\xac\x02 \x01(\v2\x16.lockvault.api.VolumesR\avolumes\x12\x1c\n" +
+	"\tround_end\x18\xad\x02 \x01(\aR\broundEnd\"a\n" +
 	"\aVolumes\x12\x10\n" +
 	"\x03top\x18\x01 \x01(\x06R\x03top\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x06R\x05above\x12\x16\n" +

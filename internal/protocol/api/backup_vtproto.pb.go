@@ -173,6 +173,7 @@ func (m *Coverage) CloneVT() *Coverage {
 	r.IgnoredInodes = m.IgnoredInodes
 	r.Symlinks = m.Symlinks.CloneVT()
 	r.Volumes = m.Volumes.CloneVT()
+	r.RoundEnd = m.RoundEnd
 	if rhs := m.Exclude; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -822,6 +823,14 @@ func (m *Coverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoundEnd != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RoundEnd))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xed
 	}
 	if m.Volumes != nil {
 		size, err := m.Volumes.MarshalToSizedBufferVT(dAtA[:i])
@@ -1541,6 +1550,9 @@ func (m *Coverage) SizeVT() (n int) {
 	if m.Volumes != nil {
 		l = m.Volumes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RoundEnd != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3271,6 +3283,16 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 301:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundEnd", wireType)
+			}
+			m.RoundEnd = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoundEnd = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5672,6 +5694,16 @@ func (m *Coverage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 301:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundEnd", wireType)
+			}
+			m.RoundEnd = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoundEnd = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
