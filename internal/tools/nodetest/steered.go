@@ -35,7 +35,19 @@ type Steered struct {
 	*Cluster
 	hook atomic.Pointer[func(*HeldCall) error]
 	Rigs sync.Map // by machine
+
+	beforeProposal atomic.Pointer[func(*Proposal)]
 }
+
+// Proposal is a command that a node is about to give its cell's log.
+type Proposal struct {
+	From    *Machine
+	Machine rsm.Machine
+	Command []byte
+}
+
+// BeforeProposals has hook see every command from now on. The command waits until hook returns.
+func (s *Steered) BeforeProposals(hook func(*Proposal)) { s.beforeProposal.Store(&hook) }
 
 // HeldCall is a call from one node, to another or to any of a cell.
 type HeldCall struct {
@@ -201,10 +213,23 @@ func (r *SteeringRig) NewPeers(config peers.Config) node.Peers {
 
 // OpenCell implements node.Rig.
 func (r *SteeringRig) OpenCell(config cell.Config) (log node.Cell, err error) {
-	if log, err = cell.Open(config); err == nil {
-		r.Log.Store(&log)
+	if log, err = cell.Open(config); err != nil {
+		return nil, err
 	}
-	return log, err
+	r.Log.Store(&log)
+	return steeredLog{log, r}, nil
+}
+
+type steeredLog struct {
+	node.Cell
+	rig *SteeringRig
+}
+
+func (l steeredLog) Propose(ctx context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
+	if hook := l.rig.of.beforeProposal.Load(); hook != nil {
+		(*hook)(&Proposal{l.rig.machine, machine, command})
+	}
+	return l.Cell.Propose(ctx, machine, command)
 }
 
 // Assembled implements node.Rig.
