@@ -19,3 +19,5 @@ This covers groups and redactions too. A node that does not answer is dismissed 
 **Cost.** One new call, `keys.leave`. A removal waits for a commit that has a shard on the node, or for its upload's timeout.
 
 **What is left.** Three silent holders at a site are more than a site outlasts. A pack that is written on leaving nodes and registered in the moment of their dismissal has no such guard; that needs the other nodes to be down or not to have heard of the removal, and its copy at the other site repairs it.
+
+**Since.** That gap lost data, and [N17a](N17a-late-command-named-departed-nodes.md) closed it. The log's own check has replaced the look before the commit.

@@ -15,3 +15,5 @@ Fixed. A group looks, just before its commit is logged, whether every holder of 
 **Test.** `TestR14_AGroupIsNotCommittedWithAKeyThatSilentNodesTookAway`, which loses the key without the fix.
 
 **Cost.** Twelve look-ups in the map for each small backup.
+
+**Since.** That gap lost data, and [N17a](N17a-late-command-named-departed-nodes.md) closed it. The log's own check has replaced the look before the commit.

@@ -17,3 +17,5 @@ Fixed. A shard of a rewrite that may yet finish keeps a leaving node, and a rewr
 **Test.** `TestR14_ANodeDoesNotLeaveWithTheKeyOfARewriteThatWaits`, which loses the key at both sites without the fix.
 
 **Cost.** A removal may take 30 s longer.
+
+**Since.** That gap lost data, and [N17a](N17a-late-command-named-departed-nodes.md) closed it. The log's own check has replaced the look before the commit.

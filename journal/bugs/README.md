@@ -6,6 +6,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 
 | ID | Bug | State |
 | --- | --- | --- |
+| N17a | [A late command gave shards to nodes that had left](N17a-late-command-named-departed-nodes.md) | Fixed |
 | N5 | [A backup took another program's write error](N5-backup-took-a-write-error.md) | Fixed |
 | N21 | [One silent name server stopped every command](N21-silent-name-server.md) | Fixed |
 | N24 | [Mixed releases blamed the credential](N24-mixed-releases.md) | Fixed |

@@ -56,7 +56,13 @@ func (m *machine) nextRound(id vault.BackupID) {
 func (c *Decide) mayLack(r rsm.Reader) bool {
 	in := c.GetIntent()
 	makes := in.GetAction() == Action_COMMIT || in.GetAction() == Action_COMMIT_GROUP || in.GetCopy() != nil
-	return makes && (in.Round > 0 || c.HomeLacks || !packdir.SiteWhole(r))
+	return makes && (in.Round > 0 || c.HomeLacks || !packdir.SiteWhole(r) || c.namesBarredNode(r))
+}
+
+// namesBarredNode reports whether a commit's key has a shard on a node that this site has barred. The twin cannot refuse a commit.
+func (c *Decide) namesBarredNode(r rsm.Reader) bool {
+	barred := func(b *Backup) bool { return CheckHolders(r, b.GetWraps()...) != nil }
+	return barred(c.Backup) || slices.ContainsFunc(c.Members, func(member *GroupDecide) bool { return barred(member.Backup) })
 }
 
 // Made returns the backups that an ID's outstanding intent makes.

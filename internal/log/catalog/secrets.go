@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -17,6 +18,16 @@ func SecretOpen(r rsm.Reader, s vault.Site, id vault.BackupID, secret uint64) bo
 		b = kept
 	}
 	return b.Gone == nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)
+}
+
+// CheckHolders fails as Busy if this cell has barred a node of the wraps, which may thus leave with its shard (R14).
+func CheckHolders(r rsm.Reader, wraps ...*Wrap) error {
+	for _, wrap := range wraps {
+		if err := packdir.CheckHolders(r, wrap.GetNodes()...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // OfEndedGroups returns a test of whether one of some secrets bears the prefix of a group that has ended.
@@ -80,6 +91,9 @@ func (m *machine) revise(id vault.BackupID, c *Revise) error {
 		secret := change.SwitchSecret.GetSecret()
 		if b.Wraps[m.at.Site].GetSecret() == secret {
 			return nil
+		}
+		if err := CheckHolders(m, change.SwitchSecret); err != nil {
+			return err
 		}
 		// A secret that this log has closed never opens again, so being the fresh one is proof enough.
 		current = secret != 0 && secret == b.FreshSecret

@@ -249,6 +249,9 @@ func (m *machine) admit(id vault.BackupID, u *Upload, c *Commit) (parts [][]byte
 	if err := u.CheckEmpty(b.Files, c.AllowEmpty); err != nil {
 		return nil, err
 	}
+	if err := CheckHolders(m, b.Wraps...); err != nil {
+		return nil, err
+	}
 	if parts, err = m.gather(id, c.Refs); err != nil {
 		return nil, err
 	}

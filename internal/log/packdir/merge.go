@@ -110,7 +110,7 @@ func (d *directory) merge(c *Merge) (err error) {
 	if get(d.store, c.Pack.Id) != nil {
 		return nil
 	}
-	if err := d.checkFence(c.Pack.Stripe.Begun); err != nil {
+	if err := d.checkShards(c.Pack.Stripe.Begun, c.Pack.Stripe.Nodes...); err != nil {
 		return err
 	}
 	merged := &Pack{Id: c.Pack.Id, Slots: c.Pack.Slots, Stripe: c.Pack.Stripe, Registered: d.result.Cycle, Merged: true}

@@ -18,7 +18,7 @@ import (
 )
 
 // formatVersion is the first byte of a command. Records gain fields as protocol buffers do.
-const formatVersion = 3
+const formatVersion = 4
 
 // The second byte of each key.
 const (
@@ -28,6 +28,7 @@ const (
 	deadTable      = 'd' // pack ID: it has reclaimed slots that are not trimmed
 	memberTable    = 'm' // a merged pack's ID, and a member's first slot in it: the member's ID
 	fenceTable     = 'f' // the fence
+	barredTable    = 'b' // Barred
 	waitTable      = 'w' // the first cycle whose packs may wait
 	lackTable      = 'l' // the cells of this site that lack packs, two bytes each
 	listTable      = 'x' // a List, and the ID of a pack in any cell of the site: its slots on that list
@@ -127,6 +128,9 @@ func (d *directory) run(c *Command) error {
 		return nil
 	case c.Resume != nil:
 		d.resume(c.Resume)
+		return nil
+	case c.Bar != nil:
+		d.bar(c.Bar)
 		return nil
 	case c.Fence != nil:
 		d.raiseFence(c.Fence.Before)

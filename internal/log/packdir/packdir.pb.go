@@ -564,7 +564,9 @@ type Command struct {
 	// Corrects a pack's bytes, unless its trimmed slots are others by now.
 	Recount *Trimmed `protobuf:"bytes,141,opt,name=recount,proto3" json:"recount,omitempty"`
 	// The IDs of packs whose dead slots may wait no longer.
-	EndWaits      [][]byte `protobuf:"bytes,200,rep,name=end_waits,json=endWaits,proto3" json:"end_waits,omitempty"`
+	EndWaits [][]byte `protobuf:"bytes,200,rep,name=end_waits,json=endWaits,proto3" json:"end_waits,omitempty"`
+	// It takes effect only if its revision is the next.
+	Bar           *Barred `protobuf:"bytes,350,opt,name=bar,proto3" json:"bar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +702,13 @@ func (x *Command) GetRecount() *Trimmed {
 func (x *Command) GetEndWaits() [][]byte {
 	if x != nil {
 		return x.EndWaits
+	}
+	return nil
+}
+
+func (x *Command) GetBar() *Barred {
+	if x != nil {
+		return x.Bar
 	}
 	return nil
 }
@@ -1661,6 +1670,60 @@ func (x *Fence) GetBefore() uint64 {
 	return 0
 }
 
+// Barred lists the nodes that may be given no more shards, of packs or of keys.
+type Barred struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// In ascending order.
+	Nodes         []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Barred) Reset() {
+	*x = Barred{}
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Barred) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Barred) ProtoMessage() {}
+
+func (x *Barred) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Barred.ProtoReflect.Descriptor instead.
+func (*Barred) Descriptor() ([]byte, []int) {
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Barred) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Barred) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // Lack records that a cell of this site lacks packs that its twin holds, or has them all again (R8).
 type Lack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1672,7 +1735,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1747,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[21]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1760,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{21}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lack) GetCell() uint32 {
@@ -1727,7 +1790,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[22]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1802,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_packdir_packdir_proto_msgTypes[22]
+	mi := &file_internal_log_packdir_packdir_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1815,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{22}
+	return file_internal_log_packdir_packdir_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resume) GetCycle() uint64 {
@@ -1821,7 +1884,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\x12\"\n" +
 	"\fcopied_packs\x18\xbe\x01 \x01(\x04R\vcopiedPacks\x12$\n" +
 	"\rmissing_packs\x18\x8c\x01 \x01(\x04R\fmissingPacks\x12&\n" +
-	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\"\x94\x06\n" +
+	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\"\xc2\x06\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1839,7 +1902,8 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x06resume\x18\x15 \x01(\v2\x19.lockvault.packdir.ResumeR\x06resume\x12B\n" +
 	"\fmark_missing\x18\x8c\x01 \x01(\v2\x1e.lockvault.packdir.MarkMissingR\vmarkMissing\x125\n" +
 	"\arecount\x18\x8d\x01 \x01(\v2\x1a.lockvault.packdir.TrimmedR\arecount\x12\x1c\n" +
-	"\tend_waits\x18\xc8\x01 \x03(\fR\bendWaits\"6\n" +
+	"\tend_waits\x18\xc8\x01 \x03(\fR\bendWaits\x12,\n" +
+	"\x03bar\x18\xde\x02 \x01(\v2\x19.lockvault.packdir.BarredR\x03bar\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\fR\x06missed\"}\n" +
@@ -1900,7 +1964,10 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x12\n" +
 	"\x04refs\x18\x03 \x01(\fR\x04refs\"\x1f\n" +
 	"\x05Fence\x12\x16\n" +
-	"\x06before\x18\x01 \x01(\x04R\x06before\"0\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\":\n" +
+	"\x06Barred\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"0\n" +
 	"\x04Lack\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\"6\n" +
@@ -1924,7 +1991,7 @@ func file_internal_log_packdir_packdir_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_log_packdir_packdir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_log_packdir_packdir_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_log_packdir_packdir_proto_goTypes = []any{
 	(List)(0),           // 0: lockvault.packdir.List
 	(*Stripe)(nil),      // 1: lockvault.packdir.Stripe
@@ -1948,8 +2015,9 @@ var file_internal_log_packdir_packdir_proto_goTypes = []any{
 	(*MarkSpoilt)(nil),  // 19: lockvault.packdir.MarkSpoilt
 	(*Listing)(nil),     // 20: lockvault.packdir.Listing
 	(*Fence)(nil),       // 21: lockvault.packdir.Fence
-	(*Lack)(nil),        // 22: lockvault.packdir.Lack
-	(*Resume)(nil),      // 23: lockvault.packdir.Resume
+	(*Barred)(nil),      // 22: lockvault.packdir.Barred
+	(*Lack)(nil),        // 23: lockvault.packdir.Lack
+	(*Resume)(nil),      // 24: lockvault.packdir.Resume
 }
 var file_internal_log_packdir_packdir_proto_depIdxs = []int32{
 	1,  // 0: lockvault.packdir.Pack.stripe:type_name -> lockvault.packdir.Stripe
@@ -1964,22 +2032,23 @@ var file_internal_log_packdir_packdir_proto_depIdxs = []int32{
 	19, // 9: lockvault.packdir.Command.mark_spoilt:type_name -> lockvault.packdir.MarkSpoilt
 	20, // 10: lockvault.packdir.Command.listing:type_name -> lockvault.packdir.Listing
 	8,  // 11: lockvault.packdir.Command.merge:type_name -> lockvault.packdir.Merge
-	22, // 12: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
-	23, // 13: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
+	23, // 12: lockvault.packdir.Command.lack:type_name -> lockvault.packdir.Lack
+	24, // 13: lockvault.packdir.Command.resume:type_name -> lockvault.packdir.Resume
 	17, // 14: lockvault.packdir.Command.mark_missing:type_name -> lockvault.packdir.MarkMissing
 	16, // 15: lockvault.packdir.Command.recount:type_name -> lockvault.packdir.Trimmed
-	2,  // 16: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
-	2,  // 17: lockvault.packdir.Merge.pack:type_name -> lockvault.packdir.Pack
-	9,  // 18: lockvault.packdir.Merge.members:type_name -> lockvault.packdir.Member
-	12, // 19: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
-	14, // 20: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
-	16, // 21: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
-	0,  // 22: lockvault.packdir.Listing.list:type_name -> lockvault.packdir.List
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 16: lockvault.packdir.Command.bar:type_name -> lockvault.packdir.Barred
+	2,  // 17: lockvault.packdir.Register.pack:type_name -> lockvault.packdir.Pack
+	2,  // 18: lockvault.packdir.Merge.pack:type_name -> lockvault.packdir.Pack
+	9,  // 19: lockvault.packdir.Merge.members:type_name -> lockvault.packdir.Member
+	12, // 20: lockvault.packdir.Sweep.packs:type_name -> lockvault.packdir.Unmarked
+	14, // 21: lockvault.packdir.Relocate.moves:type_name -> lockvault.packdir.Move
+	16, // 22: lockvault.packdir.Trim.packs:type_name -> lockvault.packdir.Trimmed
+	0,  // 23: lockvault.packdir.Listing.list:type_name -> lockvault.packdir.List
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_packdir_packdir_proto_init() }
@@ -1993,7 +2062,7 @@ func file_internal_log_packdir_packdir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_packdir_packdir_proto_rawDesc), len(file_internal_log_packdir_packdir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

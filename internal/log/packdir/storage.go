@@ -22,12 +22,12 @@ func (d *directory) raiseFence(before uint64) {
 	}
 }
 
-// checkFence refuses shards that may have been removed as orphans. Their writer starts again.
-func (d *directory) checkFence(begun uint64) error {
+// checkShards refuses shards that may have been removed as orphans, or whose nodes may have left. Their writer starts again.
+func (d *directory) checkShards(begun uint64, nodes ...uint32) error {
 	if begun < FencedBefore(d.store) {
 		return vault.Errorf(vault.Busy, "pack directory: the shards were given up before they were logged")
 	}
-	return nil
+	return CheckHolders(d.store, nodes...)
 }
 
 func checkRecord(given *Pack) error {
@@ -62,7 +62,7 @@ func (d *directory) register(c *Register) error {
 		d.result.Cycle = known.Registered
 		return nil
 	}
-	if err := d.checkFence(stripe.Begun); err != nil {
+	if err := d.checkShards(stripe.Begun, stripe.Nodes...); err != nil {
 		return err
 	}
 	if known != nil {
@@ -106,7 +106,7 @@ func PlacedOn(event []byte, node vault.NodeID) (id vault.PackID, shard int, ok b
 }
 
 func (d *directory) relocate(c *Relocate) error {
-	if err := d.checkFence(c.Begun); err != nil {
+	if err := d.checkShards(c.Begun, c.To); err != nil {
 		return err
 	}
 	for _, move := range c.Moves {

@@ -137,9 +137,6 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err != nil {
 		return commit, err
 	}
-	if err := g.Keys.CheckHolders(wraps); err != nil {
-		return commit, err
-	}
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{

@@ -32,8 +32,6 @@ func (*homeAndTwin) Join(_ context.Context, _ *catalog.Command, keys []vault.Bac
 	return &catalog.Upload{Group: &catalog.Group{Parents: make([]byte, len(keys)*len(vault.BackupID{}))}}, make([]*catalog.Wrap, len(keys)), nil
 }
 
-func (*homeAndTwin) CheckHolders([vault.Sites]*catalog.Wrap) error { return nil }
-
 func (h *homeAndTwin) Propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
 	if commit := command.GetCommitGroup(); commit != nil {
 		h.committed = commit.Members

@@ -13,7 +13,8 @@ import (
 )
 
 // A key's shards are stored before the log names their nodes, and a commit may wait long in between.
-// So only a leaving node itself can tell that it holds none that are needed (R14).
+// So a leaving node is asked what it holds. That spares the commit a second try, and lets no disk leave with shards
+// of a secret that is still open (R14). The log's list of barred nodes keeps the key safe if the node does not answer.
 
 var leaveCall = wire.NewMethod[Blob, Blob]("keys.leave", vault.RoleNode, wire.Ordinary)
 
@@ -40,7 +41,7 @@ func (s *Service) unlessLeaving() error {
 }
 
 // Release has some leaving nodes take no more shards, and returns those that hold none of a key that is logged or may yet be.
-// One that does not answer is as good as lost already.
+// One that does not answer is among them, or a dead one could never be replaced.
 func (s *Service) Release(ctx context.Context, nodes []uint32) (free []uint32, _ error) {
 	if len(nodes) == 0 {
 		return nil, nil
@@ -80,17 +81,4 @@ func (s *Service) maySwitch(b *catalog.Backup, name secretName) bool {
 	}
 	seen, _ := s.freshSeen.LoadOrStore(name, time.Now())
 	return time.Since(seen.(time.Time)) < rewriteTime
-}
-
-// CheckHolders fails if a node that was given a shard has left the map since. The commit's next try stores another key.
-func (s *Service) CheckHolders(wraps [vault.Sites]*catalog.Wrap) error {
-	m := s.Peers.Map()
-	for _, wrap := range wraps {
-		for _, node := range wrap.GetNodes() {
-			if id := vault.NodeID(node); id < m.NextNode() && m.Node(id) == nil {
-				return vault.Errorf(vault.Busy, "node %d was removed while it held a shard of the backup's key", node)
-			}
-		}
-	}
-	return nil
 }

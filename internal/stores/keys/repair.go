@@ -234,9 +234,6 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	if s.backup(b.ID()) == nil {
 		return catalog.NoSuchBackup(b.ID())
 	}
-	if err := s.CheckHolders([vault.Sites]*catalog.Wrap{wrap}); err != nil {
-		return err
-	}
 	_, err = s.Log.Propose(ctx, rsm.Catalog, catalog.SwitchSecretCommand(b.ID(), wrap))
 	return err
 }
