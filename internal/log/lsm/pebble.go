@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -24,7 +25,7 @@ const (
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS: s.config.FS, DisableWAL: true, CacheSize: cacheBytes, MemTableSize: memTableBytes,
+		FS: haltingFS{s.config.FS, s}, DisableWAL: true, CacheSize: cacheBytes, MemTableSize: memTableBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{s},
 		MemTableStopWritesThreshold: 16, L0CompactionThreshold: 16, L0StopWritesThreshold: 64,
 		EventListener: &pebble.EventListener{
@@ -83,4 +84,33 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // Fatalf must not return, or Pebble goes on as if the write had worked.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.store.halt(vault.Errorf(vault.Failed, "the store in %s: %s", l.store.config.Dir, fmt.Sprintf(format, args...)))
+}
+
+// haltingFS fails the store when a sync of its folder fails, as Fatalf does for the manifest. Pebble would panic
+// at some of those, on any goroutine. After the others, a later sync could succeed without having stored the names.
+type haltingFS struct {
+	vfs.FS
+	store *Store
+}
+
+// OpenDir implements vfs.FS.
+func (h haltingFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := h.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return haltingFolder{dir, h.store}, nil
+}
+
+type haltingFolder struct {
+	vfs.File
+	store *Store
+}
+
+// Sync implements vfs.File. It returns only if it has succeeded.
+func (h haltingFolder) Sync() error {
+	if err := h.File.Sync(); err != nil {
+		h.store.halt(vault.Errorf(vault.Failed, "the store in %s: %w", h.store.config.Dir, err))
+	}
+	return nil
 }
