@@ -48,7 +48,11 @@ func (s *striker) grow(at vault.Site) {
 		if s.r.IntN(3) == 0 {
 			s.reshape(new(client.Reshaping), config.MinCellNodes, &cell{site: 0, id: next}, &cell{site: 1, id: next})
 		} else if !old.leaving {
-			if old.leaving = true; s.r.IntN(2) == 0 {
+			dies := s.r.IntN(2) == 0
+			if dies {
+				s.awaitSpare(c)
+			}
+			if old.leaving = true; dies {
 				s.note("%v is gone for good", old)
 				s.switchOff([]*machine{old})
 			}
@@ -56,6 +60,30 @@ func (s *striker) grow(at vault.Site) {
 		}
 		time.Sleep(s.within(3 * time.Second))
 	}
+}
+
+// awaitSpare returns once the cell outlasts the loss of one more node. A destroyed node counts as lost until the
+// cluster has dismissed it, and so claims to have rebuilt all of its shards.
+func (s *striker) awaitSpare(c *cell) {
+	destroyed := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return !m.leaving || !m.off.Load() })
+	if len(destroyed) < vault.CellFailures {
+		return
+	}
+	admin := s.connect()
+	defer admin.Close()
+	for limit := time.Now().Add(patience); time.Now().Before(limit); time.Sleep(lookGap) {
+		if shape, err := admin.Shape(context.WithoutCancel(s.stop)); err == nil {
+			destroyed = slices.DeleteFunc(destroyed, func(m *machine) bool { return shape.Node(m.config.ID) == nil })
+		}
+		if len(destroyed) < vault.CellFailures {
+			return
+		}
+		if s.stop.Err() != nil {
+			s.Cut(false)
+			s.start(s.machines...)
+		}
+	}
+	s.fail(history.WorkResumes, "%v does not dismiss its destroyed nodes %v", c, destroyed)
 }
 
 // replace destroys a cell or a site, and brings new nodes.
