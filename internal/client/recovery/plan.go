@@ -28,6 +28,12 @@ const (
 	maxNames = 100_000
 )
 
+var (
+	errNoOffset = errors.New("each machine would read that in its own time zone: give a time and its offset, as in 2027-01-04 18:00+01:00")
+	// farZone is one that no machine is in.
+	farZone = time.FixedZone("", 1)
+)
+
 // Plan says what to bring back, and where.
 type Plan struct {
 	// Name is what reports call it.
@@ -231,8 +237,16 @@ func (p *parser) readList(into *[]string, check func(string) error) func(*yaml.N
 func (p *parser) readTime(into *Step) func(*yaml.Node) error {
 	return readText(func(text string) error {
 		moment, err := human.ParseMoment(text, p.now)
+		if err != nil {
+			return err
+		}
+		// A plan is run on many machines, and a new one is often on UTC.
+		elsewhere, err := human.ParseMoment(text, p.now.In(farZone))
+		if err != nil || !elsewhere.Last.Equal(moment.Last) {
+			return errNoOffset
+		}
 		into.At, into.at = moment.Last, text
-		return err
+		return nil
 	})
 }
 

@@ -45,6 +45,8 @@ func TestNoSlipPassesInSilence(t *testing.T) {
 		{"critical: true", "critical: ture"}:                  "true or false",
 		{"2027-01-04 18:00+01:00", "04/01/2027"}:              "line 1",
 		{"2027-01-04 18:00+01:00", ""}:                        "line 1: one value",
+		{"18:00+01:00", "18:00"}:                              "its offset",
+		{" 18:00+01:00", ""}:                                  "its offset",
 		{"deadline: 1h", "deadline: 60"}:                      "line 2",
 		{"[records-db, 'pacs-*']", "records-db, db"}:          "go in a list",
 		{"[records-db, 'pacs-*']", "[]"}:                      "line 4",
