@@ -214,6 +214,9 @@ func (r *recoverer) runOne(ctx context.Context, t *task, work func(*task) (Resto
 		return
 	default:
 		t.fail(err)
+		if r.journal != nil && errors.Is(err, ErrPathsMissed) {
+			t.notePartly(r.journal)
+		}
 	}
 	if r.Ended != nil {
 		r.Ended(t.RecoveredSource)
@@ -230,11 +233,16 @@ func (r *recoverer) progressOf(t *task) func(done, total uint64) {
 
 func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, error) {
 	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, NumericOwners: t.step.NumericOwners}
+	mayBeInUse := t.earlier == recovery.Partly
+	if mayBeInUse && options.Delete {
+		return Restored{}, errPartlyBack
+	}
+	options.Overwrite = options.Overwrite && !mayBeInUse
 	options.keep = cmp.Or(r.OtherJournals, r.Journal)
 	tellOthers := sync.OnceFunc(func() { r.journal.NoteBegun(t.Backup.ID, t.step.PlaceKey(t.Source)) })
 	options.Progress = func(done, total uint64) {
 		tellOthers()
-		if r.progressOf(t)(done, total); t.earlier != recovery.Begun {
+		if r.progressOf(t)(done, total); t.earlier != recovery.Begun && !mayBeInUse {
 			t.earlier = recovery.Begun
 			r.journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Begun})
 		}
@@ -249,7 +257,7 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	if errors.Is(err, restore.ErrNotEmpty) {
 		// An earlier try may have placed all of it without noting that, or all but what it could not read.
 		switch found, would := c.preview(ctx, t.Backup.ID, t.Dest, options.ReadOptions); {
-		case !would[Replaced] && t.earlier == recovery.Begun:
+		case !would[Replaced] && (t.earlier == recovery.Begun || mayBeInUse):
 			options.Overwrite, options.onlyAlike = true, true
 			restored, err = c.Restore(ctx, t.Backup.ID, t.Dest, options)
 		case !would[Replaced] && !would[Added] && found.Files > 0:
@@ -257,7 +265,9 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 			restored, err = found, nil
 		}
 	}
-	if errors.Is(err, restore.ErrNotEmpty) {
+	if errors.Is(err, restore.ErrNotEmpty) && mayBeInUse {
+		err = errPartlyBack
+	} else if errors.Is(err, restore.ErrNotEmpty) {
 		err = fmt.Errorf(`%s holds other files: empty it, or give its step "overwrite: true"`, t.Dest)
 	}
 	if err == nil {

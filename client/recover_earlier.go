@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/lockvault/lockvault/internal/client/recovery"
@@ -12,6 +13,8 @@ import (
 // A source that has come back may be in use. It is never restored again unless its place is empty, or the user starts afresh.
 
 const startAfresh = `to restore it again, give "--restart --only" and its name`
+
+var errPartlyBack = errors.New(`it was restored earlier but for some paths, and may be in use: bring those back with "restore --overwrite --path", or ` + startAfresh)
 
 // restoreUnlessBack looks again when a source's turn has come, since another recovery may have brought it back meanwhile.
 func (r *recoverer) restoreUnlessBack(ctx context.Context, c *Client, t *task) (Restored, error) {
@@ -37,6 +40,9 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 	if placed = redone || placed && place.Stage == recovery.Done; !placed && t.earlier != recovery.Done {
 		return false, nil
 	}
+	if redone && t.earlier == recovery.Partly && place.Backup == t.Backup.ID && !restore.IsBlank(t.Dest) {
+		return false, nil // what it lacks may yet be added
+	}
 	same, known := journal.Get(t.step.PathsKey(t.Source))
 	asPlanned := t.earlier == recovery.Done && (!placed || place.Backup == t.Backup.ID) ||
 		known && same == recovery.Record{Backup: t.Backup.ID, Stage: recovery.Done} && place.Backup == t.Backup.ID
@@ -58,7 +64,7 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 		journal.Note(t.step.PlaceKey(t.Source), recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
 		return false, nil
 	case redone:
-		return false, fmt.Errorf("it was restored earlier, but another recovery has since begun to restore backup %s over it, and has not finished: finish that one, or %s", place.Backup, startAfresh)
+		return false, fmt.Errorf("it was restored earlier, and may be in use, but a recovery that began to put backup %s there has not finished: finish that one, or %s", place.Backup, startAfresh)
 	case !asPlanned:
 		return false, fmt.Errorf("it was restored earlier, from backup %s, and may be in use, but the plan now asks for another backup or other paths: %s", place.Backup, startAfresh)
 	case found.Lacking != "":
@@ -70,6 +76,12 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 
 func (t *task) noteDone(journal *recovery.Journal) {
 	journal.NoteDone(t.Source, t.Backup.ID, t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source), t.key)
+}
+
+// notePartly keeps later tries, of any recovery, from replacing or deleting anything in a source that lacks some paths.
+func (t *task) notePartly(journal *recovery.Journal) {
+	journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Partly})
+	journal.NoteUnfinished(t.Source, t.Backup.ID, t.step.PlaceKey(t.Source))
 }
 
 func (t *task) noteChoice(journal *recovery.Journal, backup BackupID, stage recovery.Stage) {

@@ -72,7 +72,9 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		require.NoError(t, os.RemoveAll(out+"/db/a/file"))
 		require.Contains(t, run(step), "has not finished")
 		require.FileExists(t, out+"/db/b/admissions")
-		run(step, "--only", "db")
+		require.Contains(t, run(step, "--only", "db"), "may be in use")
+		require.FileExists(t, out+"/db/b/admissions")
+		run(step, "--restart", "--only", "db")
 		require.FileExists(t, out+"/db/a/file")
 		require.Contains(t, run(step), "1 of 2")
 	})
@@ -176,6 +178,36 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		_, err = direct.Recover(t.Context(), plan, options)
 		require.NoError(t, err)
 		require.Equal(t, e2e.DescribeTree(t, trees["db"]), e2e.DescribeTree(t, out))
+	})
+
+	t.Run("a source that lacks a path may be in use too", func(t *testing.T) {
+		for _, step := range []string{"sources: db, paths: [a, b/file], overwrite: true", "sources: db, paths: [a, b/file], delete: true"} {
+			out, run := begin(t)
+			e2e.WriteFile(t, out+"/db/b", nil) // a file on the way to a chosen path is never replaced
+			require.Contains(t, run(step), "all is restored but")
+			e2e.WriteFile(t, out+"/db/a/file", []byte("new work"))
+			for _, args := range [][]string{nil, {"--only", "db"}, nil} {
+				require.Contains(t, run(step, args...), "FAILED: it was restored earlier")
+				require.Equal(t, "new work", string(must(os.ReadFile(out+"/db/a/file"))))
+			}
+			require.NoError(t, os.Remove(out+"/db/b"))
+			run(step, "--restart", "--only", "db")
+			require.Equal(t, "db", string(must(os.ReadFile(out+"/db/a/file"))))
+			require.Contains(t, run(step), "1 of 2")
+		}
+	})
+
+	t.Run("a source that lacks a path gets it from the next run", func(t *testing.T) {
+		const step = "sources: db, paths: [a, b/file], overwrite: true"
+		out, run := begin(t)
+		e2e.WriteFile(t, out+"/db/b", nil)
+		require.Contains(t, run(step), "all is restored but")
+		require.NoError(t, os.Remove(out+"/db/b"))
+		e2e.WriteFile(t, out+"/db/a/admissions", nil)
+		run(step)
+		require.FileExists(t, out+"/db/b/file")
+		require.FileExists(t, out+"/db/a/admissions")
+		require.Contains(t, run(step), "restored earlier")
 	})
 
 	t.Run("a new volume is not taken for the source", func(t *testing.T) {

@@ -34,8 +34,9 @@ const (
 	Chosen  Stage = "chosen"
 	Begun   Stage = "begun" // its destination was found fit
 	Done    Stage = "done"
+	Partly  Stage = "partly"  // it is in place but for some paths, and its place is Redone
 	Dropped Stage = "dropped" // its backup is gone, so the next try chooses again
-	// Redone marks a place that was Done, until the recovery that is restoring it again has finished.
+	// Redone marks a place that was Done, or is back but for some paths, until a recovery has finished it.
 	Redone Stage = "redone"
 	wanted Stage = "wanted" // other recoveries are to tell this one when it is back; it replaces no other stage
 )

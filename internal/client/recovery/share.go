@@ -109,7 +109,16 @@ func (j *Journal) Want(place string, keys ...string) {
 
 // NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source.
 func (j *Journal) NoteDone(source string, backup vault.BackupID, place string, keys ...string) {
-	r, keys := Record{backup, Done}, append(keys, place)
+	j.noteEverywhere(source, Record{backup, Done}, place, keys)
+}
+
+// NoteUnfinished is NoteDone for a source that is in place but for some paths.
+func (j *Journal) NoteUnfinished(source string, backup vault.BackupID, place string) {
+	j.noteEverywhere(source, Record{backup, Redone}, place, nil)
+}
+
+func (j *Journal) noteEverywhere(source string, r Record, place string, keys []string) {
+	keys = append(keys, place)
 	if j.file != nil {
 		j.keep(write(j.file, r, keys...))
 	}
