@@ -19,4 +19,4 @@ At the end of each run so were all 149 that were left. Every erased one exited 4
 
 **Not covered.** A device that loses or tears writes which it has confirmed, and btrfs or ZFS.
 
-On e155925 a tester cut the power of ext4 and XFS 49 more times, and nothing was lost. Pebble panicked a few times on an index whose disk had been cut.
+On e155925 a tester cut the power of ext4 and XFS 49 more times, and nothing was lost. Pebble panicked a few times on an index whose disk had been cut: see [N17b](bugs/N17b-pebble-panicked-on-a-failing-disk.md).

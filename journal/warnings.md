@@ -17,9 +17,9 @@ Each was run on the program of 0.5.0, on a development cluster of 16 nodes, unle
 | W3 | credentials.md: "Only a token's life is judged by a node's clock." | A token that had been refused as expired enrolled once the clocks were an hour slow. One of two seconds, issued while they were a year fast, enrolled after four. | A token has a date and a countdown, and ends with the first. | Fixed: [N14a](bugs/N14-credentials-end-with-a-life.md) |
 | W4 | restore.md: an unknown name keeps its number, and "if that is another name's here, a note says so". | A file of `ana` with the mode 0600 came back as `bob`'s, with exit 0. | Such an entry goes to whoever restores, and the exit is 1. | [Fixed](bugs/N15a-metadata-lost-with-exit-0.md) |
 | W5 | restore.md: attributes and times that the destination refuses do not change the exit code. | Root restored a file without its ACL, with a note and exit 0. | Name the entry, and exit 1. | [Fixed](bugs/N15a-metadata-lost-with-exit-0.md) |
-| W6 | recover.md: a source that failed for one path is restored again, so "take it out of the plan before you put it to use". | The error says to run the same command again. With `overwrite: true`, that put old bytes over work that had been done since. | A source that is in place but for some paths may be in use, so a repeat replaces and deletes nothing there. | Open |
-| W7 | recover.md: give `at` its offset, "or each machine reads it in its own time zone". | One plan restored the good backup in Berlin's zone and the damaged one in UTC, both with exit 0. | A plan's time names its offset. | Open |
-| W8 | retention.md: "a stray `CACHEDIR.TAG`" looks like a shrunk backup. | The packaged timer passes `--exclude-caches`. One tag in a home folder left all of that home out, with exit 0 and no `shrunk` mark, since another home was larger. | The timer saves everything unless told otherwise. | Open |
+| W6 | recover.md: a source that failed for one path is restored again, so "take it out of the plan before you put it to use". | The error says to run the same command again. With `overwrite: true`, that put old bytes over work that had been done since. | A source that is in place but for some paths may be in use, so a repeat replaces and deletes nothing there. | [Fixed](bugs/W6-recover-rolled-back-new-work.md) |
+| W7 | recover.md: give `at` its offset, "or each machine reads it in its own time zone". | One plan restored the good backup in Berlin's zone and the damaged one in UTC, both with exit 0. | A plan's time names its offset. | [Fixed](bugs/W7-plan-time-without-offset.md) |
+| W8 | retention.md: "a stray `CACHEDIR.TAG`" looks like a shrunk backup. | The packaged timer passes `--exclude-caches`. One tag in a home folder left all of that home out, with exit 0 and no `shrunk` mark, since another home was larger. | The timer saves everything unless told otherwise. | Fixed. An edited `/etc/default/lockvault-backup` keeps its flag. |
 | W9 | install.md: `init` warns of hardware that is shared. | A plan with the same host at both sites "can work". It was first taken for a fault, but `init` says "losing it loses both copies", and only a plan that asks for it gets it. Trials on one machine need it. | None | No fault |
 | W10 | storage.md: a node that is down during `gc --wait` wipes its part later, and `check --read-data` does not name a silent node. | Both exited 0 and said nothing of the node. Every backup was whole, and the node's pieces are too few to read. | Name the nodes that did not take part. | Open |
 | W11 | backup.md: `chattr` flags are not saved, nor ACLs on macOS and Windows. | An append-only log came back as a plain file, with exit 0 and no note. The other systems were not run. | Save them, or name what is left out. | Open |

@@ -6,6 +6,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 
 | ID | Bug | State |
 | --- | --- | --- |
+| W6 | [A repeated recovery rolled back a server that lacked one path](W6-recover-rolled-back-new-work.md) | Fixed |
+| W7 | [One recovery plan chose different backups on different machines](W7-plan-time-without-offset.md) | Fixed |
+| N17b | [Pebble panicked when a disk lost power](N17b-pebble-panicked-on-a-failing-disk.md) | Fixed |
 | N17a | [A late command gave shards to nodes that had left](N17a-late-command-named-departed-nodes.md) | Fixed |
 | N5 | [A backup took another program's write error](N5-backup-took-a-write-error.md) | Fixed |
 | N21 | [One silent name server stopped every command](N21-silent-name-server.md) | Fixed |
