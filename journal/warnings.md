@@ -12,7 +12,7 @@ Each was run on the program of 0.5.0, on a development cluster of 16 nodes, unle
 
 | ID | The warning | What happened | Rule | State |
 | --- | --- | --- | --- | --- |
-| W1 | backup.md: "Give each set of paths a source of its own." | A machine's credential has one source. It saved `a.dump`, `b.dump` and `a.dump` again, under `--daily 35 --lock-monthly 7y`. The only backup of `b.dump` expired with `--keep-all`, and `a.dump` was locked for seven years. The same happened to the only backup of a second folder. | A policy counts each set of paths alone, by a keyed tag in the record. | Open |
+| W1 | backup.md: "Give each set of paths a source of its own." | A machine's credential has one source. It saved `a.dump`, `b.dump` and `a.dump` again, under `--daily 35 --lock-monthly 7y`. The only backup of `b.dump` expired with `--keep-all`, and `a.dump` was locked for seven years. The same happened to the only backup of a second folder. | A policy counts each set of paths alone, by a keyed tag in the record. | [Fixed](bugs/W1-one-series-for-a-source.md) |
 | W2 | status.md, runbook.md: "`status` warns of a node that cannot keep" a high-water mark. | With a read-only state folder the cluster was "Healthy". East then went back to old data disks while west was down, and served an erased backup with exit 0. With a writable folder it exited 5. | A node that cannot keep its mark does not start. | [Fixed](bugs/W2-no-mark-kept.md) |
 | W3 | credentials.md: "Only a token's life is judged by a node's clock." | A token that had been refused as expired enrolled once the clocks were an hour slow. One of two seconds, issued while they were a year fast, enrolled after four. | A token has a date and a countdown, and ends with the first. | Fixed: [N14a](bugs/N14-credentials-end-with-a-life.md) |
 | W4 | restore.md: an unknown name keeps its number, and "if that is another name's here, a note says so". | A file of `ana` with the mode 0600 came back as `bob`'s, with exit 0. | Such an entry goes to whoever restores, and the exit is 1. | [Fixed](bugs/N15a-metadata-lost-with-exit-0.md) |

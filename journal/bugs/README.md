@@ -13,6 +13,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N5 | [A backup took another program's write error](N5-backup-took-a-write-error.md) | Fixed |
 | N21 | [One silent name server stopped every command](N21-silent-name-server.md) | Fixed |
 | N24 | [Mixed releases blamed the credential](N24-mixed-releases.md) | Fixed |
+| W1 | [A policy expired the only backup of a second path](W1-one-series-for-a-source.md) | Fixed |
 | W2 | [A node that kept no mark served erased backups](W2-no-mark-kept.md) | Fixed |
 | N11 | [A machine took an erased backup for `latest`, though it had been told of a later one](N11-client-forgot-its-commit.md) | Fixed |
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |

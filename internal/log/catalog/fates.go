@@ -93,6 +93,7 @@ func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (o
 func (b *Backup) facts(r rsm.Reader) policy.Backup {
 	return policy.Backup{
 		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil, OwnRetention: b.Keep != nil,
+		Series: b.Series,
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 	}
@@ -122,7 +123,7 @@ func (b *Backup) lacks(tiers []*policy.Tier, counted time.Duration) (longest *Pe
 func superseded(r rsm.Reader, b *Backup) bool {
 	earlier := b.facts(r)
 	for b = b.next(r); b != nil; b = b.next(r) {
-		if b.facts(r).Supersedes(earlier) {
+		if later := b.facts(r); later.Continues(earlier) && later.Supersedes(earlier) {
 			return true
 		}
 	}

@@ -140,7 +140,8 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
-		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
+		Series: g.Keys.Series(u.Source, manifest, g.Clock.Now()),
+		Refs:   summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameTag: g.Keys.NameTag(u.id, keys.NameOf(manifest)),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
 	}, err

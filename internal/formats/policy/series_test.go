@@ -1,0 +1,67 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestR17_OnlyARunsOwnDateIsLeftOutOfItsSeries(t *testing.T) {
+	tonight := time.Date(2027, 1, 8, 23, 30, 0, 0, time.UTC)
+	name := func(now time.Time, paths ...string) []byte {
+		var raw [][]byte
+		for _, path := range paths {
+			raw = append(raw, []byte(path))
+		}
+		return SeriesName(raw, now)
+	}
+	require.Equal(t, name(tonight, "/etc", "/home"), name(tonight, "/home", "/etc"))
+	require.NotEqual(t, name(tonight, "/etc", "/home"), name(tonight, "/etc/home"))
+	for _, pair := range [][2]string{
+		{"db-2027-01-08.sql", "db-2027-01-07.sql"},
+		{"/snap/20270109T0030/data", "/snap/20270108T0031/data"},
+		{"db_2027-01-08_23:30:00.gz", "db_2027-01-07_23:29:59.gz"},
+	} {
+		require.Equal(t, name(tonight, pair[0]), name(tonight.Add(-day), pair[1]), pair)
+	}
+	for _, pair := range [][2]string{
+		{"db1.sql", "db2.sql"},
+		{"db1-2027-01-08.sql", "db2-2027-01-08.sql"},
+		{"2027-01-08-1.sql", "2027-01-08-2.sql"},
+		{"/archive/2026-03-01", "/archive/2026-03-02"},
+		{"patient-20270199", "patient-20270198"},
+	} {
+		require.NotEqual(t, name(tonight, pair[0]), name(tonight, pair[1]), pair)
+	}
+}
+
+func TestR17_EachSeriesOfASourceIsKeptAndLocked(t *testing.T) {
+	tiers := []*Tier{{Keep: 3}, {}, {LockYears: 7}, {}}
+	planner, err := NewPlanner([]*Rules{{Sources: []string{"db"}, Zone: "UTC", Within: int64(time.Hour), Tiers: tiers}})
+	require.NoError(t, err)
+	const earlier, first, second, once, nights = 0, 1, 2, 3, 6
+	var backups []Backup
+	add := func(night int, series ...uint32) {
+		for _, s := range series {
+			created := time.Date(2027, 1, 1+night, 1, len(backups), 0, 0, time.UTC)
+			backups = append(backups, Backup{Created: created, Counted: time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC).Sub(created), Series: s})
+		}
+	}
+	add(-2, earlier, earlier)
+	add(0, first, once, second)
+	for night := 1; night < nights; night++ {
+		add(night, first, second)
+	}
+	kept, locked := map[uint32]int{}, map[uint32]int{}
+	for i, fate := range planner.Plan("db", backups) {
+		if !fate.Expire {
+			kept[backups[i].Series]++
+		}
+		if len(fate.Locks) > 0 {
+			locked[backups[i].Series]++
+		}
+	}
+	require.Equal(t, map[uint32]int{first: 3, second: 3, once: 1}, kept)
+	require.Equal(t, map[uint32]int{earlier: 1, first: 1, second: 1}, locked)
+}

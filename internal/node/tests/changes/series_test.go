@@ -1,0 +1,42 @@
+package changes_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves(t *testing.T) {
+	underPolicy(t, &client.PolicyRules{Within: int64(time.Second), Tiers: []*client.PolicyTier{{}, {}, {}, {}}}, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin := t.Context(), s.Client("")
+		save := func(input client.Input) client.BackupID {
+			made, err := admin.Backup(ctx, input, client.BackupOptions{Source: "db"})
+			require.NoError(t, err)
+			return made.ID
+		}
+		dump := func(name string) client.BackupID { return save(client.Stream(name, bytes.NewReader([]byte("rows")))) }
+		today := time.Now().UTC()
+
+		dump("a.dump")
+		only := dump("b.dump")
+		dump("c-" + today.Format(time.DateOnly))
+		dated := dump("c-" + today.AddDate(0, 0, 1).Format(time.DateOnly))
+		newest := dump("a.dump")
+		folder := save(client.FromFS(fleet.New(1, 0.0001, fleet.Laptops).Machines[0]))
+
+		time.Sleep(time.Hour) // past the skew that is allowed
+		_, err := admin.GC(ctx)
+		require.NoError(t, err)
+		var left []client.BackupID
+		for _, listing := range nodetest.Collect(t, admin.List(ctx, "db")) {
+			left = append(left, listing.ID)
+		}
+		require.Equal(t, []client.BackupID{only, dated, newest, folder}, left)
+	})
+}

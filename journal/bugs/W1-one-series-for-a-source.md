@@ -1,0 +1,22 @@
+# W1: A policy expired the only backup of a second path
+
+Fixed. A policy keeps what it would keep of each set of paths alone.
+
+**How it showed.** A machine's credential has one source. It saved `a.dump`, `b.dump` and `a.dump` again, under `--daily 35 --lock-monthly 7y`. The day's first backup was kept and locked, and so was the newest kept. Both were of `a.dump`, so the only backup of `b.dump` expired after two days. The manual only advised a source for each set of paths.
+
+**Cause.** The catalog did not know what a backup held, since paths are sealed under its key.
+
+**Fix.** The record has a tag of 32 bits, keyed by the master secret, of the source and its sorted paths. The planner keeps the union of its old plan and a plan for each tag. So nothing expires sooner than before, and a source with one series is planned as it was. Old backups have no tag and follow the old plan; a series of their own would have kept their last 47 for ever.
+
+**The difficulty** is names that change each night. If each is a series, none is thinned, and each is its month's first and is locked for seven years.
+
+| Option | Verdict |
+| --- | --- |
+| Exact paths, as restic does | Safe from loss, but dated dumps would all be locked, which cannot be undone. |
+| Leave out all digits | `db1` and `db2` displace each other, which is the bug. |
+| Count together all names that have come once | The first backups of three weekly jobs displace each other. |
+| Leave out only the run's own date, and lock in a series only from its second backup | Chosen. A name that it does not understand costs space, and neither data nor a lock. |
+
+**Cost.** One HMAC and one regular expression for each backup, and six bytes in its record. A source that spans the upgrade gets one more lock in each tier, for the first tagged backup. A series that ends keeps its last backups, as a retired source does.
+
+**Tests.** `TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves` in `changes`, and two in `policy`.
