@@ -64,6 +64,10 @@ groups:
         expr: max by (site, cell) (lockvault_cell_lost_packs > 0 or lockvault_cell_lost_keys > 0)
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has chunks or keys that neither site can read. Run lockvault check.'}
+      - alert: LockvaultBackupHeldBack
+        expr: max by (site, cell) (lockvault_cell_held_back_backups) > 0
+        labels: {severity: critical}
+        annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has the only copy of a protected backup. Run lockvault status, and reinstate it.'}
       - alert: LockvaultCleanupStalled
         # An idle site runs no cycles, so an old one is no fault by itself.
         expr: max by (site) (lockvault_cell_cleanup_age_seconds) > 3600 and max by (site) (lockvault_cell_cleanup_held_up) == 1

@@ -21,6 +21,9 @@ const formatVersion = 5
 // their log when they were upgraded, so its commands must go on writing just what they did.
 const plainVersion = 3
 
+// locksOnlyVersion is the last whose guard knows nothing of holds, and whose held-back keys cannot be repaired.
+const locksOnlyVersion = 4
+
 // Events of one byte tell the leader that it has work. An event of sixteen bytes
 // is the ID of a backup of which a secret may have closed. A longer one is a new backup's ID
 // and, big-endian, the one secret of it that stays open at this site, and the nodes that should hold its shards.
@@ -144,6 +147,7 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, m.reserve(c.Id, op.Reserve)
 	case *Command_CutOff:
 		m.cutOff(op.CutOff)
+		m.noteCaughtUp() // only a cell that has compared itself with its twin logs a cut-off
 		return nil, nil
 	case *Command_Release:
 		m.release(op.Release)

@@ -2,27 +2,94 @@ package catalog
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// The last guard for locks (R13). Whatever has gone wrong elsewhere, a site destroys no backup whose lock, by its own
-// record, is later than the one that the removal was judged against and has not passed. It files the tombstone, so that
-// it serves nothing, but keeps the record in it, with the key and the refs. Only dates count: countdowns are stale on old disks.
+// The last guard for locks and holds (R13). Whatever has gone wrong elsewhere, a site destroys no backup that its own
+// record protects, unless the removal shows that the protection had ended. It files the tombstone, so that it serves
+// nothing, but keeps the record in it, with the key and the refs. The backup is then "held back" until it is reinstated.
+//
+// For example, both sites go back to images from before a hold, and the backup expires. West then gets its own disks
+// again, and copies east's tombstone. That names no release of the hold, so west holds the backup back.
 
-// holdBack keeps a backup that is being removed, if its lock outlasts the date up to which the removal has cleared it,
-// or if the home of an earlier release has removed it by itself.
-func (m *machine) holdBack(b *Backup, refs [][]byte, removal *Intent, gone *Tombstone) {
-	if len(removal.Passed) == 0 || (b.Lock == nil || b.Lock.Until <= slices.Min(removal.Passed)) && !m.neverAccepted(b, removal) {
-		return
-	}
+// keptReleases is how many released holds a record names. Past that, old disks hold a lawful removal back.
+const keptReleases = 4 * MaxHolds
+
+// holdBack keeps the record of a backup that has just been removed in its tombstone, and its refs among the roots.
+func (m *machine) holdBack(b *Backup, refs [][]byte, gone *Tombstone) {
 	m.fileRoot(b, refs)
 	m.Set(heldBackTable.key().id(b.ID()), present)
 	gone.HeldBack = b
+}
+
+// protectedFrom reports whether this site's record has a lock or a hold that a removal was not judged against,
+// or the home of an earlier release has removed the backup by itself. copied is the twin's tombstone, if the
+// removal comes from there. Of a lock only the date counts, since countdowns are stale on old disks.
+func (m *machine) protectedFrom(b *Backup, removal *Intent, copied *Tombstone) bool {
+	switch {
+	case len(removal.Passed) == 0:
+		return false
+	case b.Lock != nil && b.Lock.Until > slices.Min(removal.Passed), m.neverAccepted(b, removal):
+		return true
+	case copied == nil || m.version <= locksOnlyVersion:
+		return false
+	}
+	// A cell takes up its twin's holds on sources before its records. So one that was released is gone by now,
+	// and one that was placed after a lawful removal is among the late.
+	onSources := GetSourceHolds(m)
+	return anyBut(b.Holds, copied.Released) || anyBut(onSources.On(b.Source), onSources.GetLate())
+}
+
+// holdDigest tells a hold from any other, even a later one of the same name.
+func holdDigest(hold *api.Hold) uint64 {
+	identity := &api.Hold{Name: hold.Name, PlacedBy: hold.PlacedBy, Placed: hold.Placed, Sources: hold.Sources}
+	digest := sha256.Sum256(encode(identity))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// anyBut reports whether there is a hold whose digest is not among these.
+func anyBut(holds []*api.Hold, digests []uint64) bool {
+	return slices.ContainsFunc(holds, func(hold *api.Hold) bool { return !slices.Contains(digests, holdDigest(hold)) })
+}
+
+// noteReleases adds to the holds that a record names as released.
+func (m *machine) noteReleases(b *Backup, digests ...uint64) {
+	if m.version <= locksOnlyVersion {
+		return
+	}
+	for _, digest := range digests {
+		if !slices.Contains(b.Released, digest) {
+			b.Released = append(b.Released, digest)
+		}
+	}
+	b.Released = b.Released[max(len(b.Released)-keptReleases, 0):]
+}
+
+// Kept returns the record of a backup whose key this site must keep: one that is live or held back. Otherwise it is nil.
+func Kept(r rsm.Reader, id vault.BackupID) *Backup { return storedBackup(r, id).kept() }
+
+func (b *Backup) kept() *Backup {
+	if b.GetGone() != nil {
+		return b.Gone.HeldBack
+	}
+	return b
+}
+
+// putKept stores a record that Kept has returned.
+func (m *machine) putKept(id vault.BackupID, b *Backup) {
+	if ended := storedBackup(m, id); ended.Gone != nil {
+		ended.Gone.HeldBack = b
+		b = ended
+	}
+	m.putBackup(id, b)
 }
 
 // cleared returns the date up to which locks do not stand in the way of the twin's tombstone.

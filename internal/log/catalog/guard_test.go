@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 func TestR13_ASiteThatKnowsOfALaterLockHoldsARemovalBack(t *testing.T) {
@@ -71,5 +72,79 @@ func TestR13_ALawfulRemovalGoesThroughOnOldDisks(t *testing.T) {
 			require.False(t, SecretOpen(w.at(s), s, id, 10+uint64(s)))
 			require.Empty(t, w.roots(s))
 		}
+	}
+}
+
+func TestR13_ASiteThatKnowsOfAHoldHoldsARemovalBack(t *testing.T) {
+	for keeper := range vault.Site(vault.Sites) {
+		w := newWorld(t)
+		id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+		old := [...]*rsm.Mem{w.state[east].Clone(), w.state[west].Clone()}
+		require.Zero(t, w.change(id, w.hold(Action_HOLD, "court")))
+		held := w.state[keeper].Clone()
+
+		// The other history releases a hold of the same name, which is not the same hold.
+		w.state[east], w.state[west] = *old[east], *old[west]
+		other := w.hold(Action_HOLD, "court")
+		other.Hold.Placed = w.date
+		require.Zero(t, w.change(id, other))
+		require.Zero(t, w.change(id, w.hold(Action_RELEASE, "court")))
+		require.Zero(t, w.erase(id))
+		w.do(west, &Command{Id: id[:], Op: &Command_Shredded{Shredded: &Shredded{}}})
+
+		w.mount(keeper, held)
+		require.Equal(t, atNeither, w.exists(id))
+		require.True(t, SecretOpen(w.at(keeper), keeper, id, 10+uint64(keeper)))
+		require.Equal(t, refsOf(1), w.roots(keeper))
+		w.do(keeper, ToReinstate(id, "carol", "images", w.date))
+		w.quiesce()
+		w.requireHolds(id, "court")
+	}
+}
+
+func TestR13_ARemovalAfterAReleaseGoesThroughOnDisksThatHaveTheHold(t *testing.T) {
+	for s := range vault.Site(vault.Sites) {
+		for _, rebuilt := range []bool{false, true} {
+			w := newWorld(t)
+			id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+			require.Zero(t, w.change(id, w.hold(Action_HOLD, "court")))
+			held := w.state[s].Clone()
+			require.Zero(t, w.change(id, w.hold(Action_RELEASE, "court")))
+			if rebuilt { // only copies of the record are left, and then only copies of the tombstone
+				w.mount(s.Other(), new(rsm.Mem))
+			}
+			require.Zero(t, w.erase(id))
+			w.do(west, &Command{Id: id[:], Op: &Command_Shredded{Shredded: &Shredded{}}})
+			if rebuilt {
+				w.mount(s.Other(), new(rsm.Mem))
+			}
+			w.mount(s, held)
+			require.False(t, SecretOpen(w.at(s), s, id, 10+uint64(s)))
+			require.Empty(t, w.roots(s))
+		}
+	}
+}
+
+func TestR13_AHoldOnASourceHoldsBackOnlyTheRemovalsThatCameAfterIt(t *testing.T) {
+	court := []*api.Hold{{Name: "court", Sources: "s*"}}
+	caughtUp := ToCutOff(1)
+	for name, c := range map[string]struct {
+		logged []*Command // on the old disks, before they copy the tombstone
+		kept   bool
+	}{
+		"it stood on the old disks":   {[]*Command{ToSetSourceHolds(1, court, false)}, true},
+		"it stands after a merge":     {[]*Command{ToSetSourceHolds(1, court, false), ToSetSourceHolds(2, court, true)}, true},
+		"it came at an earlier start": {[]*Command{ToSetSourceHolds(1, court, true), caughtUp}, true},
+		"it was released":             {[]*Command{ToSetSourceHolds(1, court, false), ToSetSourceHolds(2, nil, true)}, false},
+		"it came after the removal":   {[]*Command{ToSetSourceHolds(1, court, true), ToSetSourceHolds(2, court, true)}, false},
+	} {
+		w := newWorld(t)
+		id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+		old := w.state[west].Clone()
+		require.Zero(t, w.erase(id))
+		w.state[west] = *old
+		w.do(west, c.logged...)
+		w.catchUp(west)
+		require.Equal(t, c.kept, SecretOpen(w.at(west), west, id, 11), name)
 	}
 }

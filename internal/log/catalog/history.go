@@ -154,7 +154,7 @@ func behind(atHome bool, mine *Backup, pending bool, theirs standing) bool {
 func changesOf(r rsm.Reader, b *Backup) *Backup {
 	return &Backup{
 		Sequence: b.Sequence, History: b.History, LastRefusal: b.LastRefusal, Gone: b.Gone.shared(), Reinstated: b.Reinstated,
-		Lock: b.Lock.remainder(r, Now(r)), Holds: b.Holds, ReplacedBy: b.ReplacedBy,
+		Lock: b.Lock.remainder(r, Now(r)), Holds: b.Holds, Released: b.Released, ReplacedBy: b.ReplacedBy,
 	}
 }
 
@@ -261,5 +261,8 @@ func (t *Tombstone) shared() *Tombstone {
 	if t == nil {
 		return nil
 	}
-	return &Tombstone{Shred: t.Shred, Erasure: t.Erasure, Committed: t.Committed, LockJudged: t.LockJudged, Lapse: t.Lapse}
+	return &Tombstone{
+		Shred: t.Shred, Erasure: t.Erasure, Committed: t.Committed, LockJudged: t.LockJudged, Lapse: t.Lapse,
+		Released: t.Released,
+	}
 }

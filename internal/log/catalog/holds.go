@@ -17,9 +17,37 @@ const sourceHoldRecheck = time.Minute
 func GetSourceHolds(r rsm.Reader) *SourceHolds { return decode[SourceHolds](r.Get(holdsTable.key())) }
 
 func (m *machine) setSourceHolds(holds *SourceHolds) {
-	if holds.GetRevision() > GetSourceHolds(m).GetRevision() {
+	before := GetSourceHolds(m)
+	if holds.GetRevision() <= before.GetRevision() {
+		return
+	}
+	known := map[uint64]bool{}
+	for _, hold := range before.GetHolds() {
+		known[holdDigest(hold)] = true
+	}
+	next := &SourceHolds{Revision: holds.Revision, Holds: holds.Holds}
+	for _, hold := range holds.Holds {
+		digest := holdDigest(hold)
+		if holds.CatchingUp && !known[digest] || slices.Contains(before.GetLate(), digest) {
+			next.Late = append(next.Late, digest)
+		}
+	}
+	m.Set(holdsTable.key(), encode(next))
+	m.at.Emit(timerEvent) // a release may have made backups due
+}
+
+// ToSetSourceHolds returns the command that logs a revision of the holds on sources. A cell that is catching up
+// may still list backups that were lawfully removed before a new hold was placed, so the guard passes over that hold.
+func ToSetSourceHolds(revision uint64, holds []*api.Hold, catchingUp bool) *Command {
+	set := &SourceHolds{Revision: revision, Holds: holds, CatchingUp: catchingUp}
+	return &Command{Op: &Command_SourceHolds{SourceHolds: set}}
+}
+
+// noteCaughtUp lets the guard go by all the holds on sources, once the cell has all of its twin's removals.
+func (m *machine) noteCaughtUp() {
+	if holds := GetSourceHolds(m); len(holds.GetLate()) > 0 {
+		holds.Late = nil
 		m.Set(holdsTable.key(), encode(holds))
-		m.at.Emit(timerEvent) // a release may have made backups due
 	}
 }
 

@@ -12,7 +12,7 @@ func KeyLost(r rsm.Reader, id vault.BackupID) bool { return r.Get(lostKeyTable.k
 func LostKeys(r rsm.Reader) (ids []vault.BackupID) {
 	for k := range rsm.ScanPrefix(r, lostKeyTable.key()) {
 		// A removal leaves the entry, which says no more than the tombstone does.
-		if id := idAtEnd(k); liveBackup(r, id) != nil {
+		if id := idAtEnd(k); Kept(r, id) != nil {
 			ids = append(ids, id)
 		}
 	}

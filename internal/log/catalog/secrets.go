@@ -14,10 +14,8 @@ func SecretOpen(r rsm.Reader, s vault.Site, id vault.BackupID, secret uint64) bo
 	if b == nil {
 		return storedUpload(r, id) != nil || r.Get(groupKey(r, uint32(secret>>32))) != nil
 	}
-	if kept := b.Gone.GetHeldBack(); kept != nil {
-		b = kept
-	}
-	return b.Gone == nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)
+	b = b.kept()
+	return b != nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)
 }
 
 // CheckHolders fails as Busy if this cell has barred a node of the wraps, which may thus leave with its shard (R14).
@@ -69,7 +67,10 @@ func revision(b *Backup, change isRevise_Change) []byte {
 }
 
 func (m *machine) revise(id vault.BackupID, c *Revise) error {
-	b := liveBackup(m, id)
+	b := Kept(m, id)
+	if m.version <= locksOnlyVersion {
+		b = liveBackup(m, id)
+	}
 	if b == nil {
 		return NoSuchBackup(id)
 	}
@@ -110,7 +111,7 @@ func (m *machine) revise(id vault.BackupID, c *Revise) error {
 		m.Delete(lostKeyTable.key().id(id))
 	}
 	b.Revision++
-	m.putBackup(id, b)
+	m.putKept(id, b)
 	m.at.Emit(id[:])
 	return nil
 }

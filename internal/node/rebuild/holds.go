@@ -15,7 +15,8 @@ func (s *Service) UseHolds(log func(context.Context) error) { s.logHolds = log }
 // copyHolds does not rely on the map: a cell is given a hold before it is acknowledged, and the map only afterwards.
 func (s *Service) copyHolds(ctx context.Context, from *twinReader) error {
 	if from.Holds.GetRevision() > view(s, catalog.GetSourceHolds).GetRevision() {
-		if err := s.adopt(ctx, []*catalog.Command{{Op: &catalog.Command_SourceHolds{SourceHolds: from.Holds}}}); err != nil {
+		command := catalog.ToSetSourceHolds(from.Holds.Revision, from.Holds.Holds, true)
+		if err := s.adopt(ctx, []*catalog.Command{command}); err != nil {
 			return err
 		}
 	}

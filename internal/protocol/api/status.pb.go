@@ -292,6 +292,8 @@ type CellReport struct {
 	// Packs with chunks that backups need, and backup keys, that neither site can read.
 	LostPacks uint64 `protobuf:"varint,8,opt,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
 	LostKeys  uint64 `protobuf:"varint,140,opt,name=lost_keys,json=lostKeys,proto3" json:"lost_keys,omitempty"`
+	// Backups that the other site has removed, and that the last guard keeps here.
+	HeldBack uint64 `protobuf:"varint,230,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// The most shards that any pack or secret lacks.
 	WorstMissingShards uint32 `protobuf:"varint,9,opt,name=worst_missing_shards,json=worstMissingShards,proto3" json:"worst_missing_shards,omitempty"`
 	LiveVoters         uint32 `protobuf:"varint,10,opt,name=live_voters,json=liveVoters,proto3" json:"live_voters,omitempty"`
@@ -405,6 +407,13 @@ func (x *CellReport) GetLostPacks() uint64 {
 func (x *CellReport) GetLostKeys() uint64 {
 	if x != nil {
 		return x.LostKeys
+	}
+	return 0
+}
+
+func (x *CellReport) GetHeldBack() uint64 {
+	if x != nil {
+		return x.HeldBack
 	}
 	return 0
 }
@@ -534,7 +543,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\told_disks\x18\xab\x01 \x01(\bR\boldDisks\x12\x19\n" +
 	"\arelease\x18\xc0\x02 \x01(\tR\arelease\x12 \n" +
 	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
-	"knownLevel\"\xea\x05\n" +
+	"knownLevel\"\x88\x06\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -547,7 +556,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\rdegraded_keys\x18\a \x01(\x04R\fdegradedKeys\x12\x1d\n" +
 	"\n" +
 	"lost_packs\x18\b \x01(\x04R\tlostPacks\x12\x1c\n" +
-	"\tlost_keys\x18\x8c\x01 \x01(\x04R\blostKeys\x120\n" +
+	"\tlost_keys\x18\x8c\x01 \x01(\x04R\blostKeys\x12\x1c\n" +
+	"\theld_back\x18\xe6\x01 \x01(\x04R\bheldBack\x120\n" +
 	"\x14worst_missing_shards\x18\t \x01(\rR\x12worstMissingShards\x12\x1f\n" +
 	"\vlive_voters\x18\n" +
 	" \x01(\rR\n" +

@@ -88,6 +88,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.DegradedKeys = m.DegradedKeys
 	r.LostPacks = m.LostPacks
 	r.LostKeys = m.LostKeys
+	r.HeldBack = m.HeldBack
 	r.WorstMissingShards = m.WorstMissingShards
 	r.LiveVoters = m.LiveVoters
 	r.Cycle = m.Cycle
@@ -385,6 +386,13 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldBack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBack))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Unchecked {
 		i--
@@ -690,6 +698,9 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.Unchecked {
 		n += 3
+	}
+	if m.HeldBack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1806,6 +1817,25 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unchecked = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBack", wireType)
+			}
+			m.HeldBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldBack |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2951,6 +2981,25 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unchecked = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBack", wireType)
+			}
+			m.HeldBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldBack |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,6 +66,9 @@ func (j *judge) lacksLink() bool {
 	return !j.linked && !j.anySite(func(s Site) bool { return !s.Reachable || s.FailuresTolerated >= 0 })
 }
 
+// heldBack counts the backups that one site alone keeps, until they are reinstated.
+func (j *judge) heldBack() uint64 { return j.Sites[0].HeldBack + j.Sites[1].HeldBack }
+
 func (j *judge) allChecked() bool { return len(j.checked) == j.Sites[0].Cells }
 
 func (j *judge) risk() (atRisk bool, text string) {
@@ -86,6 +89,9 @@ func (j *judge) risk() (atRisk bool, text string) {
 		return true, "Data is lost: some chunks can be read at neither site."
 	case !j.allReadable():
 		return true, "Data is at risk: some can be read at neither site until nodes return."
+	case j.heldBack() > 0:
+		return true, fmt.Sprintf("Data is at risk: one site has removed %s despite a lock or a hold, and the other has the only copy.",
+			human.Count(j.heldBack(), "backup"))
 	case !j.allChecked():
 		return true, "Data is at risk: a cell has started without its twin, and is still checking that it has all that backups need."
 	case better.FailuresTolerated < 0:
@@ -112,6 +118,8 @@ func (j *judge) works() string {
 		restores = "Backups that need cells at both sites cannot be restored while the link is down."
 	} else if !j.allChecked() {
 		restores = "Restores work, but it is not known yet whether all will."
+	} else if j.heldBack() > 0 {
+		restores = "A backup that is held back restores only once it is reinstated. Every other can be restored."
 	}
 	switch {
 	case j.Writable && j.erasuresWait:
@@ -139,6 +147,7 @@ func (j *judge) steps() (steps []string) {
 		}
 	}
 	step(j.Verdict == DataLost, `Run "lockvault check" to name the damaged backups, and back their sources up again.`)
+	step(j.heldBack() > 0, `Have a compliance officer run "lockvault reinstate" for each backup that is held back.`)
 	for _, s := range j.Sites {
 		step(!s.Reachable, `Restore the power and the link of %s, and start its nodes. If it is destroyed, follow "A site is lost" in the runbook.`, s.Name)
 		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)

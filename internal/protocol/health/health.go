@@ -59,6 +59,8 @@ type Site struct {
 	DegradedKeys      uint64 `json:"degraded_keys"`
 	LostPacks         uint64 `json:"lost_packs"`
 	LostKeys          uint64 `json:"lost_keys"`
+	// HeldBack counts the backups that only this site has, since the other removed them despite a lock or a hold.
+	HeldBack uint64 `json:"held_back"`
 
 	Backups     uint64 `json:"backups"`
 	OpenUploads uint64 `json:"open_uploads"`

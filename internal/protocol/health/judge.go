@@ -187,6 +187,7 @@ func (s *Site) addCell(c *api.CellReport) {
 	s.DegradedKeys += c.DegradedKeys
 	s.LostPacks += c.LostPacks
 	s.LostKeys += c.LostKeys
+	s.HeldBack += c.HeldBack
 	s.ReclaimedChunks += c.ReclaimedChunks
 	s.RescuedChunks += c.RescuedChunks
 	s.RemovedBackups += c.RemovedBackups

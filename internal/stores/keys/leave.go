@@ -65,7 +65,7 @@ func (s *Service) Release(ctx context.Context, nodes []uint32) (free []uint32, _
 	defer release()
 	for i, node := range nodes {
 		if !slices.ContainsFunc(held[i], func(name secretName) bool {
-			b := catalog.GetBackup(state, name.backup)
+			b := catalog.Kept(state, name.backup)
 			return s.isOpen(state, name) && (b == nil || slices.Contains(s.wrapIn(b).GetNodes(), node) || s.maySwitch(b, name))
 		}) {
 			free = append(free, node)

@@ -82,6 +82,11 @@ func (s *Service) isLost(id vault.BackupID) (lost bool) {
 	return lost
 }
 
+func (s *Service) isHeldBack(id vault.BackupID) (held bool) {
+	s.Log.View(func(r rsm.Reader) { held = catalog.GetTombstone(r, id).GetHeldBack() != nil })
+	return held
+}
+
 func (s *Service) lostKeys() (ids []vault.BackupID) {
 	s.Log.View(func(r rsm.Reader) { ids = catalog.LostKeys(r) })
 	return ids
@@ -115,6 +120,8 @@ func (s *Service) recoverKey(ctx context.Context, read Reading) (vault.BackupKey
 	switch {
 	case err == nil:
 		return key, nil
+	case vault.KindOf(err) == vault.NotFound && s.isHeldBack(b.ID()) && vault.KindOf(ours) == vault.Damaged:
+		// The twin has destroyed its copy.
 	case vault.KindOf(err) != vault.Damaged:
 		return key, fmt.Errorf("fetch the key of backup %s from the twin: %w", b.ID(), err)
 	case vault.KindOf(ours) != vault.Damaged:

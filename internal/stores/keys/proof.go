@@ -15,7 +15,7 @@ import (
 // The slots may be newer than the log, which may be old or empty. So that the log has not opened a secret is no
 // reason to destroy its shard (R14). These are:
 //
-//   - The backup was erased or has expired. That is final in every history.
+//   - The backup was erased or has expired, and is not held back. That is final in every history.
 //   - This node has seen the log close the secret, or was given the shard, and the cell has all of its twin's records.
 //     Before that, an old log may time out an upload that became a backup, or replace a secret that the right disks name.
 //   - The shard was found on the disk, the cell is a whole copy, and the log has what took the shard's place:
@@ -67,7 +67,7 @@ func (s *Service) destroyProved(ctx context.Context, suspects []secretName, onDi
 		isFound := onDisk || s.doubts.onDisk[name]
 		switch delete(s.doubts.onDisk, name); {
 		case s.isOpen(state, name):
-		case catalog.WasRemoved(state, name.backup), level >= compared && !isFound:
+		case keyUnwanted(state, name.backup), level >= compared && !isFound:
 			proved = append(proved, name)
 		default:
 			if s.doubts.onDisk[name] = isFound; level == whole {
@@ -101,7 +101,7 @@ func (s *Service) superseded(ctx context.Context, state rsm.Reader, names []secr
 	for some := range slices.Chunk(names, repairsAtOnce) {
 		reads := map[secretName]Reading{}
 		for _, name := range some {
-			if b := catalog.GetBackup(state, name.backup); b != nil {
+			if b := catalog.Kept(state, name.backup); b != nil {
 				reads[name] = s.StartRead(b)
 			} else if catalog.Ended(state, name.backup) {
 				proved = append(proved, name)

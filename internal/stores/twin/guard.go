@@ -57,13 +57,13 @@ func (s *Service) reinstate(ctx context.Context, _ *vault.Identity, request *api
 	return &api.Empty{}, s.MarkProtections(ctx)
 }
 
-// heldBack is the alarm of the last guard for locks (R13).
-func heldBack(state rsm.Reader) (problems []string) {
+// reportHeldBack raises the alarm of the last guard (R13).
+func reportHeldBack(state rsm.Reader, report *api.NodeReport) {
 	for id := range catalog.HeldBack(state) {
-		problem := fmt.Sprintf("Backup %s is locked, or its removal was never accepted here, and yet the other site has removed it. This site keeps it: see lockvault reinstate --help.", id)
-		if problems = append(problems, problem); len(problems) == maxNamedHeldBack {
-			break
+		report.Cell.HeldBack++
+		if report.Cell.HeldBack <= maxNamedHeldBack {
+			report.Problems = append(report.Problems, fmt.Sprintf("Backup %s is held back. The other site has removed it, "+
+				"although this one knows of a lock or a hold on it, or never accepted the removal: see lockvault reinstate --help.", id))
 		}
 	}
-	return problems
 }

@@ -160,7 +160,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	report.Cell.Backups, report.Cell.RemovedBackups = catalog.Totals(state)
-	report.Problems = append(report.Problems, heldBack(state)...)
+	reportHeldBack(state, report)
 	for range catalog.Uploads(state) {
 		report.Cell.OpenUploads++
 	}

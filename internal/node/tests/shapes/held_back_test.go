@@ -64,7 +64,7 @@ func TestR13_ASiteIsNotReplacedWhileItHoldsABackupBack(t *testing.T) {
 	})
 }
 
-func TestR13_StoppedNodesDoNotLeaveWithAKeyThatIsHeldBack(t *testing.T) {
+func TestR13_AKeyThatIsHeldBackMovesOffNodesThatLeave(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		west, id := slices.Clone(s.Site(1)), heldBackAtWest(s)
@@ -73,16 +73,10 @@ func TestR13_StoppedNodesDoNotLeaveWithAKeyThatIsHeldBack(t *testing.T) {
 			s.BootAndSettle(reshape(s, withNodes(s, &client.Reshaping{Drain: []uint32{uint32(west[i].Config.ID)}}, 1, 0, 1)))
 			time.Sleep(time.Minute)
 		}
-		awaitProblem(s, "once the backups that are held back have been reinstated")
-		status, err := s.Client("").Status(t.Context())
-		require.NoError(t, err)
-		var kept []*nodetest.Machine
-		for _, m := range west[:5] {
-			if slices.Contains(status.Sites[1].NodesDown, m.Config.Self().Name) {
-				kept = append(kept, m)
-			}
-		}
-		s.BootAndSettle(kept)
+		s.Await("the stopped nodes have left", func() bool {
+			status, err := s.Client("").Status(t.Context())
+			return err == nil && len(status.Sites[1].NodesDown) == 0
+		})
 		require.NoError(t, s.Client("").Reinstate(t.Context(), id, "images"))
 		s.Healthy()
 		require.NoError(t, s.ReadAt("east", id))
