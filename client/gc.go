@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
@@ -14,10 +15,29 @@ type Reclaimed struct {
 	Chunks uint64 `json:"reclaimed_chunks"`
 }
 
-// GC expires the backups that are due, then takes every chunk that was unreachable
+// Cleanup is what a cleanup did.
+type Cleanup struct {
+	Sites []Reclaimed
+	// PutOff counts the backups that were due and did not expire. Nothing does until the sites have been in touch
+	// for as long as they were apart, up to a day, so that a hold which was refused meanwhile can be tried again.
+	PutOff uint64
+	// PutOffFor is how much longer that takes.
+	PutOffFor time.Duration
+}
+
+// GC is CleanUp for a caller that only wants to know what was freed.
+func (c *Client) GC(ctx context.Context) ([]Reclaimed, error) {
+	done, err := c.CleanUp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return done.Sites, nil
+}
+
+// CleanUp expires the backups that are due, then takes every chunk that was unreachable
 // at the call off the disks of both sites. It waits for open uploads to move on or
 // time out. It needs every cell at both sites, and fails as Unavailable without them.
-func (c *Client) GC(ctx context.Context) ([]Reclaimed, error) {
+func (c *Client) CleanUp(ctx context.Context) (*Cleanup, error) {
 	reply, err := c.gc(ctx, true)
 	if err != nil {
 		return nil, err
@@ -29,7 +49,7 @@ func (c *Client) GC(ctx context.Context) ([]Reclaimed, error) {
 	for s, chunks := range reply.ReclaimedChunks {
 		sites[s] = Reclaimed{Site: c.cluster.Map().Sites[s].Name, Chunks: chunks}
 	}
-	return sites, nil
+	return &Cleanup{Sites: sites, PutOff: reply.PutOff, PutOffFor: time.Duration(reply.PutOffFor)}, nil
 }
 
 // StartGC starts the work of GC, and does not wait for it.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,10 @@ func (a *app) gcCommand() *cobra.Command {
 		Use:   "gc",
 		Short: "Expire what is due and free unused space now",
 		Long: `Expires the backups that are due, then frees the chunks that no backup uses, at both
-sites. Backups and restores go on meanwhile. The cluster also does this by itself.`,
+sites. Backups and restores go on meanwhile. The cluster also does this by itself.
+
+After the sites have been apart, nothing expires until they have been in touch for as long, up to a day.
+With --wait it says how many backups that has put off.`,
 		Example: "  lockvault gc --wait",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -23,21 +27,29 @@ sites. Backups and restores go on meanwhile. The cluster also does this by itsel
 			if err != nil {
 				return err
 			}
-			sites := []client.Reclaimed{}
+			done := &client.Cleanup{Sites: []client.Reclaimed{}}
 			if wait {
-				sites, err = c.GC(cmd.Context())
+				done, err = c.CleanUp(cmd.Context())
 			} else {
 				err = c.StartGC(cmd.Context())
 			}
 			if err != nil {
 				return err
 			}
-			return a.print(map[string]any{"finished": wait, "sites": sites}, func(w io.Writer) {
+			out := map[string]any{
+				"finished": wait, "sites": done.Sites, "put_off": done.PutOff, "put_off_seconds": done.PutOffFor.Seconds(),
+			}
+			return a.print(out, func(w io.Writer) {
 				if !wait {
 					human.Printf(w, "Cleanup has started. Use --wait to wait for its end.\n")
 				}
-				for _, s := range sites {
+				for _, s := range done.Sites {
 					human.Printf(w, "Reclaimed %s at %s.\n", human.Count(s.Chunks, "chunk"), human.Name(s.Site))
+				}
+				if done.PutOff > 0 {
+					human.Printf(w, "Put off the expiry of %s for another %s, since the sites have lately been out of touch. "+
+						"Repeat any hold or lock that was refused meanwhile.\n",
+						human.Count(done.PutOff, "backup"), (done.PutOffFor + time.Second - 1).Truncate(time.Second))
 				}
 			})
 		},

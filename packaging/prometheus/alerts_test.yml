@@ -24,6 +24,7 @@ tests:
       - {series: lockvault_cell_degraded_keys, values: 0+0x70}
       - {series: lockvault_cell_worst_missing_shards, values: 0+0x70}
       - {series: lockvault_cell_lost_packs, values: 0+0x70}
+      - {series: lockvault_cell_held_back_backups, values: 0+0x70}
       - {series: lockvault_cell_cleanup_age_seconds, values: 90000+60x70}
       - {series: lockvault_cell_cleanup_held_up, values: 0+0x70}
       - {series: lockvault_cell_oldest_dead_byte_age_seconds, values: 99+0x70}
@@ -58,6 +59,7 @@ tests:
       - {series: 'lockvault_cell_degraded_keys{node="b"}', values: _x36 0+0x35}
       - {series: lockvault_cell_worst_missing_shards, values: 2+0x70}
       - {series: lockvault_cell_lost_packs, values: 1+0x70}
+      - {series: lockvault_cell_held_back_backups, values: 1+0x70}
       - {series: lockvault_cell_cleanup_age_seconds, values: 23000+60x70}
       - {series: lockvault_cell_cleanup_held_up, values: 1+0x70}
       - {series: lockvault_cell_oldest_dead_byte_age_seconds, values: 101+0x70}
@@ -87,6 +89,7 @@ tests:
           - {labels: '{alertname="LockvaultDataDegraded"}', value: 1}
           - {labels: '{alertname="LockvaultNoRedundancyLeft"}', value: 1}
           - {labels: '{alertname="LockvaultDataLost"}', value: 1}
+          - {labels: '{alertname="LockvaultBackupHeldBack"}', value: 1}
           - {labels: '{alertname="LockvaultCleanupStalled"}', value: 1}
           - {labels: '{alertname="LockvaultErasedBytesOverdue"}', value: 1}
           - {labels: '{alertname="LockvaultWrongClock"}', value: 1}

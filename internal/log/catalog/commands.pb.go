@@ -2025,7 +2025,12 @@ type Tick struct {
 	// If set, the calendar to go by in place of the cell's own.
 	Calendar int64 `protobuf:"varint,5,opt,name=calendar,proto3" json:"calendar,omitempty"`
 	// In place of a tick: the twin's calendar, for a cell that has none.
-	Inherited     int64 `protobuf:"varint,200,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited int64 `protobuf:"varint,200,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// How much longer the leader has been out of touch with the twin, and how much of elapsed it has been in touch since.
+	Apart    int64 `protobuf:"varint,230,opt,name=apart,proto3" json:"apart,omitempty"`
+	Together int64 `protobuf:"varint,231,opt,name=together,proto3" json:"together,omitempty"`
+	// The pause in expiry that the leader has counted by itself, if this is its first tick.
+	LeastPause    int64 `protobuf:"varint,232,opt,name=least_pause,json=leastPause,proto3" json:"least_pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2098,6 +2103,27 @@ func (x *Tick) GetCalendar() int64 {
 func (x *Tick) GetInherited() int64 {
 	if x != nil {
 		return x.Inherited
+	}
+	return 0
+}
+
+func (x *Tick) GetApart() int64 {
+	if x != nil {
+		return x.Apart
+	}
+	return 0
+}
+
+func (x *Tick) GetTogether() int64 {
+	if x != nil {
+		return x.Together
+	}
+	return 0
+}
+
+func (x *Tick) GetLeastPause() int64 {
+	if x != nil {
+		return x.LeastPause
 	}
 	return 0
 }
@@ -2757,14 +2783,18 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"openSecret\x12>\n" +
 	"\rswitch_secret\x18\x04 \x01(\v2\x17.lockvault.catalog.WrapH\x00R\fswitchSecret\x12\x1c\n" +
 	"\bkey_lost\x18\x8c\x01 \x01(\bH\x00R\akeyLostB\b\n" +
-	"\x06change\"\x99\x01\n" +
+	"\x06change\"\xef\x01\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\x12\x12\n" +
 	"\x04date\x18\x04 \x01(\x03R\x04date\x12\x1a\n" +
 	"\bcalendar\x18\x05 \x01(\x03R\bcalendar\x12\x1d\n" +
-	"\tinherited\x18\xc8\x01 \x01(\x03R\tinherited\"\x97\x01\n" +
+	"\tinherited\x18\xc8\x01 \x01(\x03R\tinherited\x12\x15\n" +
+	"\x05apart\x18\xe6\x01 \x01(\x03R\x05apart\x12\x1b\n" +
+	"\btogether\x18\xe7\x01 \x01(\x03R\btogether\x12 \n" +
+	"\vleast_pause\x18\xe8\x01 \x01(\x03R\n" +
+	"leastPause\"\x97\x01\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.lockvault.audit.EventR\x05event\x12\x17\n" +

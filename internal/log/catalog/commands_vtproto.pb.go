@@ -899,6 +899,9 @@ func (m *Tick) CloneVT() *Tick {
 	r.Date = m.Date
 	r.Calendar = m.Calendar
 	r.Inherited = m.Inherited
+	r.Apart = m.Apart
+	r.Together = m.Together
+	r.LeastPause = m.LeastPause
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3320,6 +3323,27 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeastPause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastPause))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Together != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Together))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Apart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Apart))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Inherited != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inherited))
 		i--
@@ -4887,6 +4911,15 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.Inherited != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Inherited))
+	}
+	if m.Apart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Apart))
+	}
+	if m.Together != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Together))
+	}
+	if m.LeastPause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastPause))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9496,6 +9529,63 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Inherited |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Apart", wireType)
+			}
+			m.Apart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Apart |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Together", wireType)
+			}
+			m.Together = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Together |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastPause", wireType)
+			}
+			m.LeastPause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastPause |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15098,6 +15188,63 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Inherited |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Apart", wireType)
+			}
+			m.Apart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Apart |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Together", wireType)
+			}
+			m.Together = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Together |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastPause", wireType)
+			}
+			m.LeastPause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastPause |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -68,6 +68,7 @@ func (m *machine) tick(t *Tick) error {
 			m.meta.date, m.meta.jumped = uint64(date), 0
 		}
 	}
+	m.tickPause(t, elapsed)
 	m.recordRepeats()
 	return nil
 }

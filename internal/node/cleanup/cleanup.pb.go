@@ -439,8 +439,11 @@ type Survey struct {
 	Leftovers         uint64 `protobuf:"varint,10,opt,name=leftovers,proto3" json:"leftovers,omitempty"`
 	ReleasedLeftovers uint64 `protobuf:"varint,11,opt,name=released_leftovers,json=releasedLeftovers,proto3" json:"released_leftovers,omitempty"`
 	SpaceIsLow        bool   `protobuf:"varint,12,opt,name=space_is_low,json=spaceIsLow,proto3" json:"space_is_low,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only after an expiry, as in a GCReply.
+	PutOff        uint64 `protobuf:"varint,230,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
+	PutOffFor     int64  `protobuf:"varint,231,opt,name=put_off_for,json=putOffFor,proto3" json:"put_off_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
@@ -513,6 +516,20 @@ func (x *Survey) GetSpaceIsLow() bool {
 		return x.SpaceIsLow
 	}
 	return false
+}
+
+func (x *Survey) GetPutOff() uint64 {
+	if x != nil {
+		return x.PutOff
+	}
+	return 0
+}
+
+func (x *Survey) GetPutOffFor() int64 {
+	if x != nil {
+		return x.PutOffFor
+	}
+	return 0
 }
 
 // ReleaseRequest gives up the leftovers of the sources that match a pattern.
@@ -634,7 +651,7 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\x04none\x18\x06 \x01(\bR\x04none\x12\x1d\n" +
 	"\n" +
 	"any_erased\x18\a \x01(\bR\tanyErased\x12\x19\n" +
-	"\aerasing\x18\xf0\x01 \x01(\bR\aerasing\"\xda\x01\n" +
+	"\aerasing\x18\xf0\x01 \x01(\bR\aerasing\"\x95\x02\n" +
 	"\x06Survey\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\x04R\achanges\x12\x1c\n" +
 	"\tunsettled\x18\x02 \x01(\bR\tunsettled\x12)\n" +
@@ -643,7 +660,9 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	" \x01(\x04R\tleftovers\x12-\n" +
 	"\x12released_leftovers\x18\v \x01(\x04R\x11releasedLeftovers\x12 \n" +
 	"\fspace_is_low\x18\f \x01(\bR\n" +
-	"spaceIsLow\"*\n" +
+	"spaceIsLow\x12\x18\n" +
+	"\aput_off\x18\xe6\x01 \x01(\x04R\x06putOff\x12\x1f\n" +
+	"\vput_off_for\x18\xe7\x01 \x01(\x03R\tputOffFor\"*\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asources\x18\x01 \x03(\tR\asources\"\a\n" +
 	"\x05EmptyB6Z4github.com/lockvault/lockvault/internal/node/cleanupb\x06proto3"

@@ -182,6 +182,8 @@ func (m *Survey) CloneVT() *Survey {
 	r.Leftovers = m.Leftovers
 	r.ReleasedLeftovers = m.ReleasedLeftovers
 	r.SpaceIsLow = m.SpaceIsLow
+	r.PutOff = m.PutOff
+	r.PutOffFor = m.PutOffFor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -622,6 +624,20 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PutOffFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PutOffFor))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.PutOff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PutOff))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SpaceIsLow {
 		i--
 		if m.SpaceIsLow {
@@ -909,6 +925,12 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	if m.SpaceIsLow {
 		n += 2
+	}
+	if m.PutOff != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PutOff))
+	}
+	if m.PutOffFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PutOffFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1969,6 +1991,44 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpaceIsLow = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutOff", wireType)
+			}
+			m.PutOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutOff |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutOffFor", wireType)
+			}
+			m.PutOffFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutOffFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3144,6 +3204,44 @@ func (m *Survey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SpaceIsLow = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutOff", wireType)
+			}
+			m.PutOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutOff |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutOffFor", wireType)
+			}
+			m.PutOffFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutOffFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,7 +26,7 @@ func (s *Service) gc(ctx context.Context, _ *vault.Identity, request *api.GCRequ
 		s.gcWanted.Ring()
 		return &api.GCReply{}, nil
 	}
-	reclaimed, err := s.collect(ctx)
+	reply, err := s.collect(ctx)
 	if vault.Transient(err) {
 		// However far it got, no backup is affected.
 		return nil, vault.Errorf(vault.Unavailable, "cleanup cannot finish: %v", err)
@@ -34,12 +34,12 @@ func (s *Service) gc(ctx context.Context, _ *vault.Identity, request *api.GCRequ
 	if err != nil {
 		return nil, fmt.Errorf("cleanup cannot finish: %w", err)
 	}
-	return &api.GCReply{ReclaimedChunks: reclaimed}, nil
+	return reply, nil
 }
 
 // collect expires what is due and then frees all that is unreachable. It returns
-// how many chunks each site reclaimed meanwhile.
-func (s *Service) collect(ctx context.Context) ([]uint64, error) {
+// how many chunks each site reclaimed meanwhile, and which expiries were put off.
+func (s *Service) collect(ctx context.Context) (*api.GCReply, error) {
 	var before [vault.Sites]*Survey
 	// Each backup expires from its home, so neither site may mark until both are done.
 	err := eachSite(ctx, func(ctx context.Context, at vault.Site) (err error) {
@@ -49,14 +49,17 @@ func (s *Service) collect(ctx context.Context) ([]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	reclaimed := make([]uint64, vault.Sites)
-	return reclaimed, eachSite(ctx, func(ctx context.Context, at vault.Site) error {
+	reply := &api.GCReply{
+		ReclaimedChunks: make([]uint64, vault.Sites),
+		PutOff:          before[0].PutOff + before[1].PutOff, PutOffFor: max(before[0].PutOffFor, before[1].PutOffFor),
+	}
+	return reply, eachSite(ctx, func(ctx context.Context, at vault.Site) error {
 		if err := s.Cycles(ctx, at, CyclesToReclaim); err != nil {
 			return err
 		}
 		after, err := s.surveySite(ctx, at, compactMethod, patiently)
 		if err == nil {
-			reclaimed[at] = after.ReclaimedChunks - before[at].ReclaimedChunks
+			reply.ReclaimedChunks[at] = after.ReclaimedChunks - before[at].ReclaimedChunks
 		}
 		return err
 	})
@@ -105,9 +108,27 @@ func (s *Service) surveySite(
 			sum.Leftovers, sum.ReleasedLeftovers = sum.Leftovers+survey.Leftovers, sum.ReleasedLeftovers+survey.ReleasedLeftovers
 			sum.SpaceIsLow = sum.SpaceIsLow || survey.SpaceIsLow
 			sum.ReclaimedChunks += survey.ReclaimedChunks
+			sum.PutOff, sum.PutOffFor = sum.PutOff+survey.PutOff, max(sum.PutOffFor, survey.PutOffFor)
 			return nil
 		})
 	})
+}
+
+// serveExpire expires what is due in this cell, and gives up what interrupted uploads wrote.
+func (s *Service) serveExpire(ctx context.Context, _ *vault.Identity, _ *Empty) (*Survey, error) {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	putOff, err := s.Retention.ExpireDue(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.release(ctx, allSources); err != nil {
+		return nil, err
+	}
+	survey := s.survey()
+	survey.PutOff, survey.PutOffFor = putOff.Backups, int64(putOff.For)
+	return survey, nil
 }
 
 // handleThenSurvey answers a method by doing work on an up-to-date replica.

@@ -28,12 +28,7 @@ func (s *Service) register() {
 		return t.marker.page(ctx, t.ctx, request)
 	})
 	s.handleThenSurvey(surveyMethod, func(context.Context) error { return nil })
-	s.handleThenSurvey(expireMethod, func(ctx context.Context) error {
-		if err := s.Retention.ExpireDue(ctx); err != nil {
-			return err
-		}
-		return s.release(ctx, allSources)
-	})
+	expireMethod.Handle(s.Server, s.serveExpire)
 	releaseMethod.Handle(s.Server, s.serveRelease)
 	s.handleThenSurvey(compactMethod, s.Packs.Compact)
 	api.GC.Handle(s.Server, s.gc)

@@ -25,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/retention"
 )
 
 // Config is what a Service needs.
@@ -38,7 +39,9 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	// Retention expires this cell's backups whose time has come.
-	Retention interface{ ExpireDue(context.Context) error }
+	Retention interface {
+		ExpireDue(context.Context) (retention.PutOff, error)
+	}
 	// Packs takes this cell's reclaimed chunks out of the index and off the disks.
 	Packs interface {
 		Compact(context.Context) error

@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/claim"
+	"github.com/lockvault/lockvault/internal/stores/retention"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
@@ -53,8 +54,11 @@ type cellRig struct {
 	depose context.CancelFunc
 }
 
-func (c *cellRig) ExpireDue(context.Context) error { c.expired.Add(1); return nil }
-func (c *cellRig) Compact(context.Context) error   { c.compacted.Add(1); return nil }
+func (c *cellRig) ExpireDue(context.Context) (retention.PutOff, error) {
+	c.expired.Add(1)
+	return retention.PutOff{}, nil
+}
+func (c *cellRig) Compact(context.Context) error { c.compacted.Add(1); return nil }
 
 func (c *cellRig) AnnounceDuplicates(context.Context) error { return nil }
 

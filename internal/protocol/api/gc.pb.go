@@ -70,8 +70,11 @@ type GCReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each site, the chunks that it reclaimed during the call. Empty without wait.
 	ReclaimedChunks []uint64 `protobuf:"varint,1,rep,packed,name=reclaimed_chunks,json=reclaimedChunks,proto3" json:"reclaimed_chunks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many backups were due and did not expire, since the sites have lately been apart, and the longest wait in nanoseconds.
+	PutOff        uint64 `protobuf:"varint,230,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
+	PutOffFor     int64  `protobuf:"varint,231,opt,name=put_off_for,json=putOffFor,proto3" json:"put_off_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GCReply) Reset() {
@@ -111,15 +114,31 @@ func (x *GCReply) GetReclaimedChunks() []uint64 {
 	return nil
 }
 
+func (x *GCReply) GetPutOff() uint64 {
+	if x != nil {
+		return x.PutOff
+	}
+	return 0
+}
+
+func (x *GCReply) GetPutOffFor() int64 {
+	if x != nil {
+		return x.PutOffFor
+	}
+	return 0
+}
+
 var File_internal_protocol_api_gc_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_gc_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/protocol/api/gc.proto\x12\rlockvault.api\"\x1f\n" +
 	"\tGCRequest\x12\x12\n" +
-	"\x04wait\x18\x01 \x01(\bR\x04wait\"4\n" +
+	"\x04wait\x18\x01 \x01(\bR\x04wait\"o\n" +
 	"\aGCReply\x12)\n" +
-	"\x10reclaimed_chunks\x18\x01 \x03(\x04R\x0freclaimedChunksB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x10reclaimed_chunks\x18\x01 \x03(\x04R\x0freclaimedChunks\x12\x18\n" +
+	"\aput_off\x18\xe6\x01 \x01(\x04R\x06putOff\x12\x1f\n" +
+	"\vput_off_for\x18\xe7\x01 \x01(\x03R\tputOffForB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_gc_proto_rawDescOnce sync.Once

@@ -41,6 +41,8 @@ func (m *GCReply) CloneVT() *GCReply {
 		return (*GCReply)(nil)
 	}
 	r := new(GCReply)
+	r.PutOff = m.PutOff
+	r.PutOffFor = m.PutOffFor
 	if rhs := m.ReclaimedChunks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -130,6 +132,20 @@ func (m *GCReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PutOffFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PutOffFor))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.PutOff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PutOff))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.ReclaimedChunks) > 0 {
 		var pksize2 int
 		for _, num := range m.ReclaimedChunks {
@@ -178,6 +194,12 @@ func (m *GCReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PutOff != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PutOff))
+	}
+	if m.PutOffFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PutOffFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -358,6 +380,44 @@ func (m *GCReply) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimedChunks", wireType)
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutOff", wireType)
+			}
+			m.PutOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutOff |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutOffFor", wireType)
+			}
+			m.PutOffFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutOffFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -556,6 +616,44 @@ func (m *GCReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimedChunks", wireType)
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutOff", wireType)
+			}
+			m.PutOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutOff |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutOffFor", wireType)
+			}
+			m.PutOffFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutOffFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -18,31 +18,48 @@ const (
 	expiredBy = "retention"
 	// dateRecheck is how often backups that wait only for a date are looked at, since clocks may be put right.
 	dateRecheck = 5 * time.Second
+	// shortPause is the longest pause in expiry that ExpireDue waits out, such as follows an election or a restart.
+	shortPause = 10 * time.Second
 )
 
 // ExpireDue expires the backups of this home whose retention has ended (R13), or that no policy keeps (R17).
-func (s *Service) ExpireDue(ctx context.Context) error {
+// It returns those that it had to put off.
+func (s *Service) ExpireDue(ctx context.Context) (PutOff, error) {
+	for began := time.Now(); ; {
+		putOff, err := s.expireAll(ctx)
+		if err != nil || putOff.Backups == 0 || time.Since(began)+putOff.For > shortPause {
+			return putOff, err
+		}
+		if !pace.Sleep(ctx, max(putOff.For, leastGap)) {
+			return putOff, vault.Rekind(vault.Unavailable, context.Cause(ctx))
+		}
+	}
+}
+
+func (s *Service) expireAll(ctx context.Context) (PutOff, error) {
+	var putOff *tally
 	err := vault.NoEffect(pace.Retry(ctx, site.ElectionPatience, func() error {
+		putOff = new(tally)
 		if err := s.config.Log.Barrier(ctx); err != nil {
 			return err
 		}
-		if err := s.applyPolicies(ctx, new(planned)); err != nil {
+		if err := s.applyPolicies(ctx, new(planned), putOff); err != nil {
 			return err
 		}
 		if left, some := s.nextDue(); !some || left > catalog.MaxTick {
 			return nil
 		}
-		_, err := s.expireDue(ctx)
+		_, err := s.expireDue(ctx, putOff)
 		return err
 	}))
 	if err != nil {
-		return err
+		return PutOff{}, err
 	}
 	// The leader's own task may have expired some just now, which the twin must not list afterwards.
 	if err := s.config.Catalog.ConfirmRemovals(ctx); err != nil {
-		return vault.Rekind(vault.Unavailable, err)
+		return PutOff{}, vault.Rekind(vault.Unavailable, err)
 	}
-	return nil
+	return putOff.PutOff, nil
 }
 
 func (s *Service) nextDue() (left time.Duration, some bool) {
@@ -58,12 +75,12 @@ func (s *Service) expire(ctx context.Context) (time.Duration, error) {
 	if left -= s.config.Catalog.UnloggedRunTime(); left > 0 {
 		return left, nil
 	}
-	next, err := s.expireDue(ctx)
+	next, err := s.expireDue(ctx, new(tally))
 	return min(next, dateRecheck), err
 }
 
 // expireDue also returns how soon it should run again.
-func (s *Service) expireDue(ctx context.Context) (next time.Duration, err error) {
+func (s *Service) expireDue(ctx context.Context, putOff *tally) (next time.Duration, err error) {
 	dated, err := s.config.Catalog.ReadClocks(ctx)
 	if err != nil {
 		return 0, err
@@ -80,6 +97,7 @@ func (s *Service) expireDue(ctx context.Context) (next time.Duration, err error)
 	release()
 	var mu sync.Mutex // guards next
 	err = s.drive(ctx, set, dated, orders, func(_ catalog.Order, refusal *catalog.Refusal) {
+		putOff.note(refusal)
 		mu.Lock()
 		defer mu.Unlock()
 		next = min(next, time.Duration(refusal.Wait))

@@ -76,7 +76,7 @@ func New(config Config) *Service {
 		s.memory.Store(memory)
 		defer s.memory.CompareAndSwap(memory, nil)
 		// It runs at every policyGap, since no event tells of a new map.
-		follow := func(ctx context.Context) (time.Duration, error) { return 0, s.applyPolicies(ctx, memory) }
+		follow := func(ctx context.Context) (time.Duration, error) { return 0, s.applyPolicies(ctx, memory, new(tally)) }
 		tasks.Run(ctx,
 			rsm.Task{Name: "expire backups", WakesOn: catalog.StartsTimer, Gap: rsm.Every(leastGap), Run: s.expire},
 			rsm.Task{Name: "activate policies", WakesOn: catalog.WakesLeader, Gap: s.policyGap, Run: s.activatePolicies},

@@ -41,7 +41,7 @@ func TestR13_WrongClocksEndNoLockAndExpireNothingEarly(t *testing.T) {
 					}
 					fault(r, minute)
 					require.Equal(r, vault.Locked, r.erase(vault.Site(minute%2), locked))
-					require.NoError(r, r.retention.ExpireDue(r.Context()))
+					r.expireDue()
 					require.Equal(r, committed, r.states(kept))
 				}
 				r.skew(0, r.services...)

@@ -127,6 +127,7 @@ func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading
 	date := catalog.Steady(cmp.Or(other, view(s, catalog.Calendar)), median)
 	return &Reading{
 		Date: date, Reached: dates[len(dates)-majority], HoldsRevision: view(s, catalog.GetSourceHolds).GetRevision(), Fence: view(s, catalog.Fence),
+		ExpiryPause: int64(view(s, catalog.ExpiryPause)),
 	}, nil
 }
 

@@ -9,13 +9,14 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// ReadClocks brings both sites' run time up to date, and returns an intent that holds only their dates (R13).
+// ReadClocks brings both sites' run time up to date, and returns an intent that holds only their dates
+// and their pause in expiry (R13).
 func (s *Service) ReadClocks(ctx context.Context) (*catalog.Intent, error) {
 	here, there, err := s.probeBoth(ctx, &ProbeRequest{Tick: true})
 	if err != nil {
 		return nil, err
 	}
-	in := new(catalog.Intent)
+	in := &catalog.Intent{Pause: max(here.ExpiryPause, there.ExpiryPause)}
 	s.stamp(in, here, there)
 	return in, nil
 }

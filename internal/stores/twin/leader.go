@@ -35,6 +35,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	defer s.leading.CompareAndSwap(l, nil)
 	s.tasks.Run(ctx,
 		rsm.Task{Name: "advance the run time", WakesOn: catalog.StartsTimer, Gap: rsm.Every(tickGap), Run: l.startCountdowns},
+		rsm.Task{Name: "log the time apart", WakesOn: catalog.StartsTimer, Gap: rsm.Every(touchGap), Run: l.logSeparation},
 		rsm.Task{Name: "time uploads out", WakesOn: catalog.WakesLeader, Gap: l.timeoutGap, Run: l.timeOutUploads},
 		rsm.Task{Name: "end uploads that overstay", WakesOn: catalog.WakesLeader, Gap: l.overstayGap, Run: l.endOverstays},
 		rsm.Task{Name: "hear what the other site has settled", WakesOn: catalog.WakesLeader, Gap: rsm.Every(doubtGap), Run: l.askAboutDoubts},

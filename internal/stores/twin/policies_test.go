@@ -76,7 +76,7 @@ func TestR17_APolicyKeepsLocksAndExpiresDayByDay(t *testing.T) {
 		}
 		require.Equal(r, []int{1, 4, 5}, r.surviving(ids))
 		require.Zero(r, r.send(east, catalog.Action_RELEASE, newRequest(ids[1], 0)))
-		require.NoError(r, r.retention.ExpireDue(r.Context()))
+		r.expireDue()
 		require.Equal(r, []int{4, 5}, r.surviving(ids))
 	})
 }

@@ -265,3 +265,8 @@ var (
 	committed = [...]string{"committed", "committed"}
 	absent    = [...]string{"absent", "absent"}
 )
+
+func (r *rig) expireDue() {
+	_, err := r.retention.ExpireDue(r.Context())
+	require.NoError(r, err)
+}

@@ -94,6 +94,7 @@ type Service struct {
 	trailCopies *batch.Batcher[struct{}, struct{}]
 	fence       atomic.Uint64         // the twin's, as of the last probe
 	touched     atomic.Pointer[touch] // the last call that the twin answered
+	separation  separation
 	rolling     singleflight.Group
 	calendar    calendar
 	denials     denials

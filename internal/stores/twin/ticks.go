@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -26,6 +27,7 @@ type ticker struct {
 	measured atomic.Pointer[time.Time]
 	raw      time.Duration // Config.Raw's reading at that time
 	dated    time.Time
+	logged   bool // the last tick of this term was logged
 }
 
 func (t *ticker) start(ctx context.Context, l *leader) {
@@ -50,8 +52,18 @@ func (t *ticker) logTick(ctx context.Context, l *leader) error {
 	// one before it was logged. Time in a tick that fails is lost, which only delays.
 	tick.After = view(l.Service, catalog.Now).Ticks
 	tick.Elapsed = int64(t.measure(l))
+	if view(l.Service, neverHadBackups) {
+		l.separation.forget() // a new cluster's sites have not parted, however long they take to meet
+	}
+	l.separation.fill(tick, t.logged)
 	_, err := l.propose(ctx, &catalog.Command{Op: &catalog.Command_Tick{Tick: tick}})
+	t.logged = err == nil
 	return err
+}
+
+func neverHadBackups(r rsm.Reader) bool {
+	backups, removed := catalog.Totals(r)
+	return backups+removed == 0
 }
 
 // measure returns the time since it was last called, by whichever clock has run slower.

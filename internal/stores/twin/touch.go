@@ -26,11 +26,13 @@ type touch struct{ sent, date time.Time }
 func (s *Service) KeepInTouch(ctx context.Context) {
 	ticker := time.NewTicker(touchGap)
 	defer ticker.Stop()
+	s.separation.begin()
 	for ctx.Err() == nil {
 		asking, cancel := context.WithTimeout(ctx, inTouchFor)
 		sent := touch{time.Now(), s.config.Clock.Now()}
 		if _, err := touchCall.Call(asking, s.twin(), &api.Empty{}); err == nil {
 			s.touched.Store(&sent)
+			s.separation.heard()
 		}
 		cancel()
 		select {

@@ -131,7 +131,9 @@ type Reading struct {
 	// The cell has logged the holds on sources up to this revision.
 	HoldsRevision uint64 `protobuf:"varint,3,opt,name=holds_revision,json=holdsRevision,proto3" json:"holds_revision,omitempty"`
 	// What the other site's commands must carry (R16).
-	Fence         uint64 `protobuf:"fixed64,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"fixed64,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// What is left of the cell's pause in expiry, in nanoseconds.
+	ExpiryPause   int64 `protobuf:"varint,230,opt,name=expiry_pause,json=expiryPause,proto3" json:"expiry_pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *Reading) GetHoldsRevision() uint64 {
 func (x *Reading) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
+	}
+	return 0
+}
+
+func (x *Reading) GetExpiryPause() int64 {
+	if x != nil {
+		return x.ExpiryPause
 	}
 	return 0
 }
@@ -469,12 +478,13 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\":\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06quorum\x18\x01 \x01(\bR\x06quorum\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\bR\x04tick\"t\n" +
+	"\x04tick\x18\x02 \x01(\bR\x04tick\"\x98\x01\n" +
 	"\aReading\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x03R\areached\x12%\n" +
 	"\x0eholds_revision\x18\x03 \x01(\x04R\rholdsRevision\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x06R\x05fence\"\x1f\n" +
+	"\x05fence\x18\x04 \x01(\x06R\x05fence\x12\"\n" +
+	"\fexpiry_pause\x18\xe6\x01 \x01(\x03R\vexpiryPause\"\x1f\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x19\n" +
 	"\aSubject\x12\x0e\n" +

@@ -66,6 +66,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.Reached = m.Reached
 	r.HoldsRevision = m.HoldsRevision
 	r.Fence = m.Fence
+	r.ExpiryPause = m.ExpiryPause
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -337,6 +338,13 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryPause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryPause))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Fence != 0 {
 		i -= 8
@@ -729,6 +737,9 @@ func (m *Reading) SizeVT() (n int) {
 	if m.Fence != 0 {
 		n += 9
 	}
+	if m.ExpiryPause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryPause))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1110,6 +1121,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryPause", wireType)
+			}
+			m.ExpiryPause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryPause |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2053,6 +2083,25 @@ func (m *Reading) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryPause", wireType)
+			}
+			m.ExpiryPause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryPause |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

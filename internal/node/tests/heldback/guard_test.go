@@ -131,9 +131,12 @@ func TestR13_StatusSaysThatAHeldBackBackupIsAtRisk(t *testing.T) {
 		require.Len(t, advice.Steps, 1)
 		require.Contains(t, advice.Steps[0], "lockvault reinstate")
 
-		// Five disks at once take at least three of the key's six shards.
+		// Five nodes have at least three of the key's six shards.
 		struck := s.Site(west)[:5]
-		s.PutBack(struck, []*disktest.Disk{disktest.New(), disktest.New(), disktest.New(), disktest.New(), disktest.New()})
+		s.Halt(struck)
+		for _, m := range struck {
+			require.NoError(t, m.Disk.RemoveAll("/data/keys"))
+		}
 		s.BootAndSettle(struck)
 		s.Await("the key is called lost", func() bool {
 			time.Sleep(time.Second)

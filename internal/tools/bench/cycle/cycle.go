@@ -21,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
+	"github.com/lockvault/lockvault/internal/stores/retention"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
@@ -176,6 +177,6 @@ func (b *bench) check() error {
 // noBytes stands in for the steps of gc that are not part of a cycle.
 type noBytes struct{}
 
-func (noBytes) ExpireDue(context.Context) error          { return nil }
-func (noBytes) Compact(context.Context) error            { return nil }
-func (noBytes) AnnounceDuplicates(context.Context) error { return nil }
+func (noBytes) ExpireDue(context.Context) (retention.PutOff, error) { return retention.PutOff{}, nil }
+func (noBytes) Compact(context.Context) error                       { return nil }
+func (noBytes) AnnounceDuplicates(context.Context) error            { return nil }

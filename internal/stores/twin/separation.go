@@ -1,0 +1,92 @@
+package twin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/log/catalog"
+)
+
+// separation measures, on the monotonic clock, how long this node has been out of touch with the twin and in touch
+// with it. The leader logs that with its ticks, as the catalog's pause in expiry.
+//
+// A silence of up to inTouchFor counts as time in touch, since a request waits that long for the twin.
+// A longer one counts as time apart, from its start.
+type separation struct {
+	mu sync.Mutex
+	// counted is the moment up to which time has been counted. It is zero until begin.
+	counted time.Time
+	// silent is set from when a silence has proved long, until the twin answers.
+	silent bool
+	// apart and together have yet to be logged. All of together came after all of apart.
+	apart, together time.Duration
+	// pause is this node's own count, for when it becomes leader. The last leader may not have logged all of it.
+	pause time.Duration
+}
+
+// begin starts the first silence.
+func (p *separation) begin() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.counted = time.Now()
+}
+
+// forget drops all that has been measured so far.
+func (p *separation) forget() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.countSilence(time.Now())
+	p.silent, p.apart, p.together, p.pause = false, 0, 0, 0
+}
+
+// heard notes that the twin has just answered.
+func (p *separation) heard() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	p.countSilence(now)
+	together := now.Sub(p.counted)
+	p.together, p.pause = p.together+together, catalog.NextPause(p.pause, 0, together)
+	p.counted, p.silent = now, false
+}
+
+// countSilence counts the present silence as time apart, if it is a long one. The caller holds mu.
+func (p *separation) countSilence(now time.Time) {
+	silence := now.Sub(p.counted)
+	if p.counted.IsZero() || !p.silent && silence <= inTouchFor {
+		return
+	}
+	p.apart, p.together, p.pause = p.apart+silence, 0, catalog.NextPause(p.pause, silence, 0)
+	p.counted, p.silent = now, true
+}
+
+// unlogged reports whether there is time apart that no tick has logged.
+func (p *separation) unlogged() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.countSilence(time.Now())
+	return p.apart > 0
+}
+
+// fill moves what has been measured into a tick. A node that does not know how much of that is in the log
+// already, since it is a new leader or its last tick failed, gives its own count as the least that the pause can be.
+func (p *separation) fill(tick *catalog.Tick, followsOwnTick bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.countSilence(time.Now())
+	if followsOwnTick {
+		tick.Apart, tick.Together = int64(p.apart), int64(p.together)
+	} else {
+		tick.LeastPause = int64(p.pause)
+	}
+	p.apart, p.together = 0, 0
+}
+
+// logSeparation ticks while the sites are apart, so that a power cut loses little of the count.
+func (l *leader) logSeparation(ctx context.Context) (time.Duration, error) {
+	if !l.separation.unlogged() {
+		return touchGap, nil
+	}
+	return inTouchFor, l.ticker.tick(ctx)
+}
