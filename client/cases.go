@@ -20,7 +20,11 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-const casesPatience = 3 * time.Second
+const (
+	casesPatience = 3 * time.Second
+	// maxLookalikes bounds those with which a case may open. Each ruling takes one of the names that a case has room for.
+	maxLookalikes = 10_000
+)
 
 // casesJudge is the first site's cell 0. A change to a case does nothing the second time.
 var casesJudge = remote.Judge{Remembers: true}
@@ -46,6 +50,10 @@ type Case struct {
 	RetainedUntil time.Time
 	// Unchecked means that the servers could not search just now, so that RetainedUntil may be out of date.
 	Unchecked bool
+	// Reinstated are the backups of its sources that were reinstated while it was open, or that reopened it.
+	Reinstated []BackupID
+	// NeedsPaths means that it was reopened after its closing had dropped its paths. AddPathsToCase gives them again.
+	NeedsPaths bool
 
 	links []*api.Link
 }
@@ -63,6 +71,9 @@ type Finding struct {
 	Backup *Listing
 	// Protected says why it cannot be erased now, and Unreadable why it could not be searched, or cannot be redacted. Either may be empty.
 	Protected, Unreadable string
+	// Lookalikes are paths under another root, such as a snapshot's, that only end as the case's do. Unreadable is then set,
+	// and the backup keeps the case open until IncludeInCase or RuleOutOfCase is called.
+	Lookalikes []string
 }
 
 func caseOf(c *api.Case, today int64) (*Case, error) {
@@ -74,13 +85,19 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 		out.RetainedUntil = dateOf(c.RetainedUntil)
 	}
 	for _, link := range c.Links {
-		if link.Inode == 0 { // such a name may lead to somebody else's files by now
+		if link.Inode == 0 && !link.RuledOut { // a name with an inode may lead to somebody else's files by now
 			out.OtherNames = append(out.OtherNames, string(link.Path))
 		}
 	}
 	out.OtherNames, out.links = slices.Compact(out.OtherNames), c.Links
 	for _, path := range c.Paths {
 		out.Paths = append(out.Paths, string(path))
+	}
+	out.NeedsPaths = c.NeedsPaths
+	for _, opening := range c.Rivals {
+		if id, none := vault.ID16[BackupID](opening.Reinstated); none == nil {
+			out.Reinstated = append(out.Reinstated, id)
+		}
 	}
 	for _, raw := range c.Backups {
 		id, err := vault.ID16[BackupID](raw)
@@ -136,6 +153,7 @@ func (c *Client) survey(ctx context.Context, paths, sources []string, absent Abs
 	}
 	request := &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources, Survey: true}
 	held, links, unreadable := map[string]bool{}, map[string]*api.Link{}, false
+	lookalikes := map[string]bool{}
 	for found, err := range c.search(ctx, request) {
 		if err != nil {
 			return nil, err
@@ -149,7 +167,13 @@ func (c *Client) survey(ctx context.Context, paths, sources []string, absent Abs
 		for _, link := range found.Links {
 			links[link.Key()] = link
 		}
-		unreadable = unreadable || found.Unreadable != ""
+		for _, name := range found.Lookalikes {
+			lookalikes[found.Backup.GetSource()+"\x00"+string(name)] = true
+		}
+		unreadable = unreadable || found.Unreadable != "" && len(found.Lookalikes) == 0
+	}
+	if len(lookalikes) > maxLookalikes {
+		return nil, vault.Errorf(Invalid, "backups with other roots hold %d paths that end like these, and each would need a ruling: narrow the sources", len(lookalikes))
 	}
 	for i, path := range paths {
 		switch {
@@ -269,7 +293,33 @@ func (c *Client) Cases(ctx context.Context) iter.Seq2[*Case, error] {
 // AddToCase notes a backup in a case. Call it before erasing or redacting that, so that the
 // case has the receipt whatever happens to the caller.
 func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) error {
-	change := &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}}
+	return c.changeCase(ctx, &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}})
+}
+
+// AddPathsToCase gives an open case more paths, or a reopened one its paths again. It checks them as OpenCaseAllowing does.
+func (c *Client) AddPathsToCase(ctx context.Context, absent Absent, open *Case, paths []string) error {
+	if _, err := c.survey(ctx, paths, open.Sources, absent); err != nil {
+		return err
+	}
+	return c.changeCase(ctx, &api.CaseChange{Reference: open.Reference, Paths: cleanPaths(paths)})
+}
+
+// IncludeInCase says that a finding's lookalikes are the case's files. They then count as its paths in all of that source's backups.
+func (c *Client) IncludeInCase(ctx context.Context, reference string, found *Finding) error {
+	return c.ruleOn(ctx, reference, found, &api.Ruling{Include: true})
+}
+
+// RuleOutOfCase says that they are other files, in all of that source's backups. The reason goes into the audit trail.
+func (c *Client) RuleOutOfCase(ctx context.Context, reference string, found *Finding, reason string) error {
+	return c.ruleOn(ctx, reference, found, &api.Ruling{Reason: reason})
+}
+
+func (c *Client) ruleOn(ctx context.Context, reference string, found *Finding, ruling *api.Ruling) error {
+	ruling.Backup, ruling.Source, ruling.Paths = found.Backup.ID[:], found.Backup.Source, cleanPaths(found.Lookalikes)
+	return c.changeCase(ctx, &api.CaseChange{Reference: reference, Ruling: ruling})
+}
+
+func (c *Client) changeCase(ctx context.Context, change *api.CaseChange) error {
 	_, err := judged(ctx, c.anywhere(0), casesJudge, api.ChangeCase, change, &change.Ticket)
 	return err
 }
@@ -327,6 +377,10 @@ func (c *Client) Search(ctx context.Context, paths, sources []string) iter.Seq2[
 // SearchCase is Search for an open case's paths and other names.
 func (c *Client) SearchCase(ctx context.Context, of *Case) iter.Seq2[*Finding, error] {
 	return func(yield func(*Finding, error) bool) {
+		if of.NeedsPaths {
+			yield(nil, vault.Errorf(Failed, "case %q was reopened, and needs its paths again: see lockvault case include --help", of.Reference))
+			return
+		}
 		for found, err := range c.search(ctx, &api.SearchRequest{Paths: cleanPaths(of.Paths), Links: of.links, Sources: of.Sources}) {
 			if err != nil {
 				yield(nil, err)
@@ -336,7 +390,11 @@ func (c *Client) SearchCase(ctx context.Context, of *Case) iter.Seq2[*Finding, e
 			if err == nil && listing.Damaged {
 				found.Unreadable = "it is damaged, so it can only be erased whole"
 			}
-			if !yield(&Finding{listing, found.Protected, found.Unreadable}, err) || err != nil {
+			finding := &Finding{Backup: listing, Protected: found.Protected, Unreadable: found.Unreadable}
+			for _, name := range found.Lookalikes {
+				finding.Lookalikes = append(finding.Lookalikes, string(name))
+			}
+			if !yield(finding, err) || err != nil {
 				return
 			}
 		}

@@ -18,28 +18,36 @@ import (
 
 func (a *app) caseCommand() *cobra.Command {
 	command := &cobra.Command{Use: "case", Short: "Answer a request to erase someone's files from every backup"}
-	command.AddCommand(a.caseOpenCommand(), a.caseListCommand(), a.caseRedactCommand(),
+	command.AddCommand(a.caseOpenCommand(), a.caseListCommand(), a.caseRedactCommand(), a.caseIncludeCommand(), a.caseRuleOutCommand(),
 		a.onCase(a.showCase, "show", "Show which backups hold a case's paths, and which are due"),
 		a.onCase(a.exportCase, "export", "Print a case and its receipts, as JSON"),
 		a.onCase(a.closeCase, "close", "Close a case once no backup holds its paths, not even one that is running"))
 	return command
 }
 
+// caseAction is what a command does with a case.
+type caseAction func(context.Context, *client.Client, *client.Case) error
+
 // onCase makes a command whose argument is a case's reference.
-func (a *app) onCase(run func(context.Context, *client.Client, *client.Case) error, name, short string) *cobra.Command {
+func (a *app) onCase(run caseAction, name, short string) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " REFERENCE", Short: short, Example: "  lockvault case " + name + " DSR-881", Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			c, err := a.connect()
-			if err != nil {
-				return err
-			}
-			found, err := c.Case(command.Context(), args[0])
-			if err != nil {
-				return err
-			}
-			return run(command.Context(), c, found)
-		},
+		RunE: a.withCase(run),
+	}
+}
+
+// withCase looks up the case whose reference is a command's first argument.
+func (a *app) withCase(run caseAction) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		c, err := a.connect()
+		if err != nil {
+			return err
+		}
+		found, err := c.Case(command.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return run(command.Context(), c, found)
 	}
 }
 
@@ -52,18 +60,24 @@ type caseJSON struct {
 	Deadline      time.Time  `json:"deadline"`
 	Closed        *time.Time `json:"closed"`
 	RetainedUntil *time.Time `json:"retained_until"`
+	NeedsPaths    bool       `json:"needs_paths"`
 }
 
 const caseColumns = "%-8s  %-19s  %-19s  %s"
 
 func caseAsJSON(c *client.Case) *caseJSON {
-	return &caseJSON{c.Reference, c.State(), c.Sources, c.OpenedBy, c.Received, c.Deadline, dateOrNull(c.Closed), dateOrNull(c.RetainedUntil)}
+	return &caseJSON{
+		c.Reference, c.State(), c.Sources, c.OpenedBy, c.Received, c.Deadline, dateOrNull(c.Closed), dateOrNull(c.RetainedUntil), c.NeedsPaths,
+	}
 }
 
 func (c *caseJSON) String() string {
 	line := fmt.Sprintf(caseColumns, c.State, human.Time(c.Received), human.Time(c.Deadline), human.Name(c.Reference))
 	if c.RetainedUntil != nil {
 		line += "  (until " + human.Time(*c.RetainedUntil) + ")"
+	}
+	if c.NeedsPaths {
+		line += "  (reopened; needs its paths)"
 	}
 	return line
 }
@@ -74,6 +88,9 @@ func (c *caseJSON) describe(w io.Writer) {
 		return
 	}
 	human.Printf(w, "Case %s is %s. Its deadline is %s.\n", human.Name(c.Reference), c.State, human.Time(c.Deadline))
+	if c.NeedsPaths {
+		human.Printf(w, "It was reopened when a backup was reinstated. Its closing had dropped its paths: give them again with \"lockvault case include\".\n")
+	}
 }
 
 func shownPaths(paths []string) []string {
@@ -90,6 +107,18 @@ func describeOtherNames(w io.Writer, c *client.Case) {
 	}
 }
 
+func absentFlag(command *cobra.Command) func() client.Absent {
+	// Gains a case on a path that no backup holds (not measured). Off, since a mistyped path would close with nothing erased. Turn it on when
+	// the path is right, and is not backed up. See journal/bugs/L5-case-closes-over-a-file.md.
+	allowed := command.Flags().Bool("allow-absent", false, "take the paths although no backup holds some of them")
+	return func() client.Absent {
+		if *allowed {
+			return client.AnyMayBeAbsent
+		}
+		return client.NoneMayBeAbsent
+	}
+}
+
 func (a *app) caseOpenCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "open REFERENCE --path P",
@@ -102,20 +131,14 @@ The reference stays in the audit trail for good, so it should not name the perso
 	paths := pathsToRemove(command)
 	sources := command.Flags().StringArray("sources", []string{"*"}, "a source's `NAME`, or the start of several followed by *; may be repeated")
 	received := command.Flags().Time("received", time.Time{}, []string{time.DateOnly, time.RFC3339}, "the `DATE` on which the request arrived (default: now)")
-	// Gains a case on a path that no backup holds (not measured). Off, since a mistyped path would close with nothing erased. Turn it on when
-	// the path is right, and is not backed up. See journal/bugs/L5-case-closes-over-a-file.md.
-	allowAbsent := command.Flags().Bool("allow-absent", false, "open it although no backup holds some of the paths")
+	absent := absentFlag(command)
 	cobra.CheckErr(command.MarkFlagRequired("path"))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, err := a.connect()
 		if err != nil {
 			return err
 		}
-		absent := client.NoneMayBeAbsent
-		if *allowAbsent {
-			absent = client.AnyMayBeAbsent
-		}
-		opened, err := c.OpenCaseAllowing(command.Context(), absent, args[0], *paths, *sources, *received)
+		opened, err := c.OpenCaseAllowing(command.Context(), absent(), args[0], *paths, *sources, *received)
 		if err != nil {
 			return err
 		}
@@ -175,6 +198,8 @@ func findingStatus(f *client.Finding) string {
 		return "held"
 	case f.Protected != "":
 		return "locked"
+	case len(f.Lookalikes) > 0:
+		return "lookalike"
 	case f.Unreadable != "":
 		return "unreadable"
 	}
@@ -196,7 +221,11 @@ func reviewed(ctx context.Context, c *client.Client, of *client.Case, found []*c
 	return c.Case(ctx, of.Reference)
 }
 
-func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) error {
+// caseAsOfNow searches for a case's paths, if it has any, and brings its state up to date.
+func caseAsOfNow(ctx context.Context, c *client.Client, of *client.Case) (*client.Case, []*client.Finding, error) {
+	if of.NeedsPaths {
+		return of, nil, nil
+	}
 	searched, found, err := surelyFound(ctx, c, of)
 	if err == nil {
 		of, err = reviewed(ctx, c, searched, found)
@@ -204,13 +233,19 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 	if err == nil && of.KnowsMoreThan(searched) {
 		found, err = findings(ctx, c, of)
 	}
+	return of, found, err
+}
+
+func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) error {
+	of, found, err := caseAsOfNow(ctx, c, of)
 	if err != nil {
 		return err
 	}
 	type findingJSON struct {
 		*listingJSON
-		Status string `json:"status"`
-		Why    string `json:"why"`
+		Status     string   `json:"status"`
+		Why        string   `json:"why"`
+		Lookalikes []string `json:"lookalikes"`
 	}
 	out := struct {
 		*caseJSON
@@ -220,11 +255,13 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 	}{caseAsJSON(of), shownPaths(of.Paths), shownPaths(of.OtherNames), []findingJSON{}}
 	var rows [][]string
 	for _, f := range found {
-		out.Backups = append(out.Backups, findingJSON{listingAsJSON(f.Backup), findingStatus(f), strings.TrimSpace(f.Protected + " " + f.Unreadable)})
+		why := strings.TrimSpace(f.Protected + " " + f.Unreadable)
+		out.Backups = append(out.Backups, findingJSON{listingAsJSON(f.Backup), findingStatus(f), why, shownPaths(f.Lookalikes)})
 		rows = append(rows, []string{f.Backup.ID.String(), human.Time(f.Backup.Created), findingStatus(f), human.Time(f.Backup.LockedUntil), f.Backup.Source})
 	}
 	return a.print(out, func(w io.Writer) {
-		if out.describe(w); !of.Closed.IsZero() {
+		out.describe(w)
+		if !of.Closed.IsZero() || of.NeedsPaths {
 			return
 		}
 		human.Printf(w, "Paths: %s\n", strings.Join(out.Paths, ", "))
@@ -233,6 +270,10 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 			return
 		}
 		human.Table(w, []string{"ID", "CREATED", "STATUS", "LOCKED UNTIL", "SOURCE"}, rows)
+		if undecided := withLookalikes(found); len(undecided) > 0 {
+			human.Printf(w, "\nThese paths lie under another root, and end like the case's. Run \"case include\" or \"case rule-out\" for each.\n")
+			printLookalikes(w, undecided)
+		}
 	})
 }
 

@@ -109,7 +109,7 @@ func (a *app) caseRedactCommand() *cobra.Command {
 					kind = vault.Incomplete
 				}
 			}
-			return vault.Errorf(kind, `redacted %s, and left %d locked, held or unreadable: see "case show"`, human.Count(run.done, "backup"), len(left))
+			return vault.Errorf(kind, `redacted %s, and left %d that are locked, held, unreadable or lookalikes: see "case show"`, human.Count(run.done, "backup"), len(left))
 		}
 		a.note("redacted %s", human.Count(run.done, "backup"))
 		return nil
@@ -120,7 +120,11 @@ func (a *app) caseRedactCommand() *cobra.Command {
 
 // redactable includes the locked and held ones, so that each refusal is in the audit trail.
 func redactable(found []*client.Finding) []*client.Finding {
-	return slices.DeleteFunc(slices.Clone(found), func(f *client.Finding) bool { return findingStatus(f) == "unreadable" })
+	return slices.DeleteFunc(slices.Clone(found), func(f *client.Finding) bool { return cannotRedact(f) })
+}
+
+func cannotRedact(f *client.Finding) bool {
+	return findingStatus(f) == "unreadable" || len(f.Lookalikes) > 0
 }
 
 // caseRedaction is one run of "case redact".
@@ -164,7 +168,7 @@ func (r *caseRedaction) all(ctx context.Context, found []*client.Finding) (left 
 		if now.KnowsMoreThan(r.of) {
 			r.of = now
 		} else if !r.missed {
-			return slices.DeleteFunc(found, func(f *client.Finding) bool { return !r.refused[f.Backup.ID] && findingStatus(f) != "unreadable" }), nil
+			return slices.DeleteFunc(found, func(f *client.Finding) bool { return !r.refused[f.Backup.ID] && !cannotRedact(f) }), nil
 		}
 		if found, err = findings(ctx, r.Client, r.of); err != nil {
 			return nil, err

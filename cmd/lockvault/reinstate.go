@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
@@ -12,11 +15,12 @@ func (a *app) reinstateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reinstate ID --reason TEXT",
 		Short: "Give back a backup that one site has wrongly removed",
-		Long: `A site that finds a backup removed at the other, while its own record shows a later lock in force,
-keeps the key and the data and serves none of it. "status" then names the backup.
+		Long: `A site that finds a backup removed at the other, while its own record shows a later lock or a hold
+that the removal did not know of, keeps the key and the data and serves none of it. "status" then names the backup.
 So does one that never accepted a removal which the other made under release 0.4.0 or earlier.
 
-This lists it again at both sites, with its lock, and goes into the audit trail. It can be erased once the lock has ended.`,
+This lists it again at both sites, with its lock and its holds, and goes into the audit trail.
+It reopens each erasure case of the backup's source that has closed since the removal.`,
 		Example: `  lockvault reinstate 3f9c2a71 --reason "Both sites were restored from images, incident 4471"`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -27,12 +31,32 @@ This lists it again at both sites, with its lock, and goes into the audit trail.
 		if err == nil {
 			err = c.Reinstate(command.Context(), id, *reason)
 		}
-		if err == nil {
-			a.printDone(map[string]string{"id": id.String()}, func(w io.Writer) {
-				human.Printf(w, "Backup %s is back at both sites. Run \"lockvault check\": cleanup may have taken chunks at one.\n", id)
-			})
+		if err != nil {
+			return err
 		}
-		return err
+		cases := a.casesAwaiting(command.Context(), c, id)
+		a.printDone(map[string]any{"id": id.String(), "open_cases": cases}, func(w io.Writer) {
+			human.Printf(w, "Backup %s is back at both sites. Run \"lockvault check\": cleanup may have taken chunks at one.\n", id)
+			for _, reference := range cases {
+				human.Printf(w, "Case %s is open, and the backup may hold its files: see \"lockvault case show\".\n", human.Name(reference))
+			}
+		})
+		return nil
 	}
 	return command
+}
+
+// casesAwaiting returns the references of the open cases that have been told of a reinstated backup, or nil if it cannot tell.
+func (a *app) casesAwaiting(ctx context.Context, c *client.Client, id client.BackupID) []string {
+	references := []string{}
+	for one, err := range c.Cases(ctx) {
+		if err != nil {
+			a.note(`could not list the cases that this has reopened, so run "lockvault case list": %v`, err)
+			return nil
+		}
+		if one.Closed.IsZero() && slices.Contains(one.Reinstated, id) {
+			references = append(references, one.Reference)
+		}
+	}
+	return references
 }

@@ -210,9 +210,10 @@ func (n *node) openCatalog() (err error) {
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, RaiseMarks: n.rebuild.RaiseMarks, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
-		MarkCommit: n.rebuild.MarkCommit,
-		Stranded:   func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
-		LockOwed:   func(ctx context.Context, source string) error { return keeper.LockOwed(ctx, source) },
+		MarkCommit:  n.rebuild.MarkCommit,
+		ReopenCases: cases.Reopener(n.gated),
+		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
+		LockOwed:    func(ctx context.Context, source string) error { return keeper.LockOwed(ctx, source) },
 	}); err != nil {
 		return err
 	}

@@ -132,6 +132,23 @@ func HeldBackAt(r rsm.Reader, twin vault.Site) (ids [][]byte) {
 	return ids
 }
 
+// RemovedNoSoonerThan returns the date of a held-back backup's removal or, if that is not on record, of the backup itself.
+// For an expiry it reads all of the home's trail.
+func RemovedNoSoonerThan(r rsm.Reader, b *Backup) int64 {
+	if erasure := GetTombstone(r, b.ID()).GetErasure(); erasure != nil {
+		return erasure.Date
+	}
+	for entry := range Trail(r, b.ID().Home(), 0) {
+		if !bytes.Contains(entry, b.Id) {
+			continue
+		}
+		if event := decode[Event](entry); event.Action == "expire" && bytes.Equal(event.Backup, b.Id) {
+			return event.Date
+		}
+	}
+	return b.Created
+}
+
 // ToReinstate returns the command that makes a backup which this site has held back live again. The twin must then adopt it.
 func ToReinstate(id vault.BackupID, by, reason string, date int64) *Command {
 	event := &Event{Date: date, Action: "reinstate", By: by, Backup: id[:], Detail: reason}

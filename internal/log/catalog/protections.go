@@ -19,8 +19,10 @@ func protects(entry []byte) bool {
 	switch event.Action {
 	case "lock", "hold", "release", "reinstate":
 		return len(event.Backup) > 0
+	case "case open", "case close", "case reopen", "case include", "case rule-out":
+		return true
 	}
-	return event.Action == "case open" || event.Action == "case close"
+	return false
 }
 
 // LastProtection returns the number of the last such entry after one and up to another, or 0.

@@ -34,7 +34,9 @@ type Command struct {
 	// The case is a copy from the other site, which therefore has it.
 	Copied bool `protobuf:"varint,4,opt,name=copied,proto3" json:"copied,omitempty"`
 	// The case has only a reference and a tentative key: that change was lost, and never acts.
-	Void          bool `protobuf:"varint,5,opt,name=void,proto3" json:"void,omitempty"`
+	Void bool `protobuf:"varint,5,opt,name=void,proto3" json:"void,omitempty"`
+	// Only at the first site: the case has only a reference, and gains this opening.
+	Opening       *api.Opening `protobuf:"bytes,230,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,91 @@ func (x *Command) GetVoid() bool {
 	return false
 }
 
+func (x *Command) GetOpening() *api.Opening {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+// ReopenRequest tells the first site's cell 0 of a backup that is about to be reinstated.
+type ReopenRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Source string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// How often it has been reinstated before, and when it was last removed.
+	Reinstated    uint32 `protobuf:"varint,3,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
+	Removed       int64  `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenRequest) Reset() {
+	*x = ReopenRequest{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenRequest) ProtoMessage() {}
+
+func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
+func (*ReopenRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReopenRequest) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *ReopenRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *ReopenRequest) GetReinstated() uint32 {
+	if x != nil {
+		return x.Reinstated
+	}
+	return 0
+}
+
+func (x *ReopenRequest) GetRemoved() int64 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
+}
+
+func (x *ReopenRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 // Review is how far the servers' search for a case's paths has come. The client carries it, sealed.
 type Review struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -122,7 +209,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +221,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +234,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Review) GetNonce() uint64 {
@@ -216,7 +303,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +315,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +328,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Share) GetSite() uint32 {
@@ -332,7 +419,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +431,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +444,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShareRequest) GetSearch() *api.SearchRequest {
@@ -392,7 +479,7 @@ type NamesRequest struct {
 
 func (x *NamesRequest) Reset() {
 	*x = NamesRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +491,7 @@ func (x *NamesRequest) String() string {
 func (*NamesRequest) ProtoMessage() {}
 
 func (x *NamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +504,7 @@ func (x *NamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamesRequest.ProtoReflect.Descriptor instead.
 func (*NamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NamesRequest) GetBackup() []byte {
@@ -444,7 +531,7 @@ type HoldList struct {
 
 func (x *HoldList) Reset() {
 	*x = HoldList{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +543,7 @@ func (x *HoldList) String() string {
 func (*HoldList) ProtoMessage() {}
 
 func (x *HoldList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +556,7 @@ func (x *HoldList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldList.ProtoReflect.Descriptor instead.
 func (*HoldList) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HoldList) GetHolds() []*api.Hold {
@@ -491,7 +578,7 @@ type SealedHolds struct {
 
 func (x *SealedHolds) Reset() {
 	*x = SealedHolds{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +590,7 @@ func (x *SealedHolds) String() string {
 func (*SealedHolds) ProtoMessage() {}
 
 func (x *SealedHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +603,7 @@ func (x *SealedHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedHolds.ProtoReflect.Descriptor instead.
 func (*SealedHolds) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealedHolds) GetRevision() uint64 {
@@ -552,7 +639,7 @@ type SearchTicket struct {
 
 func (x *SearchTicket) Reset() {
 	*x = SearchTicket{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +651,7 @@ func (x *SearchTicket) String() string {
 func (*SearchTicket) ProtoMessage() {}
 
 func (x *SearchTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +664,7 @@ func (x *SearchTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTicket.ProtoReflect.Descriptor instead.
 func (*SearchTicket) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SearchTicket) GetSearch() []byte {
@@ -605,7 +692,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +704,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +717,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StandingRequest) GetReference() string {
@@ -651,13 +738,22 @@ var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
 
 const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\xb3\x01\n" +
+	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\xe6\x01\n" +
 	"\aCommand\x12'\n" +
 	"\x04case\x18\x01 \x01(\v2\x13.lockvault.api.CaseR\x04case\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x1c\n" +
 	"\tforwarded\x18\x03 \x01(\fR\tforwarded\x12\x16\n" +
 	"\x06copied\x18\x04 \x01(\bR\x06copied\x12\x12\n" +
-	"\x04void\x18\x05 \x01(\bR\x04void\"\xa8\x01\n" +
+	"\x04void\x18\x05 \x01(\bR\x04void\x121\n" +
+	"\aopening\x18\xe6\x01 \x01(\v2\x16.lockvault.api.OpeningR\aopening\"\x89\x01\n" +
+	"\rReopenRequest\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1e\n" +
+	"\n" +
+	"reinstated\x18\x03 \x01(\rR\n" +
+	"reinstated\x12\x18\n" +
+	"\aremoved\x18\x04 \x01(\x03R\aremoved\x12\x0e\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"\xa8\x01\n" +
 	"\x06Review\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x12\n" +
@@ -710,38 +806,41 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
-	(*Review)(nil),            // 1: lockvault.cases.Review
-	(*Share)(nil),             // 2: lockvault.cases.Share
-	(*ShareRequest)(nil),      // 3: lockvault.cases.ShareRequest
-	(*NamesRequest)(nil),      // 4: lockvault.cases.NamesRequest
-	(*HoldList)(nil),          // 5: lockvault.cases.HoldList
-	(*SealedHolds)(nil),       // 6: lockvault.cases.SealedHolds
-	(*SearchTicket)(nil),      // 7: lockvault.cases.SearchTicket
-	(*StandingRequest)(nil),   // 8: lockvault.cases.StandingRequest
-	(*api.Case)(nil),          // 9: lockvault.api.Case
-	(*requests.Request)(nil),  // 10: lockvault.requests.Request
-	(*api.Link)(nil),          // 11: lockvault.api.Link
-	(*api.SearchRequest)(nil), // 12: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 13: lockvault.api.Hold
+	(*ReopenRequest)(nil),     // 1: lockvault.cases.ReopenRequest
+	(*Review)(nil),            // 2: lockvault.cases.Review
+	(*Share)(nil),             // 3: lockvault.cases.Share
+	(*ShareRequest)(nil),      // 4: lockvault.cases.ShareRequest
+	(*NamesRequest)(nil),      // 5: lockvault.cases.NamesRequest
+	(*HoldList)(nil),          // 6: lockvault.cases.HoldList
+	(*SealedHolds)(nil),       // 7: lockvault.cases.SealedHolds
+	(*SearchTicket)(nil),      // 8: lockvault.cases.SearchTicket
+	(*StandingRequest)(nil),   // 9: lockvault.cases.StandingRequest
+	(*api.Case)(nil),          // 10: lockvault.api.Case
+	(*requests.Request)(nil),  // 11: lockvault.requests.Request
+	(*api.Opening)(nil),       // 12: lockvault.api.Opening
+	(*api.Link)(nil),          // 13: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 14: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 15: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	9,  // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	10, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
-	2,  // 2: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
-	11, // 3: lockvault.cases.Share.links:type_name -> lockvault.api.Link
-	12, // 4: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
-	2,  // 5: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	12, // 6: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
-	13, // 7: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	12, // 8: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	11, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	12, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
+	3,  // 3: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
+	13, // 4: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	14, // 5: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	3,  // 6: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
+	14, // 7: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	15, // 8: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	14, // 9: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -755,7 +854,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,8 +26,10 @@ func (in scope) doubt(b *catalog.Backup, manifest *api.Manifest, l api.Layout, h
 	if finding, err := in.behindSymlink(manifest, l, b.Source); finding != nil || err != nil {
 		return finding, err
 	}
-	if lost, err := in.cannotPlace(b, manifest, l); !lost || err != nil {
+	if lost, err := in.cannotPlace(b, manifest, l); err != nil {
 		return nil, err
+	} else if !lost {
+		return in.underAnotherRoot(l, b.Source)
 	}
 	return &api.Finding{Unreadable: "an earlier redaction dropped its record of where its files lay, so absolute paths cannot be looked for in it"}, nil
 }

@@ -13,7 +13,9 @@ const (
 	formatVersion = 1
 	// firstStaysVersion is that of a Command which knows only one opening of a case, and nothing tentative.
 	firstStaysVersion = 2
-	commandVersion    = 3
+	// rivalsVersion is that of a Command which adds no opening by itself, and rules out no name.
+	rivalsVersion  = 3
+	commandVersion = 4
 )
 
 func caseKey(reference string) []byte { return append([]byte{byte(rsm.Cases), 'c'}, reference...) }
@@ -57,7 +59,7 @@ func decodeCommand(raw []byte) (c *Command, err error) {
 
 // Apply merges a case into the one stored under its reference, and returns the result without its backups.
 // A client's second opening does nothing, backups and names are only added, the latest review counts, and a closed
-// case stays closed but for an opening from another history. So the commands may come in any order, any number of times.
+// case stays closed but for an opening that it has not searched for. So the commands may come in any order, any number of times.
 func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	command, err := decodeCommand(encoded)
 	if err != nil {
@@ -79,7 +81,7 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 }
 
 func (c *Command) merge(store rsm.Writer, at *rsm.Entry, version byte) ([]byte, error) {
-	sent, current := c.Case, version >= commandVersion
+	sent, current := c.Case, version >= rivalsVersion
 	key := sent.Tentative
 	if c.Request != nil && (sent.Deadline != 0 || sent.Closed != 0) {
 		key = escrowKey(sent)
@@ -95,6 +97,8 @@ func (c *Command) merge(store rsm.Writer, at *rsm.Entry, version byte) ([]byte, 
 	case vault.KindOf(err) == vault.NotFound && sent.Deadline != 0:
 		merged, err = sent.CloneVT(), nil
 		merged.Tentative = 0
+	case err == nil && c.Opening != nil:
+		idle, err = addOpening(merged, c.Opening)
 	case err != nil || !current || c.Request != nil && sent.Deadline != 0:
 	case sent.Deadline != 0 && haveParted(merged, sent):
 		merged, closes = join(merged, sent), false

@@ -75,28 +75,35 @@ func (s *service) learn(ctx context.Context, c *api.Case, links []*api.Link) err
 		return err
 	}
 	for len(fresh) > 0 {
-		some, id := new(api.Case), hmac.New(sha256.New, s.PathSecret[:])
+		var some []*api.Link
 		for size := 0; len(fresh) > 0 && size < namesBytes; fresh = fresh[1:] {
-			some.Links, size = append(some.Links, fresh[0]), size+fresh[0].SizeVT()
-			id.Write([]byte(fresh[0].Key() + "\x00"))
+			some, size = append(some, fresh[0]), size+fresh[0].SizeVT()
 		}
-		sealed, err := s.seal(sealsPaths, some)
+		names, err := s.sealNames(some)
 		if err != nil {
 			return err
 		}
-		names := []*api.SealedNames{{Id: id.Sum(nil), Sealed: sealed}}
-		if _, err := s.merge(ctx, nil, &api.Case{Reference: c.Reference, SealedNames: names}); err != nil {
+		if _, err := s.merge(ctx, nil, &api.Case{Reference: c.Reference, SealedNames: []*api.SealedNames{names}}); err != nil {
 			return err
 		}
-		c.Links = append(c.Links, some.Links...)
+		c.Links = append(c.Links, some...)
 	}
 	return nil
+}
+
+func (s *service) sealNames(links []*api.Link) (*api.SealedNames, error) {
+	id := hmac.New(sha256.New, s.PathSecret[:])
+	for _, link := range links {
+		id.Write([]byte(link.Key() + "\x00"))
+	}
+	sealed, err := s.seal(sealsPaths, &api.Case{Links: links})
+	return &api.SealedNames{Id: id.Sum(nil), Sealed: sealed}, err
 }
 
 // learnFrom reads the names in some backups that are about to go.
 func (s *service) learnFrom(ctx context.Context, reference string, backups [][]byte) error {
 	c, err := s.withPaths(ctx, reference)
-	if err != nil || c.Closed != 0 {
+	if err != nil || c.Closed != 0 || c.NeedsPaths {
 		return err
 	}
 	for _, raw := range backups {

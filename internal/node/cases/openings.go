@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -67,4 +68,29 @@ func join(own, sent *api.Case) *api.Case {
 		c.Tentative = own.Tentative
 	}
 	return c
+}
+
+// addOpening gives a case more paths, or tells it of a reinstated backup, which reopens it. Either way a closing that
+// is under way no longer counts. idle means that nothing has happened that belongs in the audit trail.
+func addOpening(c *api.Case, opening *api.Opening) (idle bool, _ error) {
+	wasOpen, reopens := c.Closed == 0, opening.Reinstated != nil
+	switch {
+	case includes(c, &api.Case{Nonce: opening.Nonce}):
+		return true, nil
+	case !wasOpen && !reopens:
+		return true, errClosed(c.Reference)
+	case !wasOpen:
+		c.Closed, c.ClosedBy, c.Tentative = 0, "", 0
+	}
+	c.Rivals, c.RetainedUntil = append(c.Rivals, opening), 0
+	return wasOpen && reopens, nil
+}
+
+func errClosed(reference string) error {
+	return vault.Errorf(vault.Failed, "case %q is closed", reference)
+}
+
+// needsPaths reports whether a case was reopened after its closing had dropped its paths, and has been given none since.
+func needsPaths(c *api.Case) bool {
+	return c.Closed == 0 && !slices.ContainsFunc(openingsOf(c), func(o *api.Opening) bool { return o.SealedPaths != nil })
 }

@@ -40,6 +40,11 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 	if c.Closed != 0 {
 		return s.merge(ctx, nil, &api.Case{Reference: c.Reference, Nonce: c.Nonce, Rivals: c.Rivals, Closed: c.Closed, ClosedBy: c.ClosedBy}) // one site may lack that
 	}
+	if c.NeedsPaths && change.Close {
+		return nil, vault.Errorf(vault.Failed, "case %q stays open: it was reopened, and needs its paths again: see lockvault case include --help", c.Reference)
+	} else if c.NeedsPaths {
+		return &api.Case{Reference: c.Reference}, nil
+	}
 	r, fresh := s.resume(c, change, today)
 	if fresh && r.Close {
 		if err := s.announceClosing(ctx, c.Reference, today); err != nil {
@@ -62,7 +67,7 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		// Another command may have added names, and then taken away the backup that showed them.
 		if c, err = s.withPaths(ctx, c.Reference); err != nil {
 			return nil, err
-		} else if c.Closed != 0 {
+		} else if c.Closed != 0 || c.NeedsPaths {
 			return s.review(ctx, closing, change, by, today)
 		}
 		r.searchFor(c)
@@ -83,13 +88,13 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		return c, err
 	}
 	if all.holders() == 0 {
-		return nil, vault.Errorf(vault.Failed, "case %q stays open: it has just gained paths from disks that returned, so repeat the command", c.Reference)
+		return nil, vault.Errorf(vault.Failed, "case %q stays open: it has just gained paths or a backup, so repeat the command", c.Reference)
 	}
 	kind := vault.Locked
 	if all.Due > 0 {
 		kind = vault.Failed
 	}
-	return nil, vault.Errorf(kind, "case %q stays open: its paths may still be in %d of the backups", c.Reference, all.holders())
+	return nil, vault.Errorf(kind, "case %q stays open: its paths may still be in %d of the backups: see lockvault case show", c.Reference, all.holders())
 }
 
 func (s *service) withPaths(ctx context.Context, reference string) (c *api.Case, err error) {
@@ -198,6 +203,9 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 			return share, nil
 		}
 	}
+	if len(share.After) == 0 { // before the pass, in which one may be reinstated at a place that it has left behind
+		share.Due += s.heldBack(search.Sources)
+	}
 	search.After = share.After
 	page, err := s.search(ctx, search, func(id vault.BackupID) bool { return id.Home() == s.Peers.Self().SiteID() })
 	if err != nil {
@@ -216,11 +224,9 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 		}
 	}
 	share.Links = without(share.Links, search.Links)
-	if share.After, share.Passed = page.Next, len(page.Next) == 0; share.Passed {
-		share.Due += s.heldBack(search.Sources)
-		if request.Close && share.holders() == 0 { // the twin may still list a backup that this search found gone
-			return share, s.Twin.ConfirmRemovals(ctx)
-		}
+	share.After, share.Passed = page.Next, len(page.Next) == 0
+	if share.Passed && request.Close && share.holders() == 0 { // the twin may still list a backup that this search found gone
+		return share, s.Twin.ConfirmRemovals(ctx)
 	}
 	return share, nil
 }

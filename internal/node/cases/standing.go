@@ -167,7 +167,7 @@ func (s *service) judge(holders map[vault.BackupID]bool) *Share {
 // retainedUntil asks every home about an open case.
 func (s *service) retainedUntil(ctx context.Context, reference string) (int64, error) {
 	c, err := s.withPaths(ctx, reference)
-	if err != nil || c.Closed != 0 {
+	if err != nil || c.Closed != 0 || c.NeedsPaths {
 		return 0, err
 	}
 	request := &StandingRequest{Reference: reference, Search: &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources, Names: true}}

@@ -59,10 +59,13 @@ type Case struct {
 	Opened int64 `protobuf:"varint,171,opt,name=opened,proto3" json:"opened,omitempty"`
 	// Only in the request that opens it.
 	Ticket *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// Only in the log: the other openings of this reference, from histories that had parted.
+	// Only in the log: the other openings of this reference, from histories that had parted, from reinstated backups
+	// and from paths that were added.
 	Rivals []*Opening `protobuf:"bytes,180,rep,name=rivals,proto3" json:"rivals,omitempty"`
 	// Only in the first site's log: the key of an opening or closing that the second is not known to have.
-	Tentative     uint64 `protobuf:"fixed64,181,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	Tentative uint64 `protobuf:"fixed64,181,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	// Only in a reply: it was reopened after its paths had been dropped, and cannot close until they are given again.
+	NeedsPaths    bool `protobuf:"varint,230,opt,name=needs_paths,json=needsPaths,proto3" json:"needs_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,11 +261,20 @@ func (x *Case) GetTentative() uint64 {
 	return 0
 }
 
+func (x *Case) GetNeedsPaths() bool {
+	if x != nil {
+		return x.NeedsPaths
+	}
+	return false
+}
+
 // Opening has the fields of a Case that tell one opening from another.
 type Opening struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	SealedPaths   []byte                 `protobuf:"bytes,2,opt,name=sealed_paths,json=sealedPaths,proto3" json:"sealed_paths,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Nonce       uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	SealedPaths []byte                 `protobuf:"bytes,2,opt,name=sealed_paths,json=sealedPaths,proto3" json:"sealed_paths,omitempty"`
+	// Set in place of paths: this backup of the case's sources was reinstated, so no earlier search counts.
+	Reinstated    []byte `protobuf:"bytes,230,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +323,13 @@ func (x *Opening) GetSealedPaths() []byte {
 	return nil
 }
 
+func (x *Opening) GetReinstated() []byte {
+	if x != nil {
+		return x.Reinstated
+	}
+	return nil
+}
+
 // Link is another name of a file. In another backup it counts only while its size and time are the same.
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -325,7 +344,9 @@ type Link struct {
 	Origin []byte `protobuf:"bytes,171,opt,name=origin,proto3" json:"origin,omitempty"`
 	// If set with source, a backup was named through a symlink and saved the files under this path, in a folder with this inode.
 	// It only casts doubt, on that source's backups that have the same folder there and no record of their symlinks.
-	Inode         uint64 `protobuf:"varint,172,opt,name=inode,proto3" json:"inode,omitempty"`
+	Inode uint64 `protobuf:"varint,172,opt,name=inode,proto3" json:"inode,omitempty"`
+	// If set with source, the path only ends like one of the case's, and an officer has said that it is not the same file.
+	RuledOut      bool `protobuf:"varint,230,opt,name=ruled_out,json=ruledOut,proto3" json:"ruled_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +421,13 @@ func (x *Link) GetInode() uint64 {
 		return x.Inode
 	}
 	return 0
+}
+
+func (x *Link) GetRuledOut() bool {
+	if x != nil {
+		return x.RuledOut
+	}
+	return false
 }
 
 // SealedNames is a Case with only links.
@@ -522,6 +550,10 @@ type CaseChange struct {
 	// The caller goes on asking, with each reply's progress, until one has none.
 	InSteps  bool   `protobuf:"varint,5,opt,name=in_steps,json=inSteps,proto3" json:"in_steps,omitempty"`
 	Progress []byte `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	// In place of all those: add these paths to the case.
+	Paths [][]byte `protobuf:"bytes,230,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Or decide on a backup's lookalikes.
+	Ruling *Ruling `protobuf:"bytes,231,opt,name=ruling,proto3" json:"ruling,omitempty"`
 	// Not needed for a review alone.
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -600,11 +632,102 @@ func (x *CaseChange) GetProgress() []byte {
 	return nil
 }
 
+func (x *CaseChange) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *CaseChange) GetRuling() *Ruling {
+	if x != nil {
+		return x.Ruling
+	}
+	return nil
+}
+
 func (x *CaseChange) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
 	}
 	return nil
+}
+
+// Ruling is an officer's word on whether a Finding's lookalikes are the case's files. It holds for all of the source's backups.
+type Ruling struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Source        string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Paths         [][]byte               `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	Include       bool                   `protobuf:"varint,4,opt,name=include,proto3" json:"include,omitempty"`
+	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ruling) Reset() {
+	*x = Ruling{}
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ruling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ruling) ProtoMessage() {}
+
+func (x *Ruling) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
+func (*Ruling) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Ruling) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *Ruling) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Ruling) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Ruling) GetInclude() bool {
+	if x != nil {
+		return x.Include
+	}
+	return false
+}
+
+func (x *Ruling) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type CasesRequest struct {
@@ -622,7 +745,7 @@ type CasesRequest struct {
 
 func (x *CasesRequest) Reset() {
 	*x = CasesRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +757,7 @@ func (x *CasesRequest) String() string {
 func (*CasesRequest) ProtoMessage() {}
 
 func (x *CasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +770,7 @@ func (x *CasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesRequest.ProtoReflect.Descriptor instead.
 func (*CasesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CasesRequest) GetReference() string {
@@ -694,7 +817,7 @@ type CasesReply struct {
 
 func (x *CasesReply) Reset() {
 	*x = CasesReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +829,7 @@ func (x *CasesReply) String() string {
 func (*CasesReply) ProtoMessage() {}
 
 func (x *CasesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +842,7 @@ func (x *CasesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesReply.ProtoReflect.Descriptor instead.
 func (*CasesReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CasesReply) GetCases() []*Case {
@@ -777,7 +900,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +912,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +925,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SearchRequest) GetPaths() [][]byte {
@@ -865,7 +988,7 @@ type SearchReply struct {
 
 func (x *SearchReply) Reset() {
 	*x = SearchReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1000,7 @@ func (x *SearchReply) String() string {
 func (*SearchReply) ProtoMessage() {}
 
 func (x *SearchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1013,7 @@ func (x *SearchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchReply.ProtoReflect.Descriptor instead.
 func (*SearchReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SearchReply) GetFindings() []*Finding {
@@ -921,14 +1044,16 @@ type Finding struct {
 	Held  [][]byte `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
 	Links []*Link  `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
 	// It holds none of the paths, but its symlinks show where they lead. Only if links were asked for.
-	OnlyLinks     bool `protobuf:"varint,170,opt,name=only_links,json=onlyLinks,proto3" json:"only_links,omitempty"`
+	OnlyLinks bool `protobuf:"varint,170,opt,name=only_links,json=onlyLinks,proto3" json:"only_links,omitempty"`
+	// It has another root, and these paths in it end as the case's do. Unreadable is set too, since it must not be redacted yet.
+	Lookalikes    [][]byte `protobuf:"bytes,230,rep,name=lookalikes,proto3" json:"lookalikes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1065,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1078,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Finding) GetBackup() *Backup {
@@ -1005,6 +1130,13 @@ func (x *Finding) GetOnlyLinks() bool {
 	return false
 }
 
+func (x *Finding) GetLookalikes() [][]byte {
+	if x != nil {
+		return x.Lookalikes
+	}
+	return nil
+}
+
 // RedactRequest replaces a backup by one without some paths, and erases it. Any node takes it.
 // In the ChangeReply, the backup is the replacement.
 type RedactRequest struct {
@@ -1021,7 +1153,7 @@ type RedactRequest struct {
 
 func (x *RedactRequest) Reset() {
 	*x = RedactRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1165,7 @@ func (x *RedactRequest) String() string {
 func (*RedactRequest) ProtoMessage() {}
 
 func (x *RedactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1178,7 @@ func (x *RedactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedactRequest.ProtoReflect.Descriptor instead.
 func (*RedactRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RedactRequest) GetBackup() []byte {
@@ -1096,7 +1228,7 @@ type CasesInRequest struct {
 
 func (x *CasesInRequest) Reset() {
 	*x = CasesInRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1240,7 @@ func (x *CasesInRequest) String() string {
 func (*CasesInRequest) ProtoMessage() {}
 
 func (x *CasesInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[12]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1253,7 @@ func (x *CasesInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesInRequest.ProtoReflect.Descriptor instead.
 func (*CasesInRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CasesInRequest) GetBackup() []byte {
@@ -1149,7 +1281,7 @@ type CasesInReply struct {
 
 func (x *CasesInReply) Reset() {
 	*x = CasesInReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1293,7 @@ func (x *CasesInReply) String() string {
 func (*CasesInReply) ProtoMessage() {}
 
 func (x *CasesInReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[13]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1306,7 @@ func (x *CasesInReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CasesInReply.ProtoReflect.Descriptor instead.
 func (*CasesInReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CasesInReply) GetReferences() []string {
@@ -1211,7 +1343,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1355,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[14]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1368,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindRequest) GetBackup() []byte {
@@ -1302,7 +1434,7 @@ type FindReply struct {
 
 func (x *FindReply) Reset() {
 	*x = FindReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1446,7 @@ func (x *FindReply) String() string {
 func (*FindReply) ProtoMessage() {}
 
 func (x *FindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[15]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1459,7 @@ func (x *FindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReply.ProtoReflect.Descriptor instead.
 func (*FindReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindReply) GetMatches() []*Match {
@@ -1382,7 +1514,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1526,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[16]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1539,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Match) GetPath() []byte {
@@ -1530,7 +1662,7 @@ type SourceHoldChange struct {
 
 func (x *SourceHoldChange) Reset() {
 	*x = SourceHoldChange{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1674,7 @@ func (x *SourceHoldChange) String() string {
 func (*SourceHoldChange) ProtoMessage() {}
 
 func (x *SourceHoldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[17]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1687,7 @@ func (x *SourceHoldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceHoldChange.ProtoReflect.Descriptor instead.
 func (*SourceHoldChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceHoldChange) GetSources() string {
@@ -1604,7 +1736,7 @@ type SourceHoldsReply struct {
 
 func (x *SourceHoldsReply) Reset() {
 	*x = SourceHoldsReply{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1748,7 @@ func (x *SourceHoldsReply) String() string {
 func (*SourceHoldsReply) ProtoMessage() {}
 
 func (x *SourceHoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[18]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1761,7 @@ func (x *SourceHoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceHoldsReply.ProtoReflect.Descriptor instead.
 func (*SourceHoldsReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SourceHoldsReply) GetHolds() []*Hold {
@@ -1657,7 +1789,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1801,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[19]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1814,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportRequest) GetReference() string {
@@ -1713,7 +1845,7 @@ type CaseExport struct {
 
 func (x *CaseExport) Reset() {
 	*x = CaseExport{}
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[20]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1857,7 @@ func (x *CaseExport) String() string {
 func (*CaseExport) ProtoMessage() {}
 
 func (x *CaseExport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_cases_proto_msgTypes[20]
+	mi := &file_internal_protocol_api_cases_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1870,7 @@ func (x *CaseExport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseExport.ProtoReflect.Descriptor instead.
 func (*CaseExport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_api_cases_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CaseExport) GetCase() *Case {
@@ -1773,7 +1905,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xe8\x05\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x8a\x06\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1798,23 +1930,29 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06opened\x18\xab\x01 \x01(\x03R\x06opened\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12/\n" +
 	"\x06rivals\x18\xb4\x01 \x03(\v2\x16.lockvault.api.OpeningR\x06rivals\x12\x1d\n" +
-	"\ttentative\x18\xb5\x01 \x01(\x06R\ttentative\"B\n" +
+	"\ttentative\x18\xb5\x01 \x01(\x06R\ttentative\x12 \n" +
+	"\vneeds_paths\x18\xe6\x01 \x01(\bR\n" +
+	"needsPaths\"c\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
-	"\fsealed_paths\x18\x02 \x01(\fR\vsealedPaths\"\x93\x01\n" +
+	"\fsealed_paths\x18\x02 \x01(\fR\vsealedPaths\x12\x1f\n" +
+	"\n" +
+	"reinstated\x18\xe6\x01 \x01(\fR\n" +
+	"reinstated\"\xb1\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bmodified\x18\x03 \x01(\x03R\bmodified\x12\x17\n" +
 	"\x06source\x18\x82\x01 \x01(\tR\x06source\x12\x17\n" +
 	"\x06origin\x18\xab\x01 \x01(\fR\x06origin\x12\x15\n" +
-	"\x05inode\x18\xac\x01 \x01(\x04R\x05inode\"5\n" +
+	"\x05inode\x18\xac\x01 \x01(\x04R\x05inode\x12\x1c\n" +
+	"\truled_out\x18\xe6\x01 \x01(\bR\bruledOut\"5\n" +
 	"\vSealedNames\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\";\n" +
 	"\x0fClosingsRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"\xd9\x01\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"\xa0\x02\n" +
 	"\n" +
 	"CaseChange\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
@@ -1822,8 +1960,16 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05close\x18\x03 \x01(\bR\x05close\x12\x16\n" +
 	"\x06review\x18\x04 \x01(\bR\x06review\x12\x19\n" +
 	"\bin_steps\x18\x05 \x01(\bR\ainSteps\x12\x1a\n" +
-	"\bprogress\x18\x06 \x01(\fR\bprogress\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"}\n" +
+	"\bprogress\x18\x06 \x01(\fR\bprogress\x12\x15\n" +
+	"\x05paths\x18\xe6\x01 \x03(\fR\x05paths\x12.\n" +
+	"\x06ruling\x18\xe7\x01 \x01(\v2\x15.lockvault.api.RulingR\x06ruling\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"\x80\x01\n" +
+	"\x06Ruling\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +
+	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x18\n" +
+	"\ainclude\x18\x04 \x01(\bR\ainclude\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"}\n" +
 	"\fCasesRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x15\n" +
@@ -1847,7 +1993,7 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05names\x18\x82\x01 \x01(\bR\x05names\"U\n" +
 	"\vSearchReply\x122\n" +
 	"\bfindings\x18\x01 \x03(\v2\x16.lockvault.api.FindingR\bfindings\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\xee\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\x8f\x02\n" +
 	"\aFinding\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1c\n" +
 	"\tprotected\x18\x02 \x01(\tR\tprotected\x12\x1e\n" +
@@ -1858,7 +2004,10 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x04held\x18\x05 \x03(\fR\x04held\x12)\n" +
 	"\x05links\x18\x06 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12\x1e\n" +
 	"\n" +
-	"only_links\x18\xaa\x01 \x01(\bR\tonlyLinks\"\xd4\x01\n" +
+	"only_links\x18\xaa\x01 \x01(\bR\tonlyLinks\x12\x1f\n" +
+	"\n" +
+	"lookalikes\x18\xe6\x01 \x03(\fR\n" +
+	"lookalikes\"\xd4\x01\n" +
 	"\rRedactRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12.\n" +
@@ -1938,7 +2087,7 @@ func file_internal_protocol_api_cases_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_cases_proto_rawDescData
 }
 
-var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_api_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_api_cases_proto_goTypes = []any{
 	(*Case)(nil),             // 0: lockvault.api.Case
 	(*Opening)(nil),          // 1: lockvault.api.Opening
@@ -1946,51 +2095,53 @@ var file_internal_protocol_api_cases_proto_goTypes = []any{
 	(*SealedNames)(nil),      // 3: lockvault.api.SealedNames
 	(*ClosingsRequest)(nil),  // 4: lockvault.api.ClosingsRequest
 	(*CaseChange)(nil),       // 5: lockvault.api.CaseChange
-	(*CasesRequest)(nil),     // 6: lockvault.api.CasesRequest
-	(*CasesReply)(nil),       // 7: lockvault.api.CasesReply
-	(*SearchRequest)(nil),    // 8: lockvault.api.SearchRequest
-	(*SearchReply)(nil),      // 9: lockvault.api.SearchReply
-	(*Finding)(nil),          // 10: lockvault.api.Finding
-	(*RedactRequest)(nil),    // 11: lockvault.api.RedactRequest
-	(*CasesInRequest)(nil),   // 12: lockvault.api.CasesInRequest
-	(*CasesInReply)(nil),     // 13: lockvault.api.CasesInReply
-	(*FindRequest)(nil),      // 14: lockvault.api.FindRequest
-	(*FindReply)(nil),        // 15: lockvault.api.FindReply
-	(*Match)(nil),            // 16: lockvault.api.Match
-	(*SourceHoldChange)(nil), // 17: lockvault.api.SourceHoldChange
-	(*SourceHoldsReply)(nil), // 18: lockvault.api.SourceHoldsReply
-	(*ExportRequest)(nil),    // 19: lockvault.api.ExportRequest
-	(*CaseExport)(nil),       // 20: lockvault.api.CaseExport
-	(*Ticket)(nil),           // 21: lockvault.api.Ticket
-	(*Backup)(nil),           // 22: lockvault.api.Backup
-	(*Caller)(nil),           // 23: lockvault.api.Caller
-	(*Hold)(nil),             // 24: lockvault.api.Hold
-	(*Signature)(nil),        // 25: lockvault.api.Signature
+	(*Ruling)(nil),           // 6: lockvault.api.Ruling
+	(*CasesRequest)(nil),     // 7: lockvault.api.CasesRequest
+	(*CasesReply)(nil),       // 8: lockvault.api.CasesReply
+	(*SearchRequest)(nil),    // 9: lockvault.api.SearchRequest
+	(*SearchReply)(nil),      // 10: lockvault.api.SearchReply
+	(*Finding)(nil),          // 11: lockvault.api.Finding
+	(*RedactRequest)(nil),    // 12: lockvault.api.RedactRequest
+	(*CasesInRequest)(nil),   // 13: lockvault.api.CasesInRequest
+	(*CasesInReply)(nil),     // 14: lockvault.api.CasesInReply
+	(*FindRequest)(nil),      // 15: lockvault.api.FindRequest
+	(*FindReply)(nil),        // 16: lockvault.api.FindReply
+	(*Match)(nil),            // 17: lockvault.api.Match
+	(*SourceHoldChange)(nil), // 18: lockvault.api.SourceHoldChange
+	(*SourceHoldsReply)(nil), // 19: lockvault.api.SourceHoldsReply
+	(*ExportRequest)(nil),    // 20: lockvault.api.ExportRequest
+	(*CaseExport)(nil),       // 21: lockvault.api.CaseExport
+	(*Ticket)(nil),           // 22: lockvault.api.Ticket
+	(*Backup)(nil),           // 23: lockvault.api.Backup
+	(*Caller)(nil),           // 24: lockvault.api.Caller
+	(*Hold)(nil),             // 25: lockvault.api.Hold
+	(*Signature)(nil),        // 26: lockvault.api.Signature
 }
 var file_internal_protocol_api_cases_proto_depIdxs = []int32{
 	2,  // 0: lockvault.api.Case.links:type_name -> lockvault.api.Link
 	3,  // 1: lockvault.api.Case.sealed_names:type_name -> lockvault.api.SealedNames
-	21, // 2: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
+	22, // 2: lockvault.api.Case.ticket:type_name -> lockvault.api.Ticket
 	1,  // 3: lockvault.api.Case.rivals:type_name -> lockvault.api.Opening
-	21, // 4: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
-	0,  // 5: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
-	2,  // 6: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
-	10, // 7: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
-	22, // 8: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
-	2,  // 9: lockvault.api.Finding.links:type_name -> lockvault.api.Link
-	23, // 10: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
-	2,  // 11: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
-	21, // 12: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
-	16, // 13: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
-	21, // 14: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
-	24, // 15: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
-	0,  // 16: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
-	25, // 17: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 4: lockvault.api.CaseChange.ruling:type_name -> lockvault.api.Ruling
+	22, // 5: lockvault.api.CaseChange.ticket:type_name -> lockvault.api.Ticket
+	0,  // 6: lockvault.api.CasesReply.cases:type_name -> lockvault.api.Case
+	2,  // 7: lockvault.api.SearchRequest.links:type_name -> lockvault.api.Link
+	11, // 8: lockvault.api.SearchReply.findings:type_name -> lockvault.api.Finding
+	23, // 9: lockvault.api.Finding.backup:type_name -> lockvault.api.Backup
+	2,  // 10: lockvault.api.Finding.links:type_name -> lockvault.api.Link
+	24, // 11: lockvault.api.RedactRequest.caller:type_name -> lockvault.api.Caller
+	2,  // 12: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
+	22, // 13: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
+	17, // 14: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
+	22, // 15: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
+	25, // 16: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
+	0,  // 17: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
+	26, // 18: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_cases_proto_init() }
@@ -2008,7 +2159,7 @@ func file_internal_protocol_api_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_cases_proto_rawDesc), len(file_internal_protocol_api_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

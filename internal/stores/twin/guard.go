@@ -16,6 +16,9 @@ const maxNamedHeldBack = 20
 
 var reinstateCall = wire.NewMethod[api.ReinstateRequest, api.Empty]("twin.reinstate", vault.RoleNode, wire.NeedsLeader)
 
+// ReopenCases has a backup, which was removed at a date, count again for the erasure cases that may have closed without it.
+type ReopenCases func(ctx context.Context, b *catalog.Backup, removed int64, by string) error
+
 // serveReinstate tries this site, and then the other. Any try may be repeated.
 func (s *Service) serveReinstate(ctx context.Context, from *vault.Identity, request *api.ReinstateRequest) (*api.Empty, error) {
 	if err := catalog.CheckReason(request.Reason); err != nil {
@@ -40,6 +43,9 @@ func (s *Service) reinstate(ctx context.Context, _ *vault.Identity, request *api
 	if err != nil {
 		return nil, err
 	}
+	if err := s.reopenCases(ctx, id, request.By); err != nil {
+		return nil, err
+	}
 	if _, err := s.propose(ctx, catalog.ToReinstate(id, request.By, request.Reason, s.OwnDate())); err != nil {
 		return nil, err
 	}
@@ -55,6 +61,20 @@ func (s *Service) reinstate(ctx context.Context, _ *vault.Identity, request *api
 		return nil, vault.Errorf(vault.Unknown, "backup %s is back at one site, and not yet at the other: %v", id, err.Error())
 	}
 	return &api.Empty{}, s.MarkProtections(ctx)
+}
+
+// reopenCases comes first, so that no case is ever closed over a backup that restores.
+func (s *Service) reopenCases(ctx context.Context, id vault.BackupID, by string) error {
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return vault.NoEffect(err)
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	held := catalog.GetTombstone(state, id).GetHeldBack()
+	if held == nil {
+		return nil
+	}
+	return s.config.ReopenCases(ctx, held, catalog.RemovedNoSoonerThan(state, held), by)
 }
 
 // reportHeldBack raises the alarm of the last guard (R13).

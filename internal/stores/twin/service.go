@@ -68,6 +68,8 @@ type Config struct {
 	ConfirmMap func(context.Context) error
 	// LockOwed sets the locks that the policies owe this home's backups of a source, or with no source of all.
 	LockOwed func(ctx context.Context, source string) error
+	// ReopenCases is called before a backup is reinstated.
+	ReopenCases ReopenCases
 	// Stranded reports whether this node has no way to the twin, while a cellmate has.
 	Stranded func(context.Context) bool
 	// Compared reports whether the cell has compared itself with its twin since it started.

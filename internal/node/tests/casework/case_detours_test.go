@@ -15,7 +15,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -151,18 +150,17 @@ func TestAnEarlierBackupThroughTheSameSymlinkKeepsACaseOpen(t *testing.T) {
 	})
 }
 
-// Such a backup is just what one of a real folder of that name would be.
-func TestKnownBug_L5_ACaseMissesAnEarlierBackupWhoseSymlinkNoLaterOneWasNamedThrough(t *testing.T) {
-	var left []string
+// Such a backup is just what one of a real folder of that name would be, so only an officer can tell.
+func TestAnEarlierBackupWhoseSymlinkNoLaterOneWasNamedThroughKeepsACaseOpen(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		c := newClinic(o, "records/9/chart")
 		c.link("current", "records")
 		c.backUpAsBefore("current")
 		c.backUp("s", "records")
 		o.Opened("DSR", c.at("records/9"))
-		if answer(o, "DSR") == nil {
-			left = found(o, "chart", "s")
-		}
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", undecided(o, "DSR")))
+		require.NoError(o, answer(o, "DSR"))
+		require.Empty(o, found(o, "chart", "s"))
 	})
-	knowntest.Expect(t, len(left) == 0, "a case closes only once its file is gone")
 }

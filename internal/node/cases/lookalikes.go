@@ -1,0 +1,179 @@
+package cases
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A backup of a snapshot, of a bind mount or through a symlink has a case's files under another root: /snap/patients/4471
+// for /srv/patients/4471. Such a lookalike may as well be somebody else's file. So it keeps the case open, and is not
+// redacted, until an officer has included it or ruled it out.
+//
+// A root is a path that the backup was given. One that the case's path neither lies in nor contains is searched for:
+//
+//   - itself, or a folder above it, with the same last name as the path;
+//   - any end of the path directly below it;
+//   - any end of two names or more below one of the folders nearest to it, as in a folder of snapshots.
+//
+// A case may cover every backup of the cluster, so no backup's whole tree is read.
+
+const (
+	// nearestEntries is how many of a backup's entries are listed, level by level from its roots, in search of those folders.
+	nearestEntries = 256
+	// maxLookalikes is how many one finding names. The rest show once those have been ruled on.
+	maxLookalikes = 64
+)
+
+// underAnotherRoot returns a finding for a backup with lookalikes that are not ruled out, or nil.
+func (in scope) underAnotherRoot(l api.Layout, source string) (*api.Finding, error) {
+	search := lookalikeSearch{Layout: l, ruledOut: in.ruledOut[source], best: map[string][]string{}, budget: nearestEntries}
+	roots := l.Named
+	if roots == nil {
+		roots = []string{""} // a stream, which does not say where it lay
+	}
+	for _, root := range roots {
+		wanted := slices.DeleteFunc(slices.Concat(in.paths, in.led[source]), func(name string) bool {
+			return !path.IsAbs(name) || l.Named != nil && overlaps(name[1:], []string{root})
+		})
+		if err := search.inRoot(root, wanted); err != nil {
+			return nil, err
+		}
+	}
+	names := slices.Concat(slices.Collect(maps.Values(search.best))...)
+	if len(names) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(names, tree.Compare)
+	finding, size := new(api.Finding), 0
+	for _, name := range slices.Compact(names) {
+		size += len(name)
+		if len(finding.Lookalikes) == maxLookalikes || size > maxPathBytes && len(finding.Lookalikes) > 0 {
+			break
+		}
+		finding.Lookalikes = append(finding.Lookalikes, []byte(name))
+	}
+	finding.Unreadable = fmt.Sprintf("it holds %q, which ends like one of the paths: include it in the case, or rule it out", names[0])
+	return finding, nil
+}
+
+// lookalikeSearch is the search of one backup.
+type lookalikeSearch struct {
+	api.Layout
+	ruledOut []string
+	// best holds, for each path, the lookalikes that share the longest end with it. So to include /snap/patients/4471/scan
+	// does not take /snap/scan with it.
+	best map[string][]string
+	// budget is how many more entries may be listed.
+	budget int
+}
+
+// pathEnd is the last names of a case's path.
+type pathEnd struct{ path, end string }
+
+func (s *lookalikeSearch) inRoot(root string, wanted []string) error {
+	if len(wanted) == 0 {
+		return nil
+	}
+	top := ""
+	if s.Named != nil {
+		top, _ = s.Place("/" + root)
+	}
+	if entry, err := s.Entry(top); entry == nil {
+		return err
+	}
+	ends := map[string][]pathEnd{} // by their first names
+	for _, name := range wanted {
+		for end, more := name[1:], true; more; _, end, more = strings.Cut(end, "/") {
+			first, _, _ := strings.Cut(end, "/")
+			ends[first] = append(ends[first], pathEnd{name, end})
+			if err := s.try(name, tree.Join(top, end)); err != nil {
+				return err
+			}
+		}
+	}
+	for folder := root; folder != ""; folder, _ = tree.Split(folder) {
+		for _, e := range ends[path.Base(folder)] {
+			if !strings.Contains(e.end, "/") && !tree.Within(e.path[1:], folder) {
+				s.note(e.path, "/"+folder)
+			}
+		}
+	}
+	folders, err := s.nearestFolders(top)
+	for _, folder := range folders {
+		above, name := tree.Split(folder)
+		for _, e := range ends[name] {
+			if err == nil && strings.Contains(e.end, "/") {
+				err = s.try(e.path, tree.Join(above, e.end))
+			}
+		}
+	}
+	return err
+}
+
+// nearestFolders lists the folders below a place, level by level, until the budget is spent.
+func (s *lookalikeSearch) nearestFolders(top string) ([]string, error) {
+	folders := []string{top}
+	for i := 0; i < len(folders) && s.budget > 0; i++ {
+		if _, err := s.Tree.Lookup(folders[i]); err != nil {
+			return nil, err
+		}
+		for ; s.budget > 0; s.budget-- {
+			entry, err := s.Tree.Next()
+			if errors.Is(err, io.EOF) || err == nil && !tree.Within(entry.Path, folders[i]) {
+				break
+			}
+			if err == nil && entry.Kind == tree.Dir {
+				folders = append(folders, entry.Path)
+				err = s.Tree.Seek(tree.After(entry.Path))
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return folders[1:], nil
+}
+
+// try notes a place as a lookalike of a path, if the backup has it.
+func (s *lookalikeSearch) try(of, place string) error {
+	entry, err := s.Entry(place)
+	if entry != nil {
+		s.note(of, s.Name(place))
+	}
+	return err
+}
+
+func (s *lookalikeSearch) note(of, name string) {
+	if slices.Contains(s.ruledOut, name) {
+		return
+	}
+	shared, best := sharedEnd(of, name), s.best[of]
+	switch {
+	case len(best) == 0 || shared > sharedEnd(of, best[0]):
+		s.best[of] = []string{name}
+	case shared == sharedEnd(of, best[0]):
+		s.best[of] = append(best, name)
+	}
+}
+
+// sharedEnd counts the last names that two paths have in common.
+func sharedEnd(a, b string) (names int) {
+	for a != "" && b != "" {
+		var lastOfA, lastOfB string
+		a, lastOfA = tree.Split(a)
+		b, lastOfB = tree.Split(b)
+		if lastOfA != lastOfB {
+			break
+		}
+		names++
+	}
+	return names
+}

@@ -1,0 +1,119 @@
+//go:build unix
+
+package casework_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+const liveScan = "srv/patients/4471/scan"
+
+// undecided returns the only backup that keeps a case open, which must have lookalikes.
+func undecided(o nodetest.Office, reference string) *client.Finding {
+	o.Helper()
+	open, err := o.Case(o.Ctx, reference)
+	require.NoError(o, err)
+	all := nodetest.Collect(o.T, o.SearchCase(o.Ctx, open))
+	require.Len(o, all, 1)
+	require.NotEmpty(o, all[0].Lookalikes)
+	return all[0]
+}
+
+func TestASnapshotKeepsACaseOpenUntilItIsIncluded(t *testing.T) {
+	for name, snapshot := range map[string]struct {
+		roots     []string
+		lookalike string
+	}{
+		"of the folder":           {[]string{"snap"}, "snap/patients/4471"},
+		"of the whole disk":       {[]string{"snap"}, "snap/srv/patients/4471"},
+		"of the folder above":     {[]string{"snap"}, "snap/4471"},
+		"named down to the files": {[]string{"snap/patients/4471"}, "snap/patients/4471"},
+		"named down to one file":  {[]string{"snap/patients/4471/scan"}, "snap/patients/4471"},
+		"beside another root":     {[]string{"etc", "snap"}, "snap/patients/4471"},
+		"beside the live folder":  {[]string{"srv", "snap"}, "snap/patients/4471"},
+		"in a folder of them":     {[]string{".snapshots"}, ".snapshots/12/snapshot/patients/4471"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.InOffice(t, func(o nodetest.Office) {
+				c := newClinic(o, liveScan, "etc/hosts", snapshot.lookalike+"/scan")
+				c.backUp("s", "srv")
+				c.backUp("proxy", snapshot.roots...)
+				o.Opened("DSR", c.at("srv/patients/4471"))
+				require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+
+				finding := undecided(o, "DSR")
+				require.Equal(o, []string{c.at(snapshot.lookalike)}, finding.Lookalikes)
+				named, err := o.OpenCasesIn(o.Ctx, finding.Backup.ID)
+				require.NoError(o, err)
+				require.Equal(o, []string{"DSR"}, named)
+
+				require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", finding))
+				require.NoError(o, answer(o, "DSR"))
+				require.Empty(o, found(o, "scan", "proxy"))
+				require.Equal(o, 1, o.Actions()["case include"])
+			})
+		})
+	}
+}
+
+func TestARulingCoversOnePathInOneSourcesBackups(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, liveScan, "snap/patients/4471/scan", "snap/4471/invoice", "snap/patients/4472/scan")
+		c.backUp("s", "srv")
+		c.backUp("s", "snap")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", undecided(o, "DSR")))
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+
+		// The closer match did not take the invoice with it.
+		invoice := undecided(o, "DSR")
+		require.Equal(o, []string{c.at("snap/4471")}, invoice.Lookalikes)
+		require.ErrorIs(o, o.RuleOutOfCase(o.Ctx, "DSR", invoice, ""), client.Invalid)
+		require.NoError(o, o.RuleOutOfCase(o.Ctx, "DSR", invoice, "an invoice"))
+		c.backUp("s", "snap")
+		c.backUp("other", "snap/4471")
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		other := undecided(o, "DSR")
+		require.Equal(o, "other", other.Backup.Source)
+		require.NoError(o, o.RuleOutOfCase(o.Ctx, "DSR", other, "the same invoice"))
+
+		require.NoError(o, answer(o, "DSR"))
+		require.Len(o, found(o, "invoice", "s"), 2)
+		require.ElementsMatch(o, []string{"snap/4471/invoice", "snap/patients/4472/scan", "snap/4471/invoice", "snap/patients/4472/scan"}, c.kept("s"))
+		require.Equal(o, 2, o.Actions()["case rule-out"])
+		require.ErrorIs(o, o.IncludeInCase(o.Ctx, "DSR", other), client.Failed, "the case is closed")
+	})
+}
+
+// The patient's folder comes after more entries than a search lists.
+func TestALookalikeIsFoundInALargeSnapshot(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		paths := []string{liveScan, "snap/patients/4471/scan"}
+		for i := range 300 {
+			paths = append(paths, fmt.Sprint("snap/a", i), fmt.Sprint("snap/patients/1", i))
+		}
+		c := newClinic(o, paths...)
+		c.backUp("s", "srv")
+		c.backUp("s", "snap")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		require.Equal(o, []string{c.at("snap/patients/4471")}, undecided(o, "DSR").Lookalikes)
+	})
+}
+
+func TestAnotherPatientsFileOfTheSameNameIsNoLookalike(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, liveScan, "srv/patients/4472/scan", "snap/patients/4472/scan")
+		c.backUp("s", "srv")
+		c.backUp("s", "snap")
+		o.Opened("DSR", c.at(liveScan))
+		require.NoError(o, answer(o, "DSR"))
+	})
+}

@@ -1,0 +1,77 @@
+//go:build unix
+
+package heldback_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestReinstatingABackupReopensTheCasesThatClosedWithoutIt(t *testing.T) {
+	t.Parallel()
+	for _, removal := range []string{"redaction", "expiry"} {
+		t.Run(removal, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				ctx, admin := t.Context(), s.Client("")
+				options := client.BackupOptions{Source: "ward", Keep: client.Span{Duration: 10 * time.Minute}}
+				saved, err := admin.Backup(ctx, nodetest.Rota(), options)
+				require.NoError(t, err)
+				id := saved.ID
+				s.Save("east", "ward")
+				s.Save("east", "payroll")
+				closeCase := func(reference, path, source string) {
+					open, err := admin.OpenCase(ctx, reference, []string{path}, []string{source}, time.Time{})
+					require.NoError(t, err)
+					for _, f := range nodetest.Collect(t, admin.SearchCase(ctx, open)) {
+						_, _, err = admin.RedactCase(ctx, f.Backup.ID, open)
+						require.NoError(t, err)
+					}
+					require.NoError(t, admin.CloseCase(ctx, open))
+				}
+				partHistories(s, func() { succeeds[*client.Listing](t)(admin.Hold(ctx, id, "court", "order")) }, func() {
+					closeCase("earlier", "absent", "ward")
+					time.Sleep(time.Minute)
+					if removal == "expiry" {
+						time.Sleep(15 * time.Minute)
+					}
+					closeCase("DSR", "notes", "ward")
+					closeCase("elsewhere", "notes", "payroll")
+				})
+				awaitHeldBack(s, id)
+				require.NoError(t, admin.Reinstate(ctx, id, "images"))
+				require.NoError(t, admin.Reinstate(ctx, id, "a repeat"))
+
+				for _, at := range nodetest.SiteNames {
+					for _, c := range nodetest.Collect(t, s.Client(at).Cases(ctx)) {
+						require.Equal(t, c.Reference == "DSR", c.State() == "open", "%s at %s", c.Reference, at)
+						require.Equal(t, c.Reference == "DSR", c.NeedsPaths)
+					}
+					require.Equal(t, 1, s.Recorded(at, "case reopen"))
+				}
+				named, err := admin.OpenCasesIn(ctx, id)
+				require.NoError(t, err)
+				require.Equal(t, []string{"DSR"}, named)
+				open, err := admin.Case(ctx, "DSR")
+				require.NoError(t, err)
+				require.Equal(t, []client.BackupID{id}, open.Reinstated)
+				require.ErrorContains(t, admin.CloseCase(ctx, open), "needs its paths again")
+
+				require.NoError(t, admin.AddPathsToCase(ctx, client.NoneMayBeAbsent, open, []string{"notes"}))
+				require.ErrorIs(t, admin.CloseCase(ctx, open), client.Locked)
+				succeeds[*client.Listing](t)(admin.Release(ctx, id, "court", "ended"))
+				if removal == "redaction" {
+					_, _, err = admin.Redact(ctx, id, []string{"notes"})
+					require.NoError(t, err)
+				} else {
+					time.Sleep(15 * time.Minute)
+				}
+				require.NoError(t, admin.CloseCase(ctx, open))
+			})
+		})
+	}
+}
