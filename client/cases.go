@@ -153,7 +153,7 @@ func (c *Client) survey(ctx context.Context, paths, sources []string, absent Abs
 	}
 	request := &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources, Survey: true}
 	held, links, unreadable := map[string]bool{}, map[string]*api.Link{}, false
-	lookalikes := map[string]bool{}
+	lookalikes := 0
 	for found, err := range c.search(ctx, request) {
 		if err != nil {
 			return nil, err
@@ -167,13 +167,11 @@ func (c *Client) survey(ctx context.Context, paths, sources []string, absent Abs
 		for _, link := range found.Links {
 			links[link.Key()] = link
 		}
-		for _, name := range found.Lookalikes {
-			lookalikes[found.Backup.GetSource()+"\x00"+string(name)] = true
-		}
+		lookalikes += len(found.Lookalikes)
 		unreadable = unreadable || found.Unreadable != "" && len(found.Lookalikes) == 0
 	}
-	if len(lookalikes) > maxLookalikes {
-		return nil, vault.Errorf(Invalid, "backups with other roots hold %d paths that end like these, and each would need a ruling: narrow the sources", len(lookalikes))
+	if lookalikes > maxLookalikes {
+		return nil, vault.Errorf(Invalid, "backups with other roots hold %d paths that end like these, and each would need a ruling: narrow the sources", lookalikes)
 	}
 	for i, path := range paths {
 		switch {
@@ -304,18 +302,19 @@ func (c *Client) AddPathsToCase(ctx context.Context, absent Absent, open *Case, 
 	return c.changeCase(ctx, &api.CaseChange{Reference: open.Reference, Paths: cleanPaths(paths)})
 }
 
-// IncludeInCase says that a finding's lookalikes are the case's files. They then count as its paths in all of that source's backups.
+// IncludeInCase says that a finding's lookalikes are the case's files. They then count as its paths in that backup.
 func (c *Client) IncludeInCase(ctx context.Context, reference string, found *Finding) error {
 	return c.ruleOn(ctx, reference, found, &api.Ruling{Include: true})
 }
 
-// RuleOutOfCase says that they are other files, in all of that source's backups. The reason goes into the audit trail.
+// RuleOutOfCase says that they are other files. The reason goes into the audit trail.
 func (c *Client) RuleOutOfCase(ctx context.Context, reference string, found *Finding, reason string) error {
 	return c.ruleOn(ctx, reference, found, &api.Ruling{Reason: reason})
 }
 
 func (c *Client) ruleOn(ctx context.Context, reference string, found *Finding, ruling *api.Ruling) error {
 	ruling.Backup, ruling.Source, ruling.Paths = found.Backup.ID[:], found.Backup.Source, cleanPaths(found.Lookalikes)
+	ruling.Created = found.Backup.Created.UnixMilli()
 	return c.changeCase(ctx, &api.CaseChange{Reference: reference, Ruling: ruling})
 }
 

@@ -19,8 +19,8 @@ func (a *app) caseIncludeCommand() *cobra.Command {
 		Use:   "include REFERENCE (ID... | --all | --path P)",
 		Short: "Add backups' lookalikes, or more paths, to a case",
 		Long: `A backup with another root, such as a snapshot's, keeps a case open if a path in it ends like one of the case's.
-"case show" lists these lookalikes. To include a backup makes them count as the case's paths, in all backups of its source.
-"case redact" then removes them.
+"case show" lists these lookalikes. To include a backup makes them count as the case's paths in that backup,
+and "case redact" then removes them.
 
 With --path it adds paths for all of the case's sources. A case that "reinstate" has reopened needs all of its paths again.`,
 		Example: `  lockvault case include DSR-881 3f9c2a71
@@ -54,8 +54,7 @@ func (a *app) caseRuleOutCommand() *cobra.Command {
 		Use:   "rule-out REFERENCE (ID... | --all) --reason TEXT",
 		Short: "Say that backups' lookalikes are not a case's files",
 		Long: `Says that the lookalikes which "case show" lists for these backups are other files. They stay in the backups,
-and no longer keep the case open, in any backup of the same source. The reason stays in the audit trail for good,
-so it should not name the person.`,
+and no longer keep the case open. The reason stays in the audit trail for good, so it should not name the person.`,
 		Example: `  lockvault case rule-out DSR-881 3f9c2a71 --reason "An invoice with the same number"`,
 	}
 	reason := command.Flags().String("reason", "", "why, as `TEXT` for the audit trail")
@@ -88,7 +87,7 @@ func (a *app) rulingFlags(command *cobra.Command, verb string, rule ruling) case
 		if err == nil && len(chosen) > 0 && !*yes {
 			var shown strings.Builder
 			printLookalikes(&shown, chosen)
-			err = a.confirm(ctx, fmt.Sprintf("%s%s these paths, in all backups of their sources", shown.String(), verb))
+			err = a.confirm(ctx, fmt.Sprintf("%s%s these paths", shown.String(), verb))
 		}
 		if err != nil {
 			return err
@@ -110,7 +109,6 @@ func (a *app) rulingFlags(command *cobra.Command, verb string, rule ruling) case
 }
 
 // chosenLookalikes returns the findings of some backups, or with no IDs of all that have lookalikes.
-// It leaves out a backup whose source and lookalikes are those of an earlier one, since one ruling does for both.
 func (a *app) chosenLookalikes(ctx context.Context, c *client.Client, of *client.Case, ids []string) ([]*client.Finding, error) {
 	if !of.Closed.IsZero() {
 		return nil, vault.Errorf(vault.Failed, "case %q is closed", of.Reference)
@@ -119,29 +117,23 @@ func (a *app) chosenLookalikes(ctx context.Context, c *client.Client, of *client
 	if err != nil {
 		return nil, err
 	}
-	chosen := withLookalikes(found)
-	if len(ids) > 0 {
-		undecided := chosen
-		chosen = nil
-		for _, given := range ids {
-			_, id, err := a.chosenBackup(ctx, given, choice{})
-			if err != nil {
-				return nil, err
-			}
-			at := slices.IndexFunc(undecided, func(f *client.Finding) bool { return f.Backup.ID == id })
-			if at < 0 {
-				return nil, vault.Errorf(vault.Failed, `backup %s has no lookalike in case %q that awaits a ruling: see "case show"`, id, of.Reference)
-			}
-			chosen = append(chosen, undecided[at])
-		}
+	undecided := withLookalikes(found)
+	if len(ids) == 0 {
+		return undecided, nil
 	}
-	seen := map[string]bool{}
-	return slices.DeleteFunc(chosen, func(f *client.Finding) bool {
-		key := fmt.Sprintf("%q %q", f.Backup.Source, f.Lookalikes)
-		repeat := seen[key]
-		seen[key] = true
-		return repeat
-	}), nil
+	var chosen []*client.Finding
+	for _, given := range ids {
+		_, id, err := a.chosenBackup(ctx, given, choice{})
+		if err != nil {
+			return nil, err
+		}
+		at := slices.IndexFunc(undecided, func(f *client.Finding) bool { return f.Backup.ID == id })
+		if at < 0 {
+			return nil, vault.Errorf(vault.Failed, `backup %s has no lookalike in case %q that awaits a ruling: see "case show"`, id, of.Reference)
+		}
+		chosen = append(chosen, undecided[at])
+	}
+	return chosen, nil
 }
 
 func withLookalikes(found []*client.Finding) []*client.Finding {

@@ -29,7 +29,7 @@ func (in scope) doubt(b *catalog.Backup, manifest *api.Manifest, l api.Layout, h
 	if lost, err := in.cannotPlace(b, manifest, l); err != nil {
 		return nil, err
 	} else if !lost {
-		return in.underAnotherRoot(l, b.Source)
+		return in.underAnotherRoot(l, b)
 	}
 	return &api.Finding{Unreadable: "an earlier redaction dropped its record of where its files lay, so absolute paths cannot be looked for in it"}, nil
 }

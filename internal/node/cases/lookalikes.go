@@ -10,12 +10,14 @@ import (
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // A backup of a snapshot, of a bind mount or through a symlink has a case's files under another root: /snap/patients/4471
 // for /srv/patients/4471. Such a lookalike may as well be somebody else's file. So it keeps the case open, and is not
-// redacted, until an officer has included it or ruled it out.
+// redacted, until an officer has included it or ruled it out. A ruling covers one backup, since /snap may be another
+// disk on another day.
 //
 // A root is a path that the backup was given. One that the case's path neither lies in nor contains is searched for:
 //
@@ -33,14 +35,15 @@ const (
 )
 
 // underAnotherRoot returns a finding for a backup with lookalikes that are not ruled out, or nil.
-func (in scope) underAnotherRoot(l api.Layout, source string) (*api.Finding, error) {
-	search := lookalikeSearch{Layout: l, ruledOut: in.ruledOut[source], best: map[string][]string{}, budget: nearestEntries}
+func (in scope) underAnotherRoot(l api.Layout, b *catalog.Backup) (*api.Finding, error) {
+	_, ruledOut := in.ruledOn(b)
+	search := lookalikeSearch{Layout: l, ruledOut: ruledOut, best: map[string][]string{}, budget: nearestEntries}
 	roots := l.Named
 	if roots == nil {
 		roots = []string{""} // a stream, which does not say where it lay
 	}
 	for _, root := range roots {
-		wanted := slices.DeleteFunc(slices.Concat(in.paths, in.led[source]), func(name string) bool {
+		wanted := slices.DeleteFunc(slices.Concat(in.paths, in.led[b.Source]), func(name string) bool {
 			return !path.IsAbs(name) || l.Named != nil && overlaps(name[1:], []string{root})
 		})
 		if err := search.inRoot(root, wanted); err != nil {

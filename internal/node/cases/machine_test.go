@@ -55,3 +55,28 @@ func FuzzApply(f *testing.F) {
 		require.EqualValues(t, 30, c.Deadline)
 	})
 }
+
+func TestAClosingDoesNotCountForABackupThatWasReinstatedAfterItsSearch(t *testing.T) {
+	state, at := new(rsm.Mem), &rsm.Entry{Emit: func([]byte) {}}
+	apply := func(c *Command) *api.Case {
+		raw, err := c.encode()
+		require.NoError(t, err)
+		raw, err = Apply(state, at, raw)
+		require.NoError(t, err)
+		merged, err := decode(raw)
+		require.NoError(t, err)
+		return merged
+	}
+	apply(&Command{Case: &api.Case{Reference: "DSR-1", Deadline: 30, Nonce: 1, SealedPaths: []byte("sealed")}})
+	reinstated := &Command{Case: &api.Case{Reference: "DSR-1"}, Opening: &api.Opening{Nonce: 2, Reinstated: []byte("a backup")}}
+	told := apply(reinstated)
+	require.False(t, needsPaths(told))
+	require.Zero(t, apply(&Command{Case: &api.Case{Reference: "DSR-1", Nonce: 1, Closed: 20}}).Closed)
+
+	closed := apply(&Command{Case: &api.Case{Reference: "DSR-1", Nonce: 1, Rivals: told.Rivals, Closed: 21}})
+	require.NotZero(t, closed.Closed)
+	require.NotZero(t, apply(reinstated).Closed, "a repeat reopens nothing")
+	reinstated.Opening.Nonce++
+	require.True(t, needsPaths(apply(reinstated)))
+	require.True(t, needsPaths(apply(&Command{Case: closed, Copied: true})), "nor does an old copy close it again")
+}

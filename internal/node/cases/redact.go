@@ -140,7 +140,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	if err != nil {
 		return nil, err
 	}
-	held, err := in.heldIn(l, original.Source)
+	held, err := in.heldIn(l, original)
 	if err != nil {
 		return nil, err
 	}

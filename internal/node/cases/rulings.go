@@ -40,7 +40,7 @@ func (s *service) addPaths(ctx context.Context, request *requests.Request, chang
 	return s.logAtBoth(ctx, &Command{Case: &api.Case{Reference: c.Reference}, Opening: opening, Request: request})
 }
 
-// rule adds lookalikes to the names that the case has for their source, as its own or as ruled out.
+// rule adds a backup's lookalikes to the case's names, as its own or as ruled out.
 func (s *service) rule(ctx context.Context, request *requests.Request, change *api.CaseChange, by string) (*api.Case, error) {
 	ruling := change.Ruling
 	c, err := s.stillOpenWithPaths(ctx, change.Reference)
@@ -52,7 +52,7 @@ func (s *service) rule(ctx context.Context, request *requests.Request, change *a
 	}
 	var links []*api.Link
 	for _, path := range ruling.Paths {
-		links = append(links, &api.Link{Path: path, Source: ruling.Source, RuledOut: !ruling.Include})
+		links = append(links, &api.Link{Path: path, Source: ruling.Source, BackupCreated: ruling.Created, RuledOut: !ruling.Include})
 	}
 	if err := checkLinks(slices.Concat(c.Links, without(links, c.Links))); err != nil {
 		return nil, err
@@ -84,8 +84,10 @@ func checkRuling(c *api.Case, ruling *api.Ruling) error {
 	switch {
 	case ruling.Source == "" || !policy.Matches(c.Sources, ruling.Source):
 		return vault.Errorf(vault.Invalid, "case %q does not cover the source %q", c.Reference, ruling.Source)
-	case !ruling.Include && ruling.Reason == "":
-		return vault.Errorf(vault.Invalid, "give a reason")
+	case ruling.Created == 0:
+		return vault.Errorf(vault.Invalid, "the ruling lacks its backup's date")
+	case ruling.Include:
+		return nil
 	}
 	return catalog.CheckReason(ruling.Reason)
 }

@@ -39,5 +39,6 @@ var (
 
 // Key is the same for equal links, and is no path.
 func (l *Link) Key() string {
-	return fmt.Sprintf("%s\x00%d %d %d %x %t %s", l.Path, l.Size, l.Modified, l.Inode, l.Origin[:len(l.Origin)/2], l.RuledOut, l.Source)
+	return fmt.Sprintf("%s\x00%d %d %d %x %d %t %s",
+		l.Path, l.Size, l.Modified, l.Inode, l.Origin[:len(l.Origin)/2], l.BackupCreated, l.RuledOut, l.Source)
 }

@@ -345,7 +345,9 @@ type Link struct {
 	// If set with source, a backup was named through a symlink and saved the files under this path, in a folder with this inode.
 	// It only casts doubt, on that source's backups that have the same folder there and no record of their symlinks.
 	Inode uint64 `protobuf:"varint,172,opt,name=inode,proto3" json:"inode,omitempty"`
-	// If set with source, the path only ends like one of the case's, and an officer has said that it is not the same file.
+	// If set, the path is a lookalike in the source's backup of this date, or in a redacted copy of that, and counts in no other.
+	BackupCreated int64 `protobuf:"varint,231,opt,name=backup_created,json=backupCreated,proto3" json:"backup_created,omitempty"`
+	// With that: an officer has said that it is not one of the case's files.
 	RuledOut      bool `protobuf:"varint,230,opt,name=ruled_out,json=ruledOut,proto3" json:"ruled_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -419,6 +421,13 @@ func (x *Link) GetOrigin() []byte {
 func (x *Link) GetInode() uint64 {
 	if x != nil {
 		return x.Inode
+	}
+	return 0
+}
+
+func (x *Link) GetBackupCreated() int64 {
+	if x != nil {
+		return x.BackupCreated
 	}
 	return 0
 }
@@ -653,14 +662,16 @@ func (x *CaseChange) GetTicket() *Ticket {
 	return nil
 }
 
-// Ruling is an officer's word on whether a Finding's lookalikes are the case's files. It holds for all of the source's backups.
+// Ruling is an officer's word on whether a Finding's lookalikes are the case's files.
 type Ruling struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	Source        string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	Paths         [][]byte               `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
-	Include       bool                   `protobuf:"varint,4,opt,name=include,proto3" json:"include,omitempty"`
-	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Backup  []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Source  string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Paths   [][]byte               `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	Include bool                   `protobuf:"varint,4,opt,name=include,proto3" json:"include,omitempty"`
+	Reason  string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The backup's date.
+	Created       int64 `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +739,13 @@ func (x *Ruling) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Ruling) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
 }
 
 type CasesRequest struct {
@@ -1938,14 +1956,15 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\fsealed_paths\x18\x02 \x01(\fR\vsealedPaths\x12\x1f\n" +
 	"\n" +
 	"reinstated\x18\xe6\x01 \x01(\fR\n" +
-	"reinstated\"\xb1\x01\n" +
+	"reinstated\"\xd9\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bmodified\x18\x03 \x01(\x03R\bmodified\x12\x17\n" +
 	"\x06source\x18\x82\x01 \x01(\tR\x06source\x12\x17\n" +
 	"\x06origin\x18\xab\x01 \x01(\fR\x06origin\x12\x15\n" +
-	"\x05inode\x18\xac\x01 \x01(\x04R\x05inode\x12\x1c\n" +
+	"\x05inode\x18\xac\x01 \x01(\x04R\x05inode\x12&\n" +
+	"\x0ebackup_created\x18\xe7\x01 \x01(\x03R\rbackupCreated\x12\x1c\n" +
 	"\truled_out\x18\xe6\x01 \x01(\bR\bruledOut\"5\n" +
 	"\vSealedNames\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -1963,13 +1982,14 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\bprogress\x18\x06 \x01(\fR\bprogress\x12\x15\n" +
 	"\x05paths\x18\xe6\x01 \x03(\fR\x05paths\x12.\n" +
 	"\x06ruling\x18\xe7\x01 \x01(\v2\x15.lockvault.api.RulingR\x06ruling\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"\x80\x01\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"\x9a\x01\n" +
 	"\x06Ruling\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x18\n" +
 	"\ainclude\x18\x04 \x01(\bR\ainclude\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"}\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x18\n" +
+	"\acreated\x18\x06 \x01(\x03R\acreated\"}\n" +
 	"\fCasesRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x15\n" +

@@ -143,6 +143,7 @@ func (m *Link) CloneVT() *Link {
 	r.Modified = m.Modified
 	r.Source = m.Source
 	r.Inode = m.Inode
+	r.BackupCreated = m.BackupCreated
 	r.RuledOut = m.RuledOut
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -262,6 +263,7 @@ func (m *Ruling) CloneVT() *Ruling {
 	r.Source = m.Source
 	r.Include = m.Include
 	r.Reason = m.Reason
+	r.Created = m.Created
 	if rhs := m.Backup; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1097,6 +1099,13 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupCreated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupCreated))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.RuledOut {
 		i--
 		if m.RuledOut {
@@ -1396,6 +1405,11 @@ func (m *Ruling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Created != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Created))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Reason) > 0 {
 		i -= len(m.Reason)
@@ -2723,6 +2737,9 @@ func (m *Link) SizeVT() (n int) {
 	if m.RuledOut {
 		n += 3
 	}
+	if m.BackupCreated != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupCreated))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2835,6 +2852,9 @@ func (m *Ruling) SizeVT() (n int) {
 	l = len(m.Reason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Created != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Created))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4290,6 +4310,25 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RuledOut = bool(v != 0)
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupCreated", wireType)
+			}
+			m.BackupCreated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupCreated |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5025,6 +5064,25 @@ func (m *Ruling) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Created", wireType)
+			}
+			m.Created = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Created |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8912,6 +8970,25 @@ func (m *Link) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RuledOut = bool(v != 0)
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupCreated", wireType)
+			}
+			m.BackupCreated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupCreated |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9648,6 +9725,25 @@ func (m *Ruling) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reason = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Created", wireType)
+			}
+			m.Created = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Created |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

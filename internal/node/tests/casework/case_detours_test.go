@@ -83,7 +83,7 @@ func TestACaseTakesNothingOfWhereASymlinkLedOnAnotherDay(t *testing.T) {
 			c.backUp("s", "latest")
 		}
 		require.Empty(o, o.Opened("DSR", c.at("patients/9/chart")).OtherNames, "they are to be removed at the source")
-		require.NoError(o, answer(o, "DSR"))
+		require.NoError(o, answerRulingOut(o, "DSR"))
 		require.Equal(o, []string{"patients/10/chart"}, c.kept("s"))
 	})
 }
@@ -142,10 +142,10 @@ func TestAnEarlierBackupThroughTheSameSymlinkKeepsACaseOpen(t *testing.T) {
 		earlier := c.backUpAsBefore("current")
 		c.backUp("s", "current")
 		o.Opened("DSR", c.at("records/9"))
-		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		require.ErrorIs(o, answerRulingOut(o, "DSR"), client.Failed)
 		_, _, err := o.Redact(o.Ctx, earlier, []string{c.at("current/9")})
 		require.NoError(o, err)
-		require.NoError(o, answer(o, "DSR"))
+		require.NoError(o, answerRulingOut(o, "DSR"))
 		require.Len(o, found(o, "chart", "s"), 1)
 	})
 }

@@ -37,7 +37,7 @@ func TestACaseTakesWhatTheKernelFindsThroughSymlinks(t *testing.T) {
 			}
 			_, err := o.OpenCaseAllowing(o.Ctx, client.AnyMayBeAbsent, source, []string{path}, []string{source}, time.Time{})
 			require.NoError(o, err)
-			require.NoError(o, answer(o, source))
+			require.NoError(o, answerRulingOut(o, source))
 			var left []string
 			for l, err := range o.List(o.Ctx, source) {
 				require.NoError(o, err)

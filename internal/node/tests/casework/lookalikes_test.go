@@ -4,7 +4,9 @@ package casework_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +25,27 @@ func undecided(o nodetest.Office, reference string) *client.Finding {
 	require.Len(o, all, 1)
 	require.NotEmpty(o, all[0].Lookalikes)
 	return all[0]
+}
+
+// answerRulingOut is answer for an officer who rules out every lookalike. So the case must find its files without them.
+func answerRulingOut(o nodetest.Office, reference string) error {
+	for {
+		err, ruled := answer(o, reference), false
+		if err == nil {
+			return nil
+		}
+		open, failure := o.Case(o.Ctx, reference)
+		require.NoError(o, failure)
+		for _, finding := range nodetest.Collect(o.T, o.SearchCase(o.Ctx, open)) {
+			if len(finding.Lookalikes) > 0 {
+				require.NoError(o, o.RuleOutOfCase(o.Ctx, reference, finding, "another file"))
+				ruled = true
+			}
+		}
+		if !ruled {
+			return err
+		}
+	}
 }
 
 func TestASnapshotKeepsACaseOpenUntilItIsIncluded(t *testing.T) {
@@ -62,7 +85,7 @@ func TestASnapshotKeepsACaseOpenUntilItIsIncluded(t *testing.T) {
 	}
 }
 
-func TestARulingCoversOnePathInOneSourcesBackups(t *testing.T) {
+func TestARulingCoversOnePathInOneBackup(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		c := newClinic(o, liveScan, "snap/patients/4471/scan", "snap/4471/invoice", "snap/patients/4472/scan")
 		c.backUp("s", "srv")
@@ -77,18 +100,23 @@ func TestARulingCoversOnePathInOneSourcesBackups(t *testing.T) {
 		require.Equal(o, []string{c.at("snap/4471")}, invoice.Lookalikes)
 		require.ErrorIs(o, o.RuleOutOfCase(o.Ctx, "DSR", invoice, ""), client.Invalid)
 		require.NoError(o, o.RuleOutOfCase(o.Ctx, "DSR", invoice, "an invoice"))
-		c.backUp("s", "snap")
-		c.backUp("other", "snap/4471")
-		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
-		other := undecided(o, "DSR")
-		require.Equal(o, "other", other.Backup.Source)
-		require.NoError(o, o.RuleOutOfCase(o.Ctx, "DSR", other, "the same invoice"))
+
+		// On another day the same paths may be another disk's.
+		time.Sleep(time.Second)
+		later := c.backUp("s", "snap")
+		for _, lookalike := range []string{"snap/patients/4471", "snap/4471"} {
+			require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+			finding := undecided(o, "DSR")
+			require.Equal(o, later, finding.Backup.ID)
+			require.Equal(o, []string{c.at(lookalike)}, finding.Lookalikes)
+			require.NoError(o, o.RuleOutOfCase(o.Ctx, "DSR", finding, "another clinic's disk"))
+		}
 
 		require.NoError(o, answer(o, "DSR"))
-		require.Len(o, found(o, "invoice", "s"), 2)
-		require.ElementsMatch(o, []string{"snap/4471/invoice", "snap/patients/4472/scan", "snap/4471/invoice", "snap/patients/4472/scan"}, c.kept("s"))
-		require.Equal(o, 2, o.Actions()["case rule-out"])
-		require.ErrorIs(o, o.IncludeInCase(o.Ctx, "DSR", other), client.Failed, "the case is closed")
+		others := []string{"snap/4471/invoice", "snap/patients/4472/scan"}
+		require.ElementsMatch(o, slices.Concat(others, others, []string{"snap/patients/4471/scan"}), c.kept("s"))
+		require.Equal(o, 3, o.Actions()["case rule-out"])
+		require.ErrorIs(o, o.IncludeInCase(o.Ctx, "DSR", invoice), client.Failed, "the case is closed")
 	})
 }
 
