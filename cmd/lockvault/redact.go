@@ -120,7 +120,7 @@ func (a *app) caseRedactCommand() *cobra.Command {
 
 // redactable includes the locked and held ones, so that each refusal is in the audit trail.
 func redactable(found []*client.Finding) []*client.Finding {
-	return slices.DeleteFunc(slices.Clone(found), func(f *client.Finding) bool { return cannotRedact(f) })
+	return slices.DeleteFunc(slices.Clone(found), cannotRedact)
 }
 
 func cannotRedact(f *client.Finding) bool {

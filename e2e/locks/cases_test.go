@@ -64,6 +64,7 @@ func TestErasureRequests(t *testing.T) {
 	t.Run("a case from request to export", func(t *testing.T) { answerACase(c.In(t), folder) })
 	t.Run("an absolute path is found under any top", func(t *testing.T) { findUnderAnyTop(c.In(t)) })
 	t.Run("a later symlink is followed before no backup is said to hold the paths", func(t *testing.T) { showThroughALaterLink(c.In(t)) })
+	t.Run("a snapshot keeps a case open until it is ruled on", func(t *testing.T) { ruleOnSnapshots(c.In(t)) })
 	t.Run("a redaction that cannot be printed is done all the same", func(t *testing.T) { redactWithoutOutput(c.In(t)) })
 	t.Run("cases that share a backup are all done", func(t *testing.T) { redactForManyCases(c.In(t)) })
 	t.Run("a redaction outlives a leader and a rival", func(t *testing.T) { redactUnderFaults(c.In(t), folder) })
@@ -82,6 +83,37 @@ func redactWithoutOutput(c *e2e.Cluster) {
 	command.Stdout = unwritable
 	require.NoError(c.T, command.Run())
 	c.OK("case", "close", "MUTE")
+}
+
+func ruleOnSnapshots(c *e2e.Cluster) {
+	disk, err := filepath.EvalSymlinks(c.T.TempDir())
+	require.NoError(c.T, err)
+	ids := map[string]string{}
+	for _, root := range []string{"srv", "snap", "invoices"} {
+		e2e.WriteFile(c.T, filepath.Join(disk, root, "4471", "scan"), []byte(root))
+		e2e.WriteFile(c.T, filepath.Join(disk, root, "4472", "scan"), []byte(root))
+		ids[root] = c.Backup(filepath.Join(disk, root), "snapped").ID
+	}
+	c.OK("case", "open", "SNAP", "--path", disk+"/srv/4471", "--sources", "snapped")
+	c.Fails(7, "case", "redact", "SNAP", "--yes")
+	c.Fails(1, "case", "close", "SNAP")
+	require.Equal(c.T, map[string]string{ids["snap"]: "lookalike", ids["invoices"]: "lookalike"}, caseStatus(c.User, "SNAP"))
+	require.Contains(c.T, c.OK("case", "show", "SNAP"), disk+"/snap/4471")
+
+	c.Fails(2, "case", "include", "SNAP")
+	require.Contains(c.T, c.Fails(1, "case", "include", "SNAP", "--all"), disk+"/invoices/4471", "it asks first")
+	c.OK("case", "rule-out", "SNAP", ids["invoices"][:12], "--reason", "an invoice", "--yes")
+	c.Fails(1, "case", "include", "SNAP", ids["invoices"], "--yes")
+	c.OK("case", "include", "SNAP", "--all", "--yes")
+	c.Fails(2, "case", "include", "SNAP", "--path", disk+"/srv/mistyped")
+	c.OK("case", "include", "SNAP", "--path", disk+"/srv/empty", "--allow-absent")
+	require.Equal(c.T, map[string]string{ids["snap"]: "due"}, caseStatus(c.User, "SNAP"))
+	c.OK("case", "redact", "SNAP", "--yes")
+	c.OK("case", "close", "SNAP")
+	for _, b := range c.List("--source", "snapped") {
+		require.Equal(c.T, b.ID == ids["invoices"], c.Run("cat", b.ID, "4471/scan").Code == 0)
+		c.OK("cat", b.ID, "4472/scan")
+	}
 }
 
 func showThroughALaterLink(c *e2e.Cluster) {

@@ -19,6 +19,6 @@ and keeps the record inside it. Only `SecretOpen` and the roots know the differe
 **Tests.** `catalog/guard_test.go`, and `TestR13_ALockedBackupSurvivesAnErasureInAnotherHistory` in `node`.
 
 **Cost.** A locked backup's tombstone grows by 8 bytes, and the limit in `TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` with it, from 25 to 33.
-A key that is held back is not repaired. Holds have no such guard: an old disk cannot tell one that was released from one that was lost.
+At first a key that was held back was not repaired ([N9](N9-held-back-called-safe.md)), and holds had no such guard ([N8](N8-hold-lost-when-histories-meet.md)).
 
 **Attacked.** A reinstated backup lacked what cleanup had taken ([D31](D31-returned-backup-lacks-chunks.md)). If the site with the lock kept running while the other returned with the tombstone, no alarm was raised until its restart ([D30](D30-twin-ahead-of-running-cell.md)).

@@ -1,6 +1,6 @@
 # L5: A case closed while its file could still be restored
 
-Partly fixed. A case follows symlinks and keeps learning its files' other names, and backups record the symlinks that they were named through; one that a client up to 0.4.0 named so can still be missed.
+Partly fixed. A case follows symlinks and keeps learning its files' other names, and backups record the symlinks that they were named through; one that a client up to 0.4.0 named through a link to the case's very folder can still be missed.
 
 **Who found it.** The review of 0.4.0.
 
@@ -51,6 +51,8 @@ It is not redacted on that evidence, since inode numbers repeat between volumes.
 
 **Cost.** A field in the manifest and one in a case's names; a `readlink` for each folder on the way to a named path. A case on a link's name learns one name for each place that the link has led to, as with a new snapshot each night.
 
-**What is left.** An earlier backup is missed if no later one was named through its link. It is just what a backup of a real folder of that name would be, so nothing in it can tell.
-To match inodes across all of a source's backups would add a name for each version of each path, and cases would outgrow their limit. Give the case both paths.
-Test: `TestKnownBug_L5_ACaseMissesAnEarlierBackupWhoseSymlinkNoLaterOneWasNamedThrough`.
+**An earlier backup that no later one explains** is just what a backup of a real folder of that name would be. To match inodes across all of a source's backups would add a name for each version of each path,
+and cases would outgrow their limit. [N6](N6-case-closes-over-snapshots.md)'s rule finds it by the end of its path instead, and leaves the decision to an officer.
+
+**What is left.** If the link led to the case's very folder under another name, no path ends as the case's does. Nothing stored can tell, so give the case both paths.
+Test: `TestKnownBug_L5_ACaseMissesAnEarlierBackupThroughASymlinkToItsVeryFolder`.

@@ -30,9 +30,9 @@ func (m *machine) tickPause(t *Tick, elapsed time.Duration) {
 	before := ExpiryPause(m)
 	pause := NextPause(before, time.Duration(t.Apart), min(time.Duration(t.Together), elapsed))
 	pause = max(pause, time.Duration(t.LeastPause))
-	switch {
-	case pause == before:
-	case pause == 0:
+	switch pause {
+	case before:
+	case 0:
 		m.Delete(pauseTable.key())
 	default:
 		m.Set(pauseTable.key(), number(uint64(pause)))

@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -163,4 +164,20 @@ func TestAnEarlierBackupWhoseSymlinkNoLaterOneWasNamedThroughKeepsACaseOpen(t *t
 		require.NoError(o, answer(o, "DSR"))
 		require.Empty(o, found(o, "chart", "s"))
 	})
+}
+
+// The link has another name than the folder that it leads to, so no path in the backup ends as the case's does.
+func TestKnownBug_L5_ACaseMissesAnEarlierBackupThroughASymlinkToItsVeryFolder(t *testing.T) {
+	var left []string
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "ana/9/chart")
+		c.link("current", "ana")
+		c.backUpAsBefore("current")
+		c.backUp("s", "ana")
+		o.Opened("DSR", c.at("ana"))
+		if answer(o, "DSR") == nil {
+			left = found(o, "chart", "s")
+		}
+	})
+	knowntest.Expect(t, len(left) == 0, "a case closes only once its file is gone")
 }

@@ -1,0 +1,27 @@
+# N6: A case closed while backups of a snapshot held its file
+
+Fixed. A backup with another root, in which a path ends as the case's does, keeps the case open until an officer includes it or rules it out.
+
+**How it showed.** One source had a backup of `/m/srv` and one of its btrfs snapshot `/m/snap`. A case on `/m/srv/patients/4471` redacted the first and closed. The scan still restored from the second. The README advises snapshots, so this was the normal setup.
+
+**Cause.** A case compared absolute paths, and a snapshot has the same files under another. Nothing in the backup says that it is a snapshot.
+
+**Fix.** `cases/lookalikes.go` looks for the ends of the case's paths under each root that does not overlap them. A hit is never redacted on a guess. A ruling is one more sealed name of the case, so it needed no new protocol, and it is dropped at the closing.
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| Read each such backup's whole tree | Not built. A case covers every source by default. At 49,000 machines, 35 backups each and 500,000 files, that is about 10^12 entries for each of the several passes that a case makes. One page of 1,024 large backups would outlast a call, and the case could never close. |
+| Look the ends up directly below each root | A few lookups, but it misses a folder of snapshots such as `.snapshots/12/snapshot`. |
+| That, and the 256 entries nearest to the roots | Chosen. Its cost is bounded, and was not measured at scale. |
+| One ruling for a path in all of a source's backups | Built first, in FIRSTRULING. It needs one command for a nightly snapshot at a fixed mount point. But a test in which `latest` led to another patient on another day showed the flaw: to include one backup would redact somebody else's file from the other, and to rule one out would close over the patient's. |
+| One ruling for each backup, with `--all` | Chosen. It names the backup by its source and date, which a redacted copy keeps. |
+
+Only the matches with the longest common end are shown at a time. Otherwise to include `/snap/patients/4471` would take an unrelated `/snap/4471` with it.
+
+**Tests.** `casework/lookalikes_test.go`, and a step of `TestErasureRequests` in `e2e`. Three older tests have sibling folders with the same file names under other roots. Their officer now rules those out, and they still demand that exactly the right files go.
+
+**Cost.** An officer has to rule on chance matches. A source that saves each home folder as a root has one for each `notes.txt`.
+
+**What is left.** A snapshot inside a root that also contains the case's path, and a snapshot of the case's very folder under another name, are still copies under another path. So is the rest of [L5](L5-case-closes-over-a-file.md).
