@@ -179,10 +179,10 @@ func findings(ctx context.Context, c *client.Client, of *client.Case) (all []*cl
 	return all, nil
 }
 
-// surelyFound is findings, but finds none only after a review, from which the case may have learnt other names.
+// surelyFound is findings, but finds none, or only lookalikes, only after a review, from which the case may have learnt other names.
 func surelyFound(ctx context.Context, c *client.Client, of *client.Case) (*client.Case, []*client.Finding, error) {
 	found, err := findings(ctx, c, of)
-	if err != nil || len(found) > 0 || !of.Closed.IsZero() || c.ReviewCase(ctx, of.Reference) != nil { // that needs both sites
+	if err != nil || len(found) > len(withLookalikes(found)) || !of.Closed.IsZero() || c.ReviewCase(ctx, of.Reference) != nil { // that needs both sites
 		return of, found, err
 	}
 	now, err := c.Case(ctx, of.Reference)

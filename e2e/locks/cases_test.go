@@ -101,7 +101,9 @@ func ruleOnSnapshots(c *e2e.Cluster) {
 	require.Contains(c.T, c.OK("case", "show", "SNAP"), disk+"/snap/4471")
 
 	c.Fails(2, "case", "include", "SNAP")
-	require.Contains(c.T, c.Fails(1, "case", "include", "SNAP", "--all"), disk+"/invoices/4471", "it asks first")
+	unanswered := c.Run("case", "include", "SNAP", "--all")
+	require.Equal(c.T, 1, unanswered.Code)
+	require.Contains(c.T, unanswered.Stderr, disk+"/invoices/4471")
 	c.OK("case", "rule-out", "SNAP", ids["invoices"][:12], "--reason", "an invoice", "--yes")
 	c.Fails(1, "case", "include", "SNAP", ids["invoices"], "--yes")
 	c.OK("case", "include", "SNAP", "--all", "--yes")
