@@ -89,6 +89,9 @@ type BackupOptions struct {
 	// AllowEmpty commits even if the input is empty and the last backup's was not,
 	// and accepts for good that mounts which earlier backups had files from are gone.
 	AllowEmpty bool
+	// Once saves a stream's name once in its source. If a backup has that name and the same bytes, none is added:
+	// that one gets the Keep and Lock, where it has less, and is the result. Other bytes fail as Locked.
+	Once bool
 	// Reread reads even the files whose size, times and inode have not changed.
 	Reread bool
 	// IgnoreInode is for file systems whose inode numbers change with each mount.
@@ -108,6 +111,8 @@ type BackupOptions struct {
 // BackupResult describes a committed backup.
 type BackupResult struct {
 	ID BackupID
+	// AlreadySaved says that Once has found the same bytes under that name, in the backup with this ID.
+	AlreadySaved bool
 	Counts
 	// NewBytes is the plain size of the chunks that had to be sent, and SentBytes
 	// their size once compressed and encrypted.
@@ -135,7 +140,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache,
 		Source: options.Source, Keep: options.Keep.API(), Lock: options.Lock.API(), Labels: options.Labels,
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
-		Progress: options.Progress, Note: options.Note,
+		Once: options.Once, Progress: options.Progress, Note: options.Note,
 	}
 	done, err := input.open(job, &options, config.SecretFiles{Of: c.config})
 	if err != nil {
@@ -154,6 +159,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
 	result.KeepUntil, result.LockedUntil = dateOf(made.Listing.GetKeepUntil()), dateOf(made.Listing.GetLockedUntil())
 	result.ShrunkFrom, result.ReadBytes = made.Listing.GetShrunkFrom(), made.ReadBytes
+	result.AlreadySaved = made.AlreadySaved
 	if missed := made.Unreadable + made.Torn; missed > 0 {
 		return result, vault.Errorf(vault.Incomplete, "backup %s is committed but incomplete: %d of its paths could not be read whole", result.ID, missed)
 	}
@@ -171,6 +177,8 @@ func (o *BackupOptions) check(input Input) error {
 		return vault.Errorf(vault.Invalid, "a backup needs the name of its source")
 	case o.BytesPerSecond < 0:
 		return vault.Errorf(vault.Invalid, "the rate limit is negative")
+	case o.Once && !streamed:
+		return vault.Errorf(vault.Invalid, "only a stream can be saved once")
 	case streamed && !tree.ValidName(input.name):
 		return vault.Errorf(vault.Invalid, "%q is not a file's name: give one without a folder", input.name)
 	case (streamed || input.files != nil) && (len(o.Exclude) > 0 || o.OneFileSystem || o.ExcludeCaches):

@@ -61,6 +61,9 @@ ended, so one on standard input is refused without --trust-pipe.`,
 	flags.Var(&f.Keep, "keep", "let the backup expire after this long (default: as the source's policy says, or never)")
 	flags.Var(&f.Lock, "lock", "let nobody erase the backup for this long")
 	flags.StringVar(&f.stdinName, "stdin-name", "", "back up standard input, or the command's output, as this `FILE`")
+	// Gains a name that no other bytes can take. Off, since a nightly dump uses its name again. Turn it on when each name
+	// is written once, as in a database's archived log. See journal/saving-a-name-once.md.
+	flags.BoolVar(&f.Once, "once", false, "save the --stdin-name once: the same bytes again add no backup, and others exit 3")
 	// Gains a backup of a writer that cannot be run after "--". Off, since a writer that dies leaves a cut-off backup and
 	// exit 0. Turn it on when the caller checks the writer itself. See journal/bugs/N2-failed-pipe-is-committed.md.
 	flags.BoolVar(&f.trustPipe, "trust-pipe", trustsPipes(),
@@ -112,6 +115,8 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 		return errors.New("--source is empty: name this machine or data set")
 	case !streamed && len(args) == 0:
 		return errors.New("give a PATH to back up, or --stdin-name FILE")
+	case !streamed && f.Once:
+		return errors.New("--once needs --stdin-name FILE")
 	case streamed && f.stdinName == "":
 		return errors.New("--stdin-name is empty: name the file")
 	case streamed && len(args) > 0 && dash != 0:
@@ -142,6 +147,7 @@ type noteJSON struct {
 // backupJSON is the result of a backup. That of a dry run has no ID.
 type backupJSON struct {
 	ID           *client.BackupID `json:"id"`
+	AlreadySaved bool             `json:"already_saved"`
 	LogicalBytes uint64           `json:"logical_bytes"`
 	NewBytes     uint64           `json:"new_bytes"`
 	ReadBytes    uint64           `json:"read_bytes"`
@@ -213,6 +219,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		return err
 	}
 	summary.setCounts(result.Counts)
+	summary.AlreadySaved = result.AlreadySaved
 	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
 	summary.ReadBytes = result.ReadBytes
 	summary.KeepUntil, summary.LockedUntil = dateOrNull(result.KeepUntil), dateOrNull(result.LockedUntil)
@@ -220,8 +227,12 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		a.note("this backup has shrunk to %s, from %s: check that its source is whole", human.Bytes(result.LogicalBytes), human.Bytes(result.ShrunkFrom))
 	}
 	a.printDone(summary, func(w io.Writer) {
-		human.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",
-			result.ID, human.Count(result.Files, "file"), human.Bytes(result.LogicalBytes), human.Bytes(result.NewBytes))
+		if result.AlreadySaved {
+			human.Printf(w, "Backup %s already has these bytes under that name, at both sites\n", result.ID)
+		} else {
+			human.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",
+				result.ID, human.Count(result.Files, "file"), human.Bytes(result.LogicalBytes), human.Bytes(result.NewBytes))
+		}
 		if !result.KeepUntil.IsZero() {
 			human.Printf(w, "It is kept until %s\n", human.Time(result.KeepUntil))
 		}

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -15,21 +15,19 @@ func (a *app) catCommand() *cobra.Command {
 		Short: "Write one file of a backup to standard output",
 		Example: `  lockvault cat 3fa9 etc/fstab
   lockvault cat latest records.dump --source records-db | pg_restore --dbname records
-  lockvault cat latest 000000010000000A000000F3 --by-name --source records-wal`,
-		Args: cobra.MatchAll(cobra.ExactArgs(2), func(*cobra.Command, []string) error {
-			if a.json {
-				return errors.New("cat writes the file's own bytes, and takes no --json")
-			}
-			return nil
-		}),
+  lockvault cat latest billing.dump --by-name --source dumps`,
+		Args: cobra.MatchAll(cobra.ExactArgs(2), a.refuseJSON),
 	}
 	source := sourceFlag(command)
 	a.readFlags(command, &options)
-	// Gains one stream among a source's many (0.15 s among 10,000 on a cold node: docs/figures.md). Off, since "latest" otherwise means the
-	// source's newest backup. Turn it on when fetching a database's archived log. It has no journal entry.
+	// Gains one stream among a source's many. Off, since "latest" otherwise means the source's newest backup. Turn it on
+	// when a source holds streams of several names. See journal/saving-a-name-once.md.
 	byName := command.Flags().Bool("by-name", false, `"latest" is the newest backup that was made with --stdin-name PATH`)
+	// Gains exit 3 for a name with two contents. Off, since a nightly dump has many. Turn it on when the name was to be
+	// saved once. See journal/saving-a-name-once.md.
+	command.Flags().BoolVar(&source.Once, "once", false, "as --by-name, but exit 3 if that name is stored with two contents")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		if *byName {
+		if *byName || source.Once {
 			source.Stream = args[1]
 		}
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
@@ -40,4 +38,12 @@ func (a *app) catCommand() *cobra.Command {
 		return c.WriteFile(command.Context(), a.stdout, id, args[1], options)
 	}
 	return command
+}
+
+// refuseJSON checks the arguments of a command that prints a file.
+func (a *app) refuseJSON(command *cobra.Command, _ []string) error {
+	if a.json {
+		return fmt.Errorf("%s writes the file's own bytes, and takes no --json", command.Name())
+	}
+	return nil
 }

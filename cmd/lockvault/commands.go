@@ -16,6 +16,7 @@ func (a *app) commands() []commandGroup {
 			a.diffCommand(),
 			a.findCommand(),
 			a.lsCommand(),
+			a.walFetchCommand(),
 		}},
 		{"Keeping and erasing:", []*cobra.Command{
 			a.lockCommand(),

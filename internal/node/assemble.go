@@ -294,7 +294,7 @@ func (n *node) openGateway() error {
 	})
 	n.rebuild.UseHolds(logHolds)
 	details.Register(details.Config{
-		Server: twinChecked{n}, Log: n.cell, Keys: n.keys, Lister: n.twin.Lister, MapVersion: func() uint64 { return n.peers.Map().Version },
+		Server: twinChecked{n}, Log: n.cell, Keys: n.keys, Names: door.Names, Lister: n.twin.Lister, MapVersion: func() uint64 { return n.peers.Map().Version },
 	})
 	check.Register(check.Config{
 		Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,

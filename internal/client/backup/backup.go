@@ -47,6 +47,8 @@ type Job struct {
 	StreamName string
 	// CheckStream, if set, is called at the end of the stream, and can still fail it.
 	CheckStream func() error
+	// Once commits the stream only if the source has no backup of its name.
+	Once bool
 
 	Source     string
 	Keep, Lock *api.Span
@@ -67,6 +69,8 @@ type Job struct {
 type Result struct {
 	Counts
 	ID vault.BackupID
+	// AlreadySaved says that no backup was added: ID is an earlier one with the same name and bytes.
+	AlreadySaved bool
 	// Listing is the cluster's answer to the commit.
 	Listing *api.Backup
 	// NewBytes is the plain size of the chunks that the cluster lacked, the tree's
@@ -100,7 +104,9 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	job.Cluster.NoteSaved(job.Source, result.Listing)
+	if !result.AlreadySaved || !job.Cluster.SavedSince(job.Source, result.ID.Cell(), result.Listing.GetCreated()) {
+		job.Cluster.NoteSaved(job.Source, result.Listing)
+	}
 	return result, nil
 }
 
@@ -207,6 +213,10 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 		reply, err = r.commit(ctx, manifest, root, rootRef)
 	}
 	r.check(err) // a call that was given up may still read its buffer
+	if saved, none := vault.ID16[vault.BackupID](reply.GetBackup().GetId()); none == nil && r.Once && saved != r.upload.id {
+		result.ID, result.AlreadySaved = saved, true
+		r.upload.abort(ctx)
+	}
 	result.Counts, result.Retries, result.Listing = r.counts, r.upload.retries.Load(), reply.GetBackup()
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
 	result.ReadBytes = r.readBytes.Load()
@@ -241,7 +251,7 @@ func (r *run) incomplete() bool { return r.counts.Unreadable+r.counts.Torn > 0 }
 
 // commit sends the root too, unless it has a ref or is the parent's.
 func (r *run) commit(interrupt context.Context, manifest *api.Manifest, plain []byte, ref vault.Ref) (*api.CommitReply, error) {
-	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.incomplete(), AllowEmpty: r.AllowEmpty}
+	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.incomplete(), AllowEmpty: r.AllowEmpty, Once: r.Once}
 	root := vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}
 	if root.Ref = cmp.Or(ref, r.parent.treeRef(&root.Key)); root.Ref.IsZero() {
 		request.SealedRoot = r.Codec.SealRoot(&root.Key, plain)

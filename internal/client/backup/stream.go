@@ -35,7 +35,7 @@ func (p *pipeline) stream() error {
 				return vault.Errorf(vault.Failed, "no backup was made: %v", err)
 			}
 		}
-		if last && offset == 0 && length == 0 && old != nil && old.Size > 0 && !p.AllowEmpty {
+		if last && offset == 0 && length == 0 && old != nil && old.Size > 0 && !p.AllowEmpty && !p.Once {
 			return turnedEmpty(n.Path, "did its producer fail?")
 		}
 		p.add(step{node: n, file: f, offset: offset, length: length, unfinished: !last, last: last, before: before.at(offset)})

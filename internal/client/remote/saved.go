@@ -44,6 +44,11 @@ func (c *Cluster) NoteSaved(source string, b *api.Backup) {
 	}
 }
 
+// SavedSince reports whether the cache knows of a backup after a date, whose note an older backup's must not replace.
+func (c *Cluster) SavedSince(source string, cell vault.CellID, date int64) bool {
+	return slices.ContainsFunc(c.lastSaved(cell, source), func(note *api.Saved) bool { return note.Created > date })
+}
+
 // lastSaved returns the notes that bear on a cell's answer about a source, or about any if that is "".
 func (c *Cluster) lastSaved(cell vault.CellID, source string) (notes []*api.Saved) {
 	for _, key := range c.savedKeys(cell, source) {

@@ -223,6 +223,8 @@ func (m *machine) runAtTwin(id vault.BackupID, c *Command) ([]byte, error) {
 	switch op := c.Op.(type) {
 	case *Command_Join:
 		return m.join(id, op.Join)
+	case *Command_ReserveName:
+		return m.reserveName(id, op.ReserveName)
 	case *Command_Decide:
 		decision, err := m.decide(id, op.Decide)
 		if err != nil || m.at.Unheard {

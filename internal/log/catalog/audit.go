@@ -110,6 +110,8 @@ func changeEvent(b *Backup, in *Intent, refusal *Refusal) *Event {
 		}
 	case in.Lock != nil:
 		event.Detail = "until " + dateText(in.Lock.Until)
+	case in.Keep != nil:
+		event.Detail = "until " + dateText(in.Keep.Until)
 	case in.Hold != nil:
 		event.Detail = fmt.Sprintf("%q: %s", in.Hold.Name, in.Hold.Reason)
 	}

@@ -46,6 +46,7 @@ type Command struct {
 	//	*Command_CommitGroup
 	//	*Command_Join
 	//	*Command_Reserve
+	//	*Command_ReserveName
 	//	*Command_Decide
 	//	*Command_Stage
 	//	*Command_Checkpoint
@@ -234,6 +235,15 @@ func (x *Command) GetReserve() string {
 		}
 	}
 	return ""
+}
+
+func (x *Command) GetReserveName() *Bucket {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ReserveName); ok {
+			return x.ReserveName
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetDecide() *Decide {
@@ -462,6 +472,11 @@ type Command_Reserve struct {
 	Reserve string `protobuf:"bytes,130,opt,name=reserve,proto3,oneof"`
 }
 
+type Command_ReserveName struct {
+	// Names, whose commits here are to wait for this upload.
+	ReserveName *Bucket `protobuf:"bytes,210,opt,name=reserve_name,json=reserveName,proto3,oneof"`
+}
+
 type Command_Decide struct {
 	Decide *Decide `protobuf:"bytes,12,opt,name=decide,proto3,oneof"`
 }
@@ -566,6 +581,8 @@ func (*Command_CommitGroup) isCommand_Op() {}
 func (*Command_Join) isCommand_Op() {}
 
 func (*Command_Reserve) isCommand_Op() {}
+
+func (*Command_ReserveName) isCommand_Op() {}
 
 func (*Command_Decide) isCommand_Op() {}
 
@@ -1090,7 +1107,9 @@ type Commit struct {
 	Checkpoints uint32                 `protobuf:"varint,3,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	AllowEmpty  bool                   `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
 	// An upload that is still open commits only if this, when given, is valid (R18).
-	Ticket        *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Set if the backup must be the only one of its name.
+	Once          *Once `protobuf:"bytes,210,opt,name=once,proto3" json:"once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1160,6 +1179,68 @@ func (x *Commit) GetTicket() *api.Ticket {
 	return nil
 }
 
+func (x *Commit) GetOnce() *Once {
+	if x != nil {
+		return x.Once
+	}
+	return nil
+}
+
+// Once is what the gateway saw as it found a name free.
+type Once struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A digest of the positions in the name's bucket.
+	Members []byte `protobuf:"bytes,1,opt,name=members,proto3" json:"members,omitempty"`
+	// The upload's.
+	Round         uint32 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Once) Reset() {
+	*x = Once{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Once) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Once) ProtoMessage() {}
+
+func (x *Once) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Once.ProtoReflect.Descriptor instead.
+func (*Once) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Once) GetMembers() []byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Once) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // OpenGroup opens one upload for many small backups. Its result is the Upload.
 type OpenGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1172,7 +1253,7 @@ type OpenGroup struct {
 
 func (x *OpenGroup) Reset() {
 	*x = OpenGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1265,7 @@ func (x *OpenGroup) String() string {
 func (*OpenGroup) ProtoMessage() {}
 
 func (x *OpenGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1278,7 @@ func (x *OpenGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenGroup.ProtoReflect.Descriptor instead.
 func (*OpenGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenGroup) GetNode() uint32 {
@@ -1225,7 +1306,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1318,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1331,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutOff) GetToken() uint64 {
@@ -1273,7 +1354,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1366,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1379,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupMember) GetId() []byte {
@@ -1339,7 +1420,7 @@ type CommitGroup struct {
 
 func (x *CommitGroup) Reset() {
 	*x = CommitGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1432,7 @@ func (x *CommitGroup) String() string {
 func (*CommitGroup) ProtoMessage() {}
 
 func (x *CommitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1445,7 @@ func (x *CommitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitGroup.ProtoReflect.Descriptor instead.
 func (*CommitGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitGroup) GetMembers() []*GroupCommit {
@@ -1385,7 +1466,7 @@ type GroupCommit struct {
 
 func (x *GroupCommit) Reset() {
 	*x = GroupCommit{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1478,7 @@ func (x *GroupCommit) String() string {
 func (*GroupCommit) ProtoMessage() {}
 
 func (x *GroupCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1491,7 @@ func (x *GroupCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommit.ProtoReflect.Descriptor instead.
 func (*GroupCommit) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupCommit) GetPlace() uint32 {
@@ -1438,7 +1519,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1531,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1544,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refusals) GetMembers() []uint32 {
@@ -1493,7 +1574,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1586,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1599,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refuse) GetIntent() *Intent {
@@ -1565,7 +1646,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1658,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1671,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decide) GetIntent() *Intent {
@@ -1660,7 +1741,7 @@ type GroupDecide struct {
 
 func (x *GroupDecide) Reset() {
 	*x = GroupDecide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1753,7 @@ func (x *GroupDecide) String() string {
 func (*GroupDecide) ProtoMessage() {}
 
 func (x *GroupDecide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1766,7 @@ func (x *GroupDecide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDecide.ProtoReflect.Descriptor instead.
 func (*GroupDecide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupDecide) GetId() []byte {
@@ -1731,7 +1812,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1824,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1837,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Decision) GetSequence() uint64 {
@@ -1824,7 +1905,7 @@ type Shredded struct {
 
 func (x *Shredded) Reset() {
 	*x = Shredded{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1917,7 @@ func (x *Shredded) String() string {
 func (*Shredded) ProtoMessage() {}
 
 func (x *Shredded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1930,7 @@ func (x *Shredded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shredded.ProtoReflect.Descriptor instead.
 func (*Shredded) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 // Finish records that both sites have.
@@ -1861,7 +1942,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1954,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1967,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 // Revise changes what only this site knows of a backup, if its revision is still the one named.
@@ -1906,7 +1987,7 @@ type Revise struct {
 
 func (x *Revise) Reset() {
 	*x = Revise{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1999,7 @@ func (x *Revise) String() string {
 func (*Revise) ProtoMessage() {}
 
 func (x *Revise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2012,7 @@ func (x *Revise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revise.ProtoReflect.Descriptor instead.
 func (*Revise) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Revise) GetRevision() uint64 {
@@ -2037,7 +2118,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2130,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2143,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -2143,7 +2224,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2236,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2249,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Note) GetNonce() uint64 {
@@ -2210,7 +2291,7 @@ type Ration struct {
 
 func (x *Ration) Reset() {
 	*x = Ration{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2303,7 @@ func (x *Ration) String() string {
 func (*Ration) ProtoMessage() {}
 
 func (x *Ration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2316,7 @@ func (x *Ration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ration.ProtoReflect.Descriptor instead.
 func (*Ration) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ration) GetSource() string {
@@ -2268,7 +2349,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2361,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2374,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Mirror) GetEntries() [][]byte {
@@ -2335,7 +2416,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2428,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2441,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Copied) GetEntries() uint64 {
@@ -2410,7 +2491,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2503,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2516,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -2540,7 +2621,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2633,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2646,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Settled) GetCommitted() []byte {
@@ -2595,7 +2676,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2688,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2701,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Release) GetCounts() bool {
@@ -2648,7 +2729,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xc1\r\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\x82\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12.\n" +
@@ -2665,7 +2746,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	" \x01(\v2\x19.lockvault.catalog.FinishH\x00R\x06finish\x12C\n" +
 	"\fcommit_group\x18\x16 \x01(\v2\x1e.lockvault.catalog.CommitGroupH\x00R\vcommitGroup\x12/\n" +
 	"\x04join\x18\v \x01(\v2\x19.lockvault.catalog.UploadH\x00R\x04join\x12\x1b\n" +
-	"\areserve\x18\x82\x01 \x01(\tH\x00R\areserve\x123\n" +
+	"\areserve\x18\x82\x01 \x01(\tH\x00R\areserve\x12?\n" +
+	"\freserve_name\x18\xd2\x01 \x01(\v2\x19.lockvault.catalog.BucketH\x00R\vreserveName\x123\n" +
 	"\x06decide\x18\f \x01(\v2\x19.lockvault.catalog.DecideH\x00R\x06decide\x120\n" +
 	"\x05stage\x18\r \x01(\v2\x18.lockvault.catalog.StageH\x00R\x05stage\x12?\n" +
 	"\n" +
@@ -2720,14 +2802,18 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
-	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xdc\x01\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\x8a\x02\n" +
 	"\x06Commit\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12 \n" +
 	"\vcheckpoints\x18\x03 \x01(\rR\vcheckpoints\x12\x1f\n" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
 	"allowEmpty\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"Y\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12,\n" +
+	"\x04once\x18\xd2\x01 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\"6\n" +
+	"\x04Once\x12\x18\n" +
+	"\amembers\x18\x01 \x01(\fR\amembers\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\"Y\n" +
 	"\tOpenGroup\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
 	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\"\x1e\n" +
@@ -2845,7 +2931,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -2858,104 +2944,108 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Stage)(nil),       // 8: lockvault.catalog.Stage
 	(*Checkpoint)(nil),  // 9: lockvault.catalog.Checkpoint
 	(*Commit)(nil),      // 10: lockvault.catalog.Commit
-	(*OpenGroup)(nil),   // 11: lockvault.catalog.OpenGroup
-	(*CutOff)(nil),      // 12: lockvault.catalog.CutOff
-	(*GroupMember)(nil), // 13: lockvault.catalog.GroupMember
-	(*CommitGroup)(nil), // 14: lockvault.catalog.CommitGroup
-	(*GroupCommit)(nil), // 15: lockvault.catalog.GroupCommit
-	(*Refusals)(nil),    // 16: lockvault.catalog.Refusals
-	(*Refuse)(nil),      // 17: lockvault.catalog.Refuse
-	(*Decide)(nil),      // 18: lockvault.catalog.Decide
-	(*GroupDecide)(nil), // 19: lockvault.catalog.GroupDecide
-	(*Decision)(nil),    // 20: lockvault.catalog.Decision
-	(*Shredded)(nil),    // 21: lockvault.catalog.Shredded
-	(*Finish)(nil),      // 22: lockvault.catalog.Finish
-	(*Revise)(nil),      // 23: lockvault.catalog.Revise
-	(*Tick)(nil),        // 24: lockvault.catalog.Tick
-	(*Note)(nil),        // 25: lockvault.catalog.Note
-	(*Ration)(nil),      // 26: lockvault.catalog.Ration
-	(*Mirror)(nil),      // 27: lockvault.catalog.Mirror
-	(*Copied)(nil),      // 28: lockvault.catalog.Copied
-	(*Adopt)(nil),       // 29: lockvault.catalog.Adopt
-	(*Settled)(nil),     // 30: lockvault.catalog.Settled
-	(*Release)(nil),     // 31: lockvault.catalog.Release
-	(*api.Ticket)(nil),  // 32: lockvault.api.Ticket
-	(*Intent)(nil),      // 33: lockvault.catalog.Intent
-	(*Upload)(nil),      // 34: lockvault.catalog.Upload
-	(*SourceHolds)(nil), // 35: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 36: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 37: lockvault.catalog.Refusal
-	(*History)(nil),     // 38: lockvault.catalog.History
-	(*Wrap)(nil),        // 39: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 40: lockvault.audit.Event
-	(*audit.Seal)(nil),  // 41: lockvault.audit.Seal
+	(*Once)(nil),        // 11: lockvault.catalog.Once
+	(*OpenGroup)(nil),   // 12: lockvault.catalog.OpenGroup
+	(*CutOff)(nil),      // 13: lockvault.catalog.CutOff
+	(*GroupMember)(nil), // 14: lockvault.catalog.GroupMember
+	(*CommitGroup)(nil), // 15: lockvault.catalog.CommitGroup
+	(*GroupCommit)(nil), // 16: lockvault.catalog.GroupCommit
+	(*Refusals)(nil),    // 17: lockvault.catalog.Refusals
+	(*Refuse)(nil),      // 18: lockvault.catalog.Refuse
+	(*Decide)(nil),      // 19: lockvault.catalog.Decide
+	(*GroupDecide)(nil), // 20: lockvault.catalog.GroupDecide
+	(*Decision)(nil),    // 21: lockvault.catalog.Decision
+	(*Shredded)(nil),    // 22: lockvault.catalog.Shredded
+	(*Finish)(nil),      // 23: lockvault.catalog.Finish
+	(*Revise)(nil),      // 24: lockvault.catalog.Revise
+	(*Tick)(nil),        // 25: lockvault.catalog.Tick
+	(*Note)(nil),        // 26: lockvault.catalog.Note
+	(*Ration)(nil),      // 27: lockvault.catalog.Ration
+	(*Mirror)(nil),      // 28: lockvault.catalog.Mirror
+	(*Copied)(nil),      // 29: lockvault.catalog.Copied
+	(*Adopt)(nil),       // 30: lockvault.catalog.Adopt
+	(*Settled)(nil),     // 31: lockvault.catalog.Settled
+	(*Release)(nil),     // 32: lockvault.catalog.Release
+	(*api.Ticket)(nil),  // 33: lockvault.api.Ticket
+	(*Intent)(nil),      // 34: lockvault.catalog.Intent
+	(*Upload)(nil),      // 35: lockvault.catalog.Upload
+	(*Bucket)(nil),      // 36: lockvault.catalog.Bucket
+	(*SourceHolds)(nil), // 37: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 38: lockvault.catalog.Backup
+	(*Refusal)(nil),     // 39: lockvault.catalog.Refusal
+	(*History)(nil),     // 40: lockvault.catalog.History
+	(*Wrap)(nil),        // 41: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 42: lockvault.audit.Event
+	(*audit.Seal)(nil),  // 43: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	32, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	33, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	33, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
-	17, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
-	20, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
-	22, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	14, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	34, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	18, // 12: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
-	8,  // 13: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
-	9,  // 14: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
-	21, // 15: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
-	23, // 16: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
-	24, // 17: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
-	25, // 18: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	27, // 19: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	11, // 20: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
-	12, // 21: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	28, // 22: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	35, // 23: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	29, // 24: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	8,  // 25: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	27, // 26: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	31, // 27: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	0,  // 28: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 29: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	34, // 30: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 31: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	36, // 32: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 33: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	32, // 34: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	13, // 35: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	15, // 36: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 37: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	37, // 38: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	33, // 39: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	37, // 40: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	33, // 41: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	36, // 42: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 43: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	19, // 44: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	36, // 45: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	36, // 46: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	37, // 47: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	38, // 48: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	36, // 49: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	39, // 50: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	40, // 51: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	26, // 52: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	41, // 53: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	36, // 54: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 55: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	40, // 56: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	33, // 57: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	40, // 58: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	30, // 59: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	34, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	18, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
+	21, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
+	23, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
+	15, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
+	35, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	36, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
+	19, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
+	8,  // 14: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
+	9,  // 15: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
+	22, // 16: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
+	24, // 17: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
+	25, // 18: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
+	26, // 19: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
+	28, // 20: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	12, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
+	13, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
+	29, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
+	37, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	30, // 25: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	8,  // 26: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	28, // 27: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	32, // 28: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	0,  // 29: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 30: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	35, // 31: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 32: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	38, // 33: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 34: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	33, // 35: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	11, // 36: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	14, // 37: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	16, // 38: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 39: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	39, // 40: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	34, // 41: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	39, // 42: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	34, // 43: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	38, // 44: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 45: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	20, // 46: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	38, // 47: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	38, // 48: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	39, // 49: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	40, // 50: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	38, // 51: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	41, // 52: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	42, // 53: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	27, // 54: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	43, // 55: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	38, // 56: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 57: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	42, // 58: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	34, // 59: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	42, // 60: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	31, // 61: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -2977,6 +3067,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_CommitGroup)(nil),
 		(*Command_Join)(nil),
 		(*Command_Reserve)(nil),
+		(*Command_ReserveName)(nil),
 		(*Command_Decide)(nil),
 		(*Command_Stage)(nil),
 		(*Command_Checkpoint)(nil),
@@ -2997,7 +3088,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_MoveFence)(nil),
 		(*Command_Release)(nil),
 	}
-	file_internal_log_catalog_commands_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_log_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
 		(*Revise_OpenSecret)(nil),
 		(*Revise_SwitchSecret)(nil),
@@ -3009,7 +3100,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,7 @@ import (
 
 // expires reports whether this site is the one to propose b's expiry some day.
 func (m *machine) expires(b *Backup) bool {
-	return b.Keep != nil && len(b.Holds) == 0 && b.ID().Home() == m.at.Site
+	return b.ownRetention() && len(b.Holds) == 0 && b.ID().Home() == m.at.Site
 }
 
 func (b *Backup) earliestExpiry() int64 { return max(b.Keep.earliestEnd(), b.Lock.earliestEnd()) }

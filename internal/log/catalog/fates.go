@@ -92,7 +92,7 @@ func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (o
 
 func (b *Backup) facts(r rsm.Reader) policy.Backup {
 	return policy.Backup{
-		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil, OwnRetention: b.Keep != nil,
+		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil, OwnRetention: b.ownRetention(),
 		Series: b.Series,
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,

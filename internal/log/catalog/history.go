@@ -155,17 +155,19 @@ func changesOf(r rsm.Reader, b *Backup) *Backup {
 	return &Backup{
 		Sequence: b.Sequence, History: b.History, LastRefusal: b.LastRefusal, Gone: b.Gone.shared(), Reinstated: b.Reinstated,
 		Lock: b.Lock.remainder(r, Now(r)), Holds: b.Holds, Released: b.Released, ReplacedBy: b.ReplacedBy,
+		Keep: b.Keep.remainder(r, Now(r)), OpenEnded: b.OpenEnded,
 	}
 }
 
-// level gives a live backup the changes of the other site's record, and drops its intent. It keeps its own lock if that
+// level gives a live backup the changes of the other site's record, and drops its intent. It keeps its own lock or keep if that
 // is later, and its own holds too if each record has changes that the other lacks, as after both sites went back at once.
 // The result then descends from the other's record, so that the other site takes it up in turn.
 func (m *machine) level(b, theirs *Backup) {
 	settled, _ := settledRecord(m, b.ID())
 	own, other := standingOf(settled, false), standingOf(theirs, false)
 	forked := b.Reinstated == theirs.Reinstated && (own.forksFrom(other) || b.History != nil && !theirs.History.includes(own))
-	if forked || theirs.History != nil && b.Lock.GetUntil() > theirs.Lock.GetUntil() {
+	longer := b.Lock.GetUntil() > theirs.Lock.GetUntil() || m.keptLonger(b, theirs)
+	if forked || theirs.History != nil && longer {
 		theirs = theirs.CloneVT()
 		for _, hold := range b.Holds {
 			if forked && theirs.holdNamed(hold.Name) < 0 {

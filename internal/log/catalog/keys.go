@@ -50,6 +50,7 @@ func Uses() []rsm.Use {
 		{Prefix: dueTable.key(), ScanOnly: true},
 		{Prefix: orderTable.key(), ScanOnly: true},
 		{Prefix: sourceTable.key(), ScanOnly: true},
+		{Prefix: nameTable.key(), ScanOnly: true},
 		{Prefix: auditTable.key(), SeldomAbsent: true},
 		{Prefix: rootTable.key(), SeldomAbsent: true, GrowsAfter: 4},
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// protects reports whether a trail's entry records a change to a backup's lock or holds, or to a case.
+// protects reports whether a trail's entry records a change to a backup's lock, keep or holds, or to a case.
 // The map has all other protections, and each node keeps a copy of that beside its mark.
 func protects(entry []byte) bool {
 	event := new(Event)
@@ -17,7 +17,7 @@ func protects(entry []byte) bool {
 		return false
 	}
 	switch event.Action {
-	case "lock", "hold", "release", "reinstate":
+	case "lock", "keep", "hold", "release", "reinstate":
 		return len(event.Backup) > 0
 	case "case open", "case close", "case reopen", "case include", "case rule-out":
 		return true

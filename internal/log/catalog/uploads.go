@@ -205,6 +205,7 @@ func (m *machine) closeUpload(id vault.BackupID, u *Upload) {
 	}
 	m.Delete(m.key(uploadTable).id(id))
 	m.dropStaged(u)
+	m.releaseNames(u)
 	if u.Group != nil {
 		m.closeGroup(u)
 	}
@@ -257,6 +258,9 @@ func (m *machine) admit(id vault.BackupID, u *Upload, c *Commit) (parts [][]byte
 	}
 	if packdir.ReachesLoss(m, parts...) {
 		return nil, vault.Errorf(vault.Damaged, "upload %s relies on chunks that have been lost since it began; back up again", id)
+	}
+	if err := c.Once.check(m, u, b.NameHash); err != nil {
+		return nil, err
 	}
 	if err := b.Charge.settle(m, m.at.Site, u.Source); err != nil {
 		return nil, err

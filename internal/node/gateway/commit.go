@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -54,11 +55,25 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	working, done := context.WithCancel(ctx)
 	defer done()
 	ticket := g.Twin.KeepFresh(working, request.Ticket)
-	commit, err := g.makeDurable(ctx, u, request)
+	commit, parentRefs, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied {
 		err = g.Twin.UnlessBehind(ctx, u.Upload, err)
 	}
 	if err != nil {
+		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
+	}
+	if request.Once { // before the quota, since a repeat adds nothing
+		verdict, err := g.judgeOnce(ctx, u, request.Manifest)
+		if err != nil {
+			return nil, err
+		}
+		if verdict.earlier != nil {
+			return &api.CommitReply{Backup: verdict.earlier}, nil
+		}
+		commit.Once = verdict.condition
+	}
+	charged := quota.Backup{Upload: u.Upload, Refs: commit.Refs, ParentRefs: parentRefs, ManifestBytes: request.Manifest.SizeVT()}
+	if commit.Charge, err = g.Quotas.Charge(ctx, charged); err != nil {
 		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
 	commit.Ticket = ticket()
@@ -84,42 +99,45 @@ func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vaul
 
 // makeDurable brings about all that a commit's record relies on: the root chunk,
 // the key's shards, and at both sites a hold on every ref that the tree reaches, and word that it can be read.
-func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.CommitRequest) (commit twin.Commit, err error) {
+// It completes the manifest's root.
+func (g *Gateway) makeDurable(
+	ctx context.Context, u *upload, request *api.CommitRequest,
+) (commit twin.Commit, parentRefs refset.Set, err error) {
 	manifest := request.Manifest
 	if err := checkManifest(manifest); err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	joined, err := g.join(ctx, u)
 	if err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	root, err := g.takeRoot(ctx, u, request)
 	if err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	key := keys.NewKey()
 	writing := g.Keys.Write(u.id, &key)
 	rights, err := g.grants.Rights(g.Twin, u.id, request.Grants, joined)
 	if err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	summary, err := g.survey(ctx, u, root, rights)
 	if err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	unheld, err := rights.Unheld(summary.Refs)
 	if err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	word := g.Claims.Confirm(summary.Refs, site.CallTimeout) // but for a root that is being stored just now
 	wraps, err := writing.Wait(ctx)
 	if err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	if root.flush != nil {
 		liveAfter, err := root.flush.Wait(ctx)
 		if err != nil {
-			return commit, err
+			return commit, nil, err
 		}
 		root.Ref = root.flush.Refs[0]
 		summary.Refs.Add(root.Ref)
@@ -128,23 +146,19 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 		}
 	}
 	if err := g.claimAll(ctx, u, unheld, joined.Epochs); err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	if err := g.awaitReadable(ctx, u, word, manifest.IsStream()); err != nil {
-		return commit, err
-	}
-	charge, err := g.Quotas.Charge(ctx, quota.Backup{Upload: u.Upload, Refs: summary.Refs, ParentRefs: rights.parent, ManifestBytes: manifest.SizeVT()})
-	if err != nil {
-		return commit, err
+		return commit, nil, err
 	}
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
 		Series: g.Keys.Series(u.Source, manifest, g.Clock.Now()),
 		Refs:   summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
-		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameTag: g.Keys.NameTag(u.id, keys.NameOf(manifest)),
-		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Charge: charge, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
-	}, err
+		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameHash: g.Keys.StreamHash(u.Source, manifest),
+		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
+	}, rights.parent, err
 }
 
 // treeRoot is a tree's root. One that came with the commit has its bytes, and no ref until it is flushed.

@@ -15,5 +15,6 @@ func (g *Gateway) Prepare(ctx context.Context, from *vault.Identity, request *ap
 		return twin.Commit{}, err
 	}
 	defer g.sessions.Remove(u.id)
-	return g.makeDurable(ctx, u, request)
+	commit, _, err := g.makeDurable(ctx, u, request)
+	return commit, err
 }

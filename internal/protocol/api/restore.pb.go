@@ -773,7 +773,9 @@ type StreamRequest struct {
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// As in a ListRequest.
-	Until         int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	Until int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// Fail as Locked if the backups of that name differ in their bytes.
+	Once          bool `protobuf:"varint,210,opt,name=once,proto3" json:"once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,8 +831,17 @@ func (x *StreamRequest) GetUntil() int64 {
 	return 0
 }
 
+func (x *StreamRequest) GetOnce() bool {
+	if x != nil {
+		return x.Once
+	}
+	return false
+}
+
 type StreamReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// With once: equal in two cells only if their backups hold the same bytes.
+	Fingerprint []byte `protobuf:"bytes,210,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Absent if there is none.
 	Backup     *Backup `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
 	Position   []byte  `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
@@ -869,6 +880,13 @@ func (x *StreamReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
 func (*StreamReply) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_api_restore_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StreamReply) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
 }
 
 func (x *StreamReply) GetBackup() *Backup {
@@ -958,12 +976,14 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\adetails\x18\x01 \x03(\v2\x16.lockvault.api.DetailsR\adetails\"X\n" +
 	"\aDetails\x123\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x18\n" +
-	"\afailure\x18\x02 \x01(\tR\afailure\"Q\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\"f\n" +
 	"\rStreamRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\x8f\x01\n" +
-	"\vStreamReply\x12-\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x13\n" +
+	"\x04once\x18\xd2\x01 \x01(\bR\x04once\"\xb2\x01\n" +
+	"\vStreamReply\x12!\n" +
+	"\vfingerprint\x18\xd2\x01 \x01(\fR\vfingerprint\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +

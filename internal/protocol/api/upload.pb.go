@@ -603,7 +603,10 @@ type CommitRequest struct {
 	SealedRoot []byte `protobuf:"bytes,4,opt,name=sealed_root,json=sealedRoot,proto3" json:"sealed_root,omitempty"`
 	Incomplete bool   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Commit although the source has turned empty (R17).
-	AllowEmpty    bool    `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	AllowEmpty bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// Commit only if the source has no backup of this stream's name. If it has one with the same
+	// bytes, the reply names that, and the upload stays open. With other bytes it fails as Locked.
+	Once          bool    `protobuf:"varint,210,opt,name=once,proto3" json:"once,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -677,6 +680,13 @@ func (x *CommitRequest) GetIncomplete() bool {
 func (x *CommitRequest) GetAllowEmpty() bool {
 	if x != nil {
 		return x.AllowEmpty
+	}
+	return false
+}
+
+func (x *CommitRequest) GetOnce() bool {
+	if x != nil {
+		return x.Once
 	}
 	return false
 }
@@ -1017,7 +1027,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x06grants\x18\x03 \x03(\fR\x06grants\"9\n" +
 	"\n" +
 	"RenewReply\x12+\n" +
-	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\x8c\x02\n" +
+	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xa1\x02\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants\x123\n" +
@@ -1028,7 +1038,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x1f\n" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
-	"allowEmpty\x12.\n" +
+	"allowEmpty\x12\x13\n" +
+	"\x04once\x18\xd2\x01 \x01(\bR\x04once\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\a\x10\b\"\x8e\x01\n" +
 	"\vCommitReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1f\n" +

@@ -62,7 +62,7 @@ func (s *Service) AttachCopy(ctx context.Context, erasure *catalog.Intent, u *ca
 	if err := s.Checkpoint(ctx, u, c.Refs); err != nil {
 		return err
 	}
-	erasure.Replacement, erasure.Copy = u.Id, c.record(u, 0)
+	erasure.Replacement, erasure.Copy = u.Id, s.record(u, 0, &c)
 	return nil
 }
 

@@ -129,6 +129,7 @@ func New(config Config) (*Service, error) {
 	shredCall.Handle(on, s.serveShred)
 	signCall.Handle(on, s.serveSign)
 	changeCall.Handle(on, s.serveChange)
+	committedCall.Handle(on, s.serveCommitted)
 	precedentCall.Handle(on, s.servePrecedent)
 	s.registerTickets()
 	settledCall.Handle(on, s.serveSettled)

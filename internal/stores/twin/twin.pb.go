@@ -388,6 +388,7 @@ type Change struct {
 	// Without what the home works out: its sequence number and its dates.
 	Intent *catalog.Intent `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
 	Lock   *api.Span       `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	Keep   *api.Span       `protobuf:"bytes,210,opt,name=keep,proto3" json:"keep,omitempty"`
 	// Refuse it for this reason, unless another copy of it has got further.
 	Refusal       *catalog.Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Caller        *api.Caller      `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -447,6 +448,13 @@ func (x *Change) GetLock() *api.Span {
 	return nil
 }
 
+func (x *Change) GetKeep() *api.Span {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
 func (x *Change) GetRefusal() *catalog.Refusal {
 	if x != nil {
 		return x.Refusal
@@ -492,11 +500,12 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\aUploads\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\" \n" +
 	"\x06Behind\x12\x16\n" +
-	"\x06behind\x18\x01 \x03(\bR\x06behind\"\x8a\x02\n" +
+	"\x06behind\x18\x01 \x03(\bR\x06behind\"\xb4\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06intent\x18\x02 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12'\n" +
-	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x124\n" +
+	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12(\n" +
+	"\x04keep\x18\xd2\x01 \x01(\v2\x13.lockvault.api.SpanR\x04keep\x124\n" +
 	"\arefusal\x18\x04 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12.\n" +
 	"\x06caller\x18\xa0\x01 \x01(\v2\x15.lockvault.api.CallerR\x06caller\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketB5Z3github.com/lockvault/lockvault/internal/stores/twinb\x06proto3"
@@ -532,14 +541,15 @@ var file_internal_stores_twin_twin_proto_goTypes = []any{
 var file_internal_stores_twin_twin_proto_depIdxs = []int32{
 	8,  // 0: lockvault.twin.Change.intent:type_name -> lockvault.catalog.Intent
 	9,  // 1: lockvault.twin.Change.lock:type_name -> lockvault.api.Span
-	10, // 2: lockvault.twin.Change.refusal:type_name -> lockvault.catalog.Refusal
-	11, // 3: lockvault.twin.Change.caller:type_name -> lockvault.api.Caller
-	12, // 4: lockvault.twin.Change.ticket:type_name -> lockvault.api.Ticket
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	9,  // 2: lockvault.twin.Change.keep:type_name -> lockvault.api.Span
+	10, // 3: lockvault.twin.Change.refusal:type_name -> lockvault.catalog.Refusal
+	11, // 4: lockvault.twin.Change.caller:type_name -> lockvault.api.Caller
+	12, // 5: lockvault.twin.Change.ticket:type_name -> lockvault.api.Ticket
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_twin_twin_proto_init() }

@@ -197,8 +197,8 @@ func unpack(t *testing.T, archive string) (dir string) {
 	return dir
 }
 
-// openStore checks at each site the backups that every archive has, and then what else it holds.
-func openStore(t *testing.T, dir, erasedID string, oldestFirst []string, more func(*client.Client)) {
+// runStore starts a store's nodes, and calls check with a client of each site.
+func runStore(t *testing.T, dir string, check func(*client.Client)) {
 	network := &testnet.Memory{}
 	configs, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "node.json"))
 	require.NoError(t, err)
@@ -218,14 +218,21 @@ func openStore(t *testing.T, dir, erasedID string, oldestFirst []string, more fu
 	require.NoError(t, err)
 	credential, err := secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
 	require.NoError(t, err)
-	erased, err := vault.ParseBackupID(erasedID)
-	require.NoError(t, err)
-
 	for _, site := range []string{"east", "west"} {
 		c, err := client.New(credential, client.Options{Site: site, Cache: client.NoCache{}, Network: network})
 		require.NoError(t, err)
 		defer c.Close()
 		require.NoError(t, c.WaitHealthy(ctx, 3*time.Minute))
+		check(c)
+	}
+}
+
+// openStore checks at each site the backups that every archive has, and then what else it holds.
+func openStore(t *testing.T, dir, erasedID string, oldestFirst []string, more func(*client.Client)) {
+	erased, err := vault.ParseBackupID(erasedID)
+	require.NoError(t, err)
+	runStore(t, dir, func(c *client.Client) {
+		ctx := t.Context()
 		var sources []string
 		for listed, err := range c.List(ctx, "") {
 			require.NoError(t, err)
@@ -239,7 +246,7 @@ func openStore(t *testing.T, dir, erasedID string, oldestFirst []string, more fu
 		require.Equal(t, oldestFirst, sources)
 		require.ErrorIs(t, c.Read(ctx, erased, client.ReadOptions{}, nil), client.NotFound)
 		more(c)
-	}
+	})
 }
 
 func packOfOwnFile(t *testing.T, c *client.Client, source string) (pack vault.PackID) {

@@ -350,9 +350,12 @@ func TestR21_ASearchByNamePassesALostKey(t *testing.T) {
 		find := func(name string) (*client.Listing, error) {
 			return s.Client("").Newest(t.Context(), client.NewestOptions{Source: "wal", Stream: name})
 		}
-		// One name in 65,535 has the lost backup's tag.
+		// One name in 65,536 has the start of the lost backup's hash.
 		rig, _ := s.Rigs.Load(s.Machines[0])
-		tag := func(name string) uint32 { return rig.(*nodetest.SteeringRig).Keys.Load().NameTag(lost, []byte(name)) }
+		tag := func(name string) string {
+			hash := rig.(*nodetest.SteeringRig).Keys.Load().NameHash("wal", []byte(name))
+			return string(hash[:2])
+		}
 		if found, err := find("segment-1"); tag("segment-1") != tag("segment-2") {
 			require.NoError(t, err)
 			require.Equal(t, older, found.ID)

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+)
+
+func (a *app) walFetchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "wal-fetch FILE [--source NAME]",
+		Short: "Write one file of PostgreSQL's archived WAL to standard output",
+		Long: `For PostgreSQL's restore_command. It exits 4 only if the archive ends before FILE. It exits 1
+if FILE is missing and later WAL is stored, and 3 if FILE is stored with two contents.`,
+		Example: `  lockvault wal-fetch 000000010000000A000000F3 --source wal-records > segment`,
+		Args:    cobra.MatchAll(cobra.ExactArgs(1), a.refuseJSON),
+	}
+	source := command.Flags().String("source", "", "the `NAME` of the source that holds the WAL (default: the credential's own)")
+	var options client.ReadOptions
+	a.readFlags(command, &options)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		c, err := a.connect()
+		if err != nil {
+			return err
+		}
+		return c.WriteWAL(command.Context(), a.stdout, *source, args[0], options)
+	}
+	return command
+}

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/node/names"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+)
+
+// A stream that is to be saved once has one of three outcomes (R22):
+//
+//	No backup has its name.        It is committed, on the log's condition that this is still so.
+//	They hold the same bytes.      One of them is the answer, once it is as safe as the new one would have been.
+//	Any of them holds other bytes. It is refused as Locked.
+//
+// In the last two the upload stays open, so that a repeat of the commit gets the same answer. The client ends it.
+
+// onceVerdict has one of its fields set.
+type onceVerdict struct {
+	condition *catalog.Once
+	earlier   *api.Backup
+}
+
+// judgeOnce waits a little for a rival or a change that is under way. The manifest must have its root.
+func (g *Gateway) judgeOnce(ctx context.Context, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
+	if g.Keys.StreamHash(u.Source, manifest) == nil {
+		return verdict, vault.Errorf(vault.Invalid, "only a stream can be saved once")
+	}
+	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
+		verdict, err = g.tryOnce(ctx, u, manifest)
+		return vault.NoEffect(err)
+	})
+	return verdict, err
+}
+
+func (g *Gateway) tryOnce(ctx context.Context, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
+	query := names.Query{Source: u.Source, Name: keys.NameOf(manifest)}
+	hash := g.Keys.NameHash(query.Source, query.Name)
+	if err := g.Twin.ReserveName(ctx, u.Upload, hash); err != nil {
+		return verdict, err
+	}
+	state, release := g.Log.Snapshot()
+	defer release()
+	if catalog.GetUpload(state, u.id) == nil { // an earlier try may have committed it
+		return verdict, catalog.NoSuchUpload(u.id)
+	}
+	saved, err := g.Names.FindOnce(ctx, state, query)
+	if err != nil {
+		return verdict, err
+	}
+	if len(saved.Backups) == 0 {
+		return onceVerdict{condition: catalog.OnceIn(state, u.Source, hash, u.Round)}, nil
+	}
+	verdict.earlier, err = g.standBy(ctx, u, manifest, saved)
+	return verdict, err
+}
+
+// standBy returns the earlier backup that answers for the upload.
+func (g *Gateway) standBy(ctx context.Context, u *upload, manifest *api.Manifest, saved names.Saved) (*api.Backup, error) {
+	sound := slices.IndexFunc(saved.Backups, func(b *catalog.Backup) bool { return !b.Damaged })
+	earlier := saved.Backups[max(sound, 0)]
+	if err := g.Twin.AwaitSettled(ctx, earlier.ID()); err != nil {
+		return nil, err
+	}
+	fingerprint, err := g.Names.Fingerprint(ctx, manifest)
+	switch {
+	case err != nil:
+		return nil, err
+	case !bytes.Equal(fingerprint, saved.Fingerprint):
+		return nil, vault.Errorf(vault.Locked, "no backup was made: source %q has other bytes under that name, in backup %s", u.Source, earlier.ID())
+	case earlier.Damaged:
+		return nil, vault.Errorf(vault.Damaged,
+			"no backup was made: backup %s has the same name and bytes, and is damaged: erase it, or save this copy without --once", earlier.ID())
+	}
+	if err := g.confirmAgain(ctx, earlier.ID(), time.Time{}); err != nil {
+		return nil, err
+	}
+	return g.Twin.Prolong(ctx, earlier, u.Upload)
+}

@@ -1,0 +1,161 @@
+// Package names finds a source's streams by their names, and tells whether they hold the same bytes.
+//
+// A search says that there is no such stream only after it has ruled out every backup of the source. The catalog's
+// index rules out nearly all, and the rest have their manifests opened. Nothing that is learnt here is logged.
+package names
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+)
+
+// A search reads this many keys at once: few at first, since it mostly wants the newest backup.
+const firstKeys, mostKeys = 4, 4096
+
+// Finder is one node's.
+type Finder struct {
+	keys   *keys.Service
+	chunks tree.Fetch
+	tags   *tagCache
+}
+
+// NewFinder returns a Finder that reads trees with chunks.
+func NewFinder(keys *keys.Service, chunks tree.Fetch) *Finder {
+	return &Finder{keys: keys, chunks: chunks, tags: newTagCache()}
+}
+
+// Query says which backups a search is for.
+type Query struct {
+	Source string
+	Name   []byte
+	// Admits, if set, says which backups count.
+	Admits func(*catalog.Backup) bool
+}
+
+// Stream is a backup of the name that was searched for.
+type Stream struct {
+	*catalog.Backup
+	Manifest *api.Manifest
+}
+
+// candidate is a backup whose manifest is being read, unless it is leaving.
+type candidate struct {
+	*catalog.Backup
+	reading keys.Reading
+}
+
+// Find yields the backups of a name, newest first. It ends with an error at one that it can neither open nor rule out.
+func (f *Finder) Find(ctx context.Context, state rsm.Reader, q Query) iter.Seq2[Stream, error] {
+	return func(yield func(Stream, error) bool) {
+		hash, old := f.keys.NameHash(q.Source, q.Name), f.searchTags(q.Name)
+		ids := catalog.MaybeNamed(state, q.Source, hash)
+		for most := firstKeys; len(ids) > 0; most = min(2*most, mostKeys) {
+			var batch []candidate
+			for ; len(ids) > 0 && len(batch) < most; ids = ids[:len(ids)-1] {
+				id := ids[len(ids)-1]
+				if old.rulesOut(id) {
+					continue
+				}
+				b := catalog.GetShown(state, id)
+				fits := b.Indexed && hash.Fits(b) || !b.Indexed && old.fits(b)
+				if fits && (q.Admits == nil || q.Admits(b)) {
+					batch = append(batch, f.startRead(b))
+				}
+			}
+			for _, c := range batch {
+				manifest, err := c.manifest(ctx)
+				if err != nil {
+					yield(Stream{}, err)
+					return
+				}
+				old.learn(c.Backup, manifest)
+				if bytes.Equal(keys.NameOf(manifest), q.Name) && !yield(Stream{c.Backup, manifest}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (f *Finder) startRead(b *catalog.Backup) candidate {
+	if b.Leaving() {
+		return candidate{Backup: b}
+	}
+	return candidate{b, f.keys.StartRead(b)}
+}
+
+func (c candidate) manifest(ctx context.Context) (*api.Manifest, error) {
+	if c.Leaving() {
+		return nil, vault.Errorf(vault.Unavailable,
+			"backup %s may be the one of that name: this site has removed it, and has yet to hear that the other has", c.ID())
+	}
+	manifest, err := c.reading.Manifest(ctx)
+	switch {
+	case err == nil:
+		return manifest, nil
+	case vault.KindOf(err) == vault.Damaged:
+		return nil, vault.Errorf(vault.Damaged, "backup %s may be the one of that name: %v", c.ID(), err)
+	}
+	// It may have been erased meanwhile, which the next try will see.
+	return nil, vault.Errorf(vault.Unavailable, "read the name of backup %s: %v", c.ID(), err)
+}
+
+// Fingerprint returns a digest that two streams share only if they hold the same bytes, or nil if a redaction has taken
+// the stream out. It reads only the tree: a cluster's clients all cut the same bytes into the same chunks.
+func (f *Finder) Fingerprint(ctx context.Context, manifest *api.Manifest) ([]byte, error) {
+	root, err := vault.ParsePointer(manifest.Root)
+	if err != nil {
+		return nil, err
+	}
+	file, err := tree.NewReader(ctx, root, f.chunks).Lookup(string(keys.NameOf(manifest)))
+	if vault.KindOf(err) == vault.NotFound {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.New()
+	for x, err := range file.Content.All(ctx, f.chunks) {
+		if err != nil {
+			return nil, err
+		}
+		digest.Write(binary.BigEndian.AppendUint64(x.Key[:], uint64(x.Length)))
+	}
+	return digest.Sum(nil), nil
+}
+
+// Saved is all the backups of a name, which hold the same bytes.
+type Saved struct {
+	Backups     []*catalog.Backup // newest first
+	Fingerprint []byte
+}
+
+// FindOnce is Find for a name that is to have one content. It fails as Locked if it has two.
+func (f *Finder) FindOnce(ctx context.Context, state rsm.Reader, q Query) (saved Saved, _ error) {
+	for stream, err := range f.Find(ctx, state, q) {
+		if err != nil {
+			return Saved{}, err
+		}
+		fingerprint, err := f.Fingerprint(ctx, stream.Manifest)
+		switch {
+		case err != nil:
+			return Saved{}, vault.Errorf(vault.KindOf(err), "backup %s has that name, and cannot be read: %v", stream.ID(), err)
+		case fingerprint == nil:
+			continue
+		case saved.Fingerprint != nil && !bytes.Equal(fingerprint, saved.Fingerprint):
+			return Saved{}, api.TwoContents(stream.Id, saved.Backups[0].Id)
+		}
+		saved.Backups, saved.Fingerprint = append(saved.Backups, stream.Backup), fingerprint
+	}
+	return saved, nil
+}

@@ -1,0 +1,119 @@
+package twin
+
+import (
+	"context"
+	"crypto/rand"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// These are the steps between the sites of a backup that must be the only one of its name. See catalog/names.go.
+
+// committedCall has a backup's home do all that comes before a commit is acknowledged.
+var committedCall = wire.NewMethod[Subject, api.Backup]("twin.committed", vault.RoleNode, wire.NeedsLeader)
+
+// ReserveName returns once the twin holds back its rivals, if this site has to ask for that, and this replica has all
+// earlier backups of the name. The upload must be open at the twin.
+func (s *Service) ReserveName(ctx context.Context, u *catalog.Upload, hash catalog.NameHash) (err error) {
+	var undecided []byte
+	if catalog.ReservesNames(s.site) {
+		if undecided, err = s.relay(ctx, s.relays, catalog.ToReserveName(u.ID(), u.Source, hash)); err != nil {
+			return vault.NoEffect(err)
+		}
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return vault.NoEffect(err)
+	}
+	if !view(s, func(r rsm.Reader) bool { return catalog.AllEnded(r, undecided) }) {
+		return vault.Errorf(vault.Busy, "the other site may be saving the same name of source %q", u.Source)
+	}
+	return s.checkOwnCell(ctx, u.Source)
+}
+
+// checkOwnCell keeps a source's first backup in this cell from passing over names that another cell holds.
+// A client chooses the cell as it begins, and cells may have been added since.
+func (s *Service) checkOwnCell(ctx context.Context, source string) error {
+	if view(s, func(r rsm.Reader) bool { return catalog.Newest(r, source) != nil }) {
+		return nil
+	}
+	elsewhere, err := s.precedentElsewhere(ctx, source, s.config.Peers.Map().CellsFor(source))
+	if elsewhere != nil {
+		return vault.Errorf(vault.Stale, "source %q has its backups in another cell now: back up again", source)
+	}
+	return vault.NoEffect(err)
+}
+
+// AwaitSettled fails, for another try, unless both sites have committed the backup and neither is known to be removing it.
+func (s *Service) AwaitSettled(ctx context.Context, id vault.BackupID) error {
+	if _, err := committedCall.Call(ctx, s.config.Peers.Cell(id.Home(), id.Cell()), &Subject{Id: id[:]}); err != nil {
+		return vault.Rekind(vault.Unavailable, err)
+	}
+	settled := view(s, func(r rsm.Reader) bool {
+		b := catalog.GetBackup(r, id)
+		if b == nil || b.Unconfirmed {
+			return false
+		}
+		listing := s.Lister(r)(b)
+		return !listing.Unconfirmed && !listing.Copying
+	})
+	if !settled {
+		return vault.Errorf(vault.Busy, "backup %s has that name, and is being committed, copied or removed", id)
+	}
+	return nil
+}
+
+func (s *Service) serveCommitted(ctx context.Context, _ *vault.Identity, request *Subject) (*api.Backup, error) {
+	id, err := vault.ID16[vault.BackupID](request.Id)
+	if err != nil {
+		return nil, err
+	}
+	return s.Committed(ctx, id)
+}
+
+// Prolong gives an earlier backup the retention and the lock that an upload has asked for, where it has less.
+// It returns the backup's listing, or fails as Busy if that has gone meanwhile.
+func (s *Service) Prolong(ctx context.Context, b *catalog.Backup, u *catalog.Upload) (*api.Backup, error) {
+	date, err := s.Today(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var changes []*Change
+	if !b.Keeps(catalog.NewPeriod(date, u.Keep)) {
+		changes = append(changes, &Change{Intent: &catalog.Intent{Action: catalog.Action_KEEP}, Keep: u.Keep})
+	}
+	if catalog.NewPeriod(date, u.Lock).GetUntil() > b.Lock.GetUntil() {
+		changes = append(changes, &Change{Intent: &catalog.Intent{Action: catalog.Action_LOCK}, Lock: u.Lock})
+	}
+	listing := view(s, catalog.GetSourceHolds).Listing(b)
+	for _, change := range changes {
+		change.Id, change.Intent.By = b.Id, u.By
+		reply, err := s.changeAtHome(ctx, b.ID(), change)
+		switch refusal := vault.Kind(reply.GetRefused()); {
+		case err != nil:
+			return nil, vault.Errorf(vault.Unavailable, "backup %s has the same bytes, and its keep or lock may not have been extended: %v", b.ID(), err.Error())
+		case refusal == vault.Locked: // another request has made the lock longer still
+			return nil, vault.Errorf(vault.Busy, "%s", reply.Reason)
+		case refusal == vault.NotFound || refusal == 0 && reply.Backup == nil:
+			return nil, vault.Errorf(vault.Busy, "backup %s had that name, and has just been removed", b.ID())
+		case refusal != 0:
+			return nil, vault.Errorf(refusal, "%s", reply.Reason)
+		}
+		listing = reply.Backup
+	}
+	return listing, nil
+}
+
+// changeAtHome asks for a change as a client would, under a new request ID.
+func (s *Service) changeAtHome(ctx context.Context, id vault.BackupID, change *Change) (_ *api.ChangeReply, err error) {
+	home, request := s.config.Peers.Cell(id.Home(), id.Cell()), make([]byte, api.RequestIDBytes)
+	_, _ = rand.Read(request) // it never fails
+	if change.Ticket, err = ticketCall.Call(ctx, home, &api.TicketRequest{Request: request}); err != nil {
+		return nil, err
+	}
+	change.Intent.Request = request
+	return changeCall.Call(ctx, home, change)
+}

@@ -1,0 +1,17 @@
+# N4: A gap in the WAL passed for its end
+
+Fixed. A recovery stops if a segment is missing and later WAL is stored.
+
+**How it showed.** With one segment in the middle erased, the recovered server took writes with 1 row of 4. The manual even advised dropping the recovery's target when it was not reached.
+
+**Cause.** The recipe told PostgreSQL that the WAL had ended whenever a name was not found.
+
+**Fix.** `lockvault wal-fetch` reads the names of all the source's backups when a segment is missing. It exits 4 only if none is a later one of that timeline, and no timeline left that one later. It then looks for the segment once more, since a running server may have archived both meanwhile.
+
+**Options that lost.** Probing the next few names misses a long gap. An index in the order of the names would put their order in the log. A pipeline of `list` and `grep` in the recipe would pass over names that cannot be read.
+
+**What no check can see.** Segments that are erased from the very end look like segments that were never archived.
+
+**Tests.** `TestAGapIsToldFromTheEnd`, `TestAGapInTheWALIsNotItsEnd` and `TestThePostgreSQLRecipeStopsAtAClonesWALAndAtAGap`.
+
+**Cost.** The end of a recovery opens every manifest of the source. A base backup that is older than the WAL now starts only without `recovery.signal`.

@@ -1,0 +1,51 @@
+# Saving a name once
+
+## The problem
+
+PostgreSQL asks two things of an archive: take the same file again, and never take other bytes under its name. 0.5.0 took both, and a recovery read the newest, so a clone's rows went live ([N3](bugs/N3-wal-from-a-clone.md)).
+Names are only in sealed manifests, so `--by-name` went through the whole source. A check at every commit could not afford that, and nor can a store of objects.
+
+## The index
+
+A row leads from a source and a keyed hash of a name to a backup. The question was how much of the hash to log, since old log files outlast an erasure.
+
+| Option | A lookup among N backups opens | What the master secret and an old log tell of an erased name |
+| --- | --- | --- |
+| 0.5.0: a tag of 16 bits, made from the ID and the name | It reads all N records | 16 bits for each time that it was saved |
+| The whole hash | Only the name's own | Any name that can be guessed, such as a patient's number |
+| Always 16 bits | N / 65,536 others: 15 in a million | 16 bits |
+| Always 24 bits | N / 16 million others | 24 bits, which picks one patient's number out of a million |
+| **16 bits, or 24 if a record has just those, or else 32** | About two others at most | 16 bits, and more only if another backup had the same ones |
+
+These are reasoned, and only the last was built. A name that is saved again and again gives away 32 bits in all, where 0.5.0 gave 16 each time. In a source of far more than 65,536 names most records have 24 bits, which is the price of the flat cost.
+
+A short hash cannot decide anything, so the gateway opens the manifests, and the log only checks that the bucket has not changed since. That is a compare-and-set, and it will serve any other condition on a name. It holds for the members of a group too.
+
+No hash of the content is stored. The gateway compares the chunk keys of the two trees, which is exact because all clients cut alike. A client that cut otherwise would be refused for equal bytes, never accepted for other ones.
+
+Backups of earlier releases have no row, and their entries must replay as they did. One key for each cell holds the order up to which they reach, and a search goes through those by their tags. Filling their rows in from the manifests was rejected: it needs a task, a command and a cursor, and WAL is gone after 37 days anyway.
+
+## Both sites at once
+
+| Option | Verdict |
+| --- | --- |
+| The twin refuses the second commit | Rejected. The twin judges no commit today, and all the rules for old disks rest on that. Both could also refuse each other. |
+| One site is the home of all such backups | Rejected. `--site` must work at either. |
+| Both sites reserve at the other, as quotas do | Works, but one of the two trips is needless. |
+| **Only the first site reserves** | The second site's log sees every commit: its own, and the first's as a reservation. |
+
+A reservation is lost if the twin goes back to old disks. Each restart moves open uploads to a new round, so a commit names the round of its reservation.
+
+## A repeat
+
+Exit 0 must mean what it would have meant for a new backup. So the first one must be committed at both sites, undamaged, readable at both, and kept and locked for as long as is now asked. A lock could already grow. A keep could not, and has a new change, `KEEP`.
+A backup that is asked for once with `--keep` and once without must satisfy both, so it becomes open-ended: a policy may expire it, but not before the period ends.
+
+A first guess was to commit the repeat if the first backup is damaged. The command line's contract says that the same bytes add no backup, so it fails and names the way out.
+
+## What remains
+
+- A plain backup may still take a name that was saved once. Readers that ask for `--once` then stop.
+- If both sites go back to old disks, save other bytes, and get their newer disks back, both backups stay. Readers stop there too.
+- A commit looks in its own cell, and in others only for the source's first backup there. A source that 0.3.0 split, or whose first two backups race with the adding of a cell, can get a second content. Readers ask every cell.
+- The hashes are keyed by the master secret, so a new master secret must keep that sub-key.
