@@ -51,6 +51,7 @@ The tests of the guesses went with them. They asserted which mounts look hollow,
 - `--delete` needs `--path` on a replaced disk, in a tmpfs after a restart, and in a copy on another volume, if the files came from a mount other than `/`. So does `--overwrite` in place, if it would change something that is there.
 - A rollback after a sandboxed backup now exits 1 and names the hidden folders. With an empty mask that was exit 0.
 - A volume that held only volumes, in a backup of 0.5.0, now needs `--path`. A named mask with files in such a backup is still taken for the real thing, since nothing in the backup says otherwise.
+- A client of 0.5.0 takes each newly marked top for a mask, so its `--delete` of a newer backup of a volume needs `--path`. Its plain restores work.
 - A clone of a disk has its original's identity. So do two volumes without a UUID that have one type and source.
 - A file that is itself a mount point is read by every backup, and is saved without its hard links.
 - One tmpfs that was lost from over another of the same name is not noticed, since it looks like a restart.
