@@ -41,7 +41,7 @@ func (c *Client) Policies(ctx context.Context) (*Policies, error) {
 }
 
 // SetPolicy gives a policy new rules, or with nil removes it, after the cluster's policy delay.
-// It fails if the policies are no longer those seen.
+// It fails if someone has changed the policies since they were seen.
 func (c *Client) SetPolicy(ctx context.Context, seen *Policies, name string, rules *PolicyRules) (*Policies, error) {
 	if err := c.checkNotGlobs(ctx, rules.GetSources()...); err != nil {
 		return nil, err

@@ -15,10 +15,12 @@ Fixed. A backup with another root, in which a path ends as the case's does, keep
 | Read each such backup's whole tree | Not built. A case covers every source by default. At 49,000 machines, 35 backups each and 500,000 files, that is about 10^12 entries for each of the several passes that a case makes. One page of 1,024 large backups would outlast a call, and the case could never close. |
 | Look the ends up directly below each root | A few lookups, but it misses a folder of snapshots such as `.snapshots/12/snapshot`. |
 | That, and the 256 entries nearest to the roots | Chosen. Its cost is bounded, and was not measured at scale. |
-| One ruling for a path in all of a source's backups | Built first, in FIRSTRULING. It needs one command for a nightly snapshot at a fixed mount point. But a test in which `latest` led to another patient on another day showed the flaw: to include one backup would redact somebody else's file from the other, and to rule one out would close over the patient's. |
+| One ruling for a path in all of a source's backups | Built first, in 7042b833. It needs one command for a nightly snapshot at a fixed mount point. But a test in which `latest` led to another patient on another day showed the flaw: to include one backup would redact somebody else's file from the other, and to rule one out would close over the patient's. |
 | One ruling for each backup, with `--all` | Chosen. It names the backup by its source and date, which a redacted copy keeps. |
 
 Only the matches with the longest common end are shown at a time. Otherwise to include `/snap/patients/4471` would take an unrelated `/snap/4471` with it.
+
+At first `case show` called a backup a lookalike although a later symlink proved it to hold the files, since it reviewed a case only when it had found nothing. An older test caught that.
 
 **Tests.** `casework/lookalikes_test.go`, and a step of `TestErasureRequests` in `e2e`. Three older tests have sibling folders with the same file names under other roots. Their officer now rules those out, and they still demand that exactly the right files go.
 

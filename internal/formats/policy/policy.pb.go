@@ -26,7 +26,9 @@ type Set struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Policies []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
 	// Counts changes, so that a late request misses.
-	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// How many of the latest revisions only put a waiting change in force.
+	Activations   uint64 `protobuf:"varint,230,opt,name=activations,proto3" json:"activations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +73,13 @@ func (x *Set) GetPolicies() []*Policy {
 func (x *Set) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Set) GetActivations() uint64 {
+	if x != nil {
+		return x.Activations
 	}
 	return 0
 }
@@ -362,10 +371,11 @@ var File_internal_formats_policy_policy_proto protoreflect.FileDescriptor
 
 const file_internal_formats_policy_policy_proto_rawDesc = "" +
 	"\n" +
-	"$internal/formats/policy/policy.proto\x12\x10lockvault.policy\"]\n" +
+	"$internal/formats/policy/policy.proto\x12\x10lockvault.policy\"\x80\x01\n" +
 	"\x03Set\x124\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x18.lockvault.policy.PolicyR\bpolicies\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevisionJ\x04\b\x03\x10\x04\"\x80\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
+	"\vactivations\x18\xe6\x01 \x01(\x04R\vactivationsJ\x04\b\x03\x10\x04\"\x80\x01\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05rules\x18\x02 \x01(\v2\x17.lockvault.policy.RulesR\x05rules\x123\n" +

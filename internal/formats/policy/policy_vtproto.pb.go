@@ -26,6 +26,7 @@ func (m *Set) CloneVT() *Set {
 	}
 	r := new(Set)
 	r.Revision = m.Revision
+	r.Activations = m.Activations
 	if rhs := m.Policies; rhs != nil {
 		tmpContainer := make([]*Policy, len(rhs))
 		for k, v := range rhs {
@@ -163,6 +164,13 @@ func (m *Set) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Activations != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Activations))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -443,6 +451,9 @@ func (m *Set) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.Activations != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Activations))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -625,6 +636,25 @@ func (m *Set) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Activations", wireType)
+			}
+			m.Activations = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Activations |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1355,6 +1385,25 @@ func (m *Set) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Activations", wireType)
+			}
+			m.Activations = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Activations |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -137,7 +137,7 @@ func (s *Set) Propose(name string, change *Pending) error {
 		p = &Policy{Name: name}
 		s.Policies = append(s.Policies, p)
 	}
-	p.Pending = change
+	p.Pending, s.Activations = change, 0
 	s.changed()
 	return nil
 }
@@ -146,8 +146,14 @@ func (s *Set) Propose(name string, change *Pending) error {
 func (s *Set) Activate(name string) {
 	if p := s.Named(name); p.GetPending() != nil {
 		p.Rules, p.Pending = p.Pending.Rules, nil
+		s.Activations++
 		s.changed()
 	}
+}
+
+// EditedSince reports whether anything has happened since a revision, other than waiting changes taking effect.
+func (s *Set) EditedSince(revision uint64) bool {
+	return revision > s.GetRevision() || s.GetRevision()-revision > s.GetActivations()
 }
 
 func (s *Set) changed() {

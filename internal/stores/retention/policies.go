@@ -84,7 +84,7 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 		if m.Policies == nil {
 			m.Policies = new(policy.Set)
 		}
-		if m.Policies.Revision != change.Revision {
+		if m.Policies.EditedSince(change.Revision) {
 			return vault.Errorf(vault.Failed, "the policies have changed meanwhile: look at them, and try again")
 		}
 		return m.Policies.Propose(change.Name, pending)

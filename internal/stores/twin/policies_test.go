@@ -98,3 +98,17 @@ func TestR13_ClocksThatRaceThroughTheDaysPushNoDailyBackupOut(t *testing.T) {
 		require.Equal(r, []int{2, 3, 4}, r.surviving(ids))
 	})
 }
+
+func TestR17_OnlyAnotherPersonsChangeClashesWithAChangeOfPolicy(t *testing.T) {
+	simulate(t, func(r *rig) {
+		require.Zero(r, r.changePolicy(r.policyChange(1, 0)))
+		mine, rival := r.policyChange(2, 0), r.policyChange(3, 0)
+		time.Sleep(time.Hour + 3*time.Minute)
+		require.False(r, r.siteMap.Load().Policies.Waiting())
+		require.Zero(r, r.changePolicy(mine), "the change that it saw has only taken effect")
+		require.Equal(r, vault.Failed, r.changePolicy(rival))
+		time.Sleep(time.Hour + 3*time.Minute)
+		rival.Ticket = testnet.Ticket()
+		require.Equal(r, vault.Failed, r.changePolicy(rival))
+	})
+}
