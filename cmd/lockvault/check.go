@@ -43,12 +43,19 @@ Exits 1 if it finds damage, and 5 if a site cannot be checked. Use --site to che
 			if err != nil {
 				return err
 			}
-			checks, err := c.Check(cmd.Context(), readData)
+			var checks []client.SiteCheck
+			leftOut, err := nodesLeftOut(cmd.Context(), c, func() (err error) {
+				checks, err = c.Check(cmd.Context(), readData)
+				return err
+			})
 			if err != nil {
 				return err
 			}
 			sites := describeChecks(checks)
-			if err := a.print(map[string]any{"sites": sites}, func(w io.Writer) { printChecks(w, sites) }); err != nil {
+			if err := a.print(map[string]any{"sites": sites, "nodes_left_out": leftOut}, func(w io.Writer) {
+				printChecks(w, sites)
+				printLeftOut(w, leftOut, "Their disks have not been checked.")
+			}); err != nil {
 				return err
 			}
 			return checkOutcome(checks)

@@ -28,8 +28,12 @@ With --wait it says how many backups that has put off.`,
 				return err
 			}
 			done := &client.Cleanup{Sites: []client.Reclaimed{}}
+			leftOut := []string{}
 			if wait {
-				done, err = c.CleanUp(cmd.Context())
+				leftOut, err = nodesLeftOut(cmd.Context(), c, func() (err error) {
+					done, err = c.CleanUp(cmd.Context())
+					return err
+				})
 			} else {
 				err = c.StartGC(cmd.Context())
 			}
@@ -38,6 +42,7 @@ With --wait it says how many backups that has put off.`,
 			}
 			out := map[string]any{
 				"finished": wait, "sites": done.Sites, "put_off": done.PutOff, "put_off_seconds": done.PutOffFor.Seconds(),
+				"nodes_left_out": leftOut,
 			}
 			return a.print(out, func(w io.Writer) {
 				if !wait {
@@ -46,6 +51,7 @@ With --wait it says how many backups that has put off.`,
 				for _, s := range done.Sites {
 					human.Printf(w, "Reclaimed %s at %s.\n", human.Count(s.Chunks, "chunk"), human.Name(s.Site))
 				}
+				printLeftOut(w, leftOut, "Each wipes its part after it returns.")
 				if done.PutOff > 0 {
 					human.Printf(w, "Put off the expiry of %s for another %s, since the sites have lately been out of touch. "+
 						"Repeat any hold or lock that was refused meanwhile.\n",

@@ -117,6 +117,8 @@ func TestPromise1_DamagedShardsAreNeverServedAndAreRepaired(t *testing.T) {
 			east := c.Status().Sites[0]
 			return east.Chunks > 0 && east.DegradedPacks == 0
 		}, e2e.Patience, 500*time.Millisecond)
+		require.Contains(t, c.OK("check", "--read-data"), "Left out 2 nodes that did not answer: east-6, east-7.")
+		require.Contains(t, c.OK("gc", "--wait"), "Left out 2 nodes that did not answer: east-6, east-7.")
 		for _, target := range []string{"west", "east-4", "east-5"} {
 			c.Dev("kill", target)
 		}

@@ -168,10 +168,10 @@ func partlySeen(site *api.SiteStatus) bool {
 	return silent(site) || slices.ContainsFunc(site.Cells, (*api.CellStatus).Split)
 }
 
-func silent(site *api.SiteStatus) bool {
-	return !slices.ContainsFunc(site.Cells, func(cell *api.CellStatus) bool {
-		return slices.ContainsFunc(cell.Nodes, func(node *api.NodeStatus) bool { return node.Report != nil })
-	})
+func silent(site *api.SiteStatus) bool { return !slices.ContainsFunc(site.Cells, answers) }
+
+func answers(cell *api.CellStatus) bool {
+	return slices.ContainsFunc(cell.Nodes, func(node *api.NodeStatus) bool { return node.Report != nil })
 }
 
 // Wait asks until done is content or patience runs out, when its error is Unavailable

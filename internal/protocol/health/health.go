@@ -137,7 +137,7 @@ func (v *view) judge() *Cluster {
 		readable: map[int]bool{}, checked: map[int]bool{},
 		trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
 	}
-	j.roomy, j.linked = map[int]int{}, v.linked
+	j.roomy, j.linked = map[int]int{}, v.linked && !anyTwinsParted(reply)
 	for _, site := range reply.Sites {
 		j.Sites = append(j.Sites, j.site(site))
 	}

@@ -27,7 +27,7 @@ type judge struct {
 	trueTime     int64 // Unix milliseconds
 	clockSlack   time.Duration
 	cutOff       bool // some cell does not reach its twin
-	linked       bool // some node reaches the other site
+	linked       bool // some node reaches the other site, and no cell is cut off from a twin that runs
 	unwritable   bool // some node's disk fails its writes
 	oldDisks     bool // some cell is closed until it gets its right disks, its twin or an operator's word
 	erasuresWait bool // some cell with backups has too many nodes down to destroy a key

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,4 +43,19 @@ func TestErasuresAreNotSaidToWorkWithThreeNodesOfACellDown(t *testing.T) {
 	}
 	require.Contains(t, works(2), "erasures work")
 	require.Contains(t, works(3), "New backups and locks work. Erasures and redactions cannot be completed")
+}
+
+func TestNoRestoreIsPromisedAcrossALinkThatIsCutForSomeCells(t *testing.T) {
+	works := func(secondCellLinked bool) string {
+		cell := func(missingShards uint32, linked bool) *api.CellStatus {
+			report := &api.NodeReport{CaughtUp: true, FreeBytes: 1 << 40, Cell: &api.CellReport{LiveVoters: 7, WorstMissingShards: missingShards}}
+			return &api.CellStatus{TwinAnswers: linked, Nodes: slices.Repeat([]*api.NodeStatus{{Report: report}}, 8)}
+		}
+		return Judge(&api.StatusReply{Sites: []*api.SiteStatus{
+			{Cells: []*api.CellStatus{cell(3, true), cell(0, secondCellLinked)}},
+			{Cells: []*api.CellStatus{cell(0, true), cell(3, secondCellLinked)}},
+		}}, time.Now()).Advice.Works
+	}
+	require.Contains(t, works(true), "Every backup can be restored")
+	require.Contains(t, works(false), "cannot be restored while the link is down")
 }

@@ -39,3 +39,15 @@ func (j *judge) explainUnreached(reply *api.StatusReply) {
 		}
 	}
 }
+
+// anyTwinsParted reports whether a cell and its twin both answer, and one does not reach the other.
+func anyTwinsParted(reply *api.StatusReply) bool {
+	first, second := reply.Sites[0].Cells, reply.Sites[1].Cells
+	for id := range min(len(first), len(second)) {
+		a, b := first[id], second[id]
+		if answers(a) && answers(b) && !a.Unused && (!a.TwinAnswers || !b.TwinAnswers) {
+			return true
+		}
+	}
+	return false
+}
