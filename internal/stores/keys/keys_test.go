@@ -19,6 +19,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
@@ -119,17 +120,26 @@ func (w *world) backup() (b *catalog.Backup) {
 
 func (w *world) wrap() *catalog.Wrap { return w.backup().Wraps[0] }
 
-// durableSlots returns what the first site's disks would hold after a power cut.
+// slotsOn returns the slots in use that a node's disk would hold after a power cut.
+func (w *world) slotsOn(node int) (used []byte) {
+	file, err := w.disks[node].CrashClone(vfs.CrashCloneCfg{}).Open("/keys/slots")
+	require.NoError(w, err)
+	raw, err := io.ReadAll(file)
+	require.NoError(w, err)
+	for one := range slices.Chunk(raw, keys.SlotSize) {
+		if _, err := keys.ParseSlot(one); err == nil {
+			used = append(used, one...)
+		}
+	}
+	return used
+}
+
+// durableSlots returns those of the first site.
 func (w *world) durableSlots() (slots []keys.Slot) {
-	for _, disk := range w.disks[:perCell] {
-		file, err := disk.CrashClone(vfs.CrashCloneCfg{}).Open("/keys/slots")
-		require.NoError(w, err)
-		raw, err := io.ReadAll(file)
-		require.NoError(w, err)
-		for one := range slices.Chunk(raw, keys.SlotSize) {
-			if slot, err := keys.ParseSlot(one); err == nil {
-				slots = append(slots, slot)
-			}
+	for node := range perCell {
+		for one := range slices.Chunk(w.slotsOn(node), keys.SlotSize) {
+			slot, _ := keys.ParseSlot(one)
+			slots = append(slots, slot)
 		}
 	}
 	return slots
@@ -185,6 +195,30 @@ func TestR14_OnlyTheCommittedSecretSurvives(t *testing.T) {
 			require.Equal(w, w.wrap().Secret, slot.Secret)
 		}
 	})
+}
+
+// A store whose answer was lost is repeated on a spare, so two nodes have that shard and the log names one.
+func TestR14_AShardOnANodeThatTheLogDoesNotNameIsDestroyed(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		withUpload(t, func(w *world) {
+			wraps := w.write()
+			surplus := &keys.Blob{Items: w.slotsOn(int(wraps[0].Nodes[0]) - 1)}
+			stranger := slices.IndexFunc(w.net.Nodes, func(n *testnet.Node) bool { return !slices.Contains(wraps[0].Nodes, n.Self().Id) })
+			if late {
+				w.commitWith(wraps)
+			}
+			to := w.net.Nodes[0].Node(w.net.Nodes[stranger].Self().NodeID())
+			require.NoError(w, to.Call(w.Context(), wire.Spec{Name: "keys.store"}, surplus, new(keys.Blob)))
+			require.Len(w, w.durableSlots(), vault.KeyShards+1)
+			if !late {
+				w.commitWith(wraps)
+			}
+			time.Sleep(time.Second)
+			require.Len(w, w.durableSlots(), vault.KeyShards)
+			require.NotEmpty(w, w.slotsOn(int(wraps[0].Nodes[0])-1))
+			w.requireReadable(stranger)
+		})
+	}
 }
 
 func TestR14_AnAbortDestroysTheShards(t *testing.T) {

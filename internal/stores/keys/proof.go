@@ -66,7 +66,7 @@ func (s *Service) destroyProved(ctx context.Context, suspects []secretName, onDi
 	for _, name := range suspects {
 		isFound := onDisk || s.doubts.onDisk[name]
 		switch delete(s.doubts.onDisk, name); {
-		case s.isOpen(state, name):
+		case s.mustKeep(state, catalog.Kept(state, name.backup), name):
 		case keyUnwanted(state, name.backup), level >= compared && !isFound:
 			proved = append(proved, name)
 		default:
