@@ -15,6 +15,14 @@ import (
 // move is what a trail-moved entry says.
 type move struct{ from, to, count uint64 }
 
+// asItStood undoes what the move did to an event: it marks as repeats those that the entries in their place have too.
+func (m move) asItStood(event *audit.Event) *audit.Event {
+	if original, of := event.Original(); of >= m.from {
+		return original
+	}
+	return event
+}
+
 func (t *trailReader) noteMove() {
 	var m move
 	if _, err := fmt.Sscanf(t.event.Detail, audit.MovedFormat, &m.count, &m.from); err == nil && m.count < t.event.Number {
@@ -40,7 +48,7 @@ func (t *trailReader) withoutMoved(ctx context.Context, points []AuditTrail) ([]
 				stood = audit.Chain{Length: m.from - 1, Hash: again.event.Previous}
 			}
 			if again.Length >= m.to {
-				stood.Append(again.event)
+				stood.Append(m.asItStood(again.event))
 				points = slices.DeleteFunc(points, func(k AuditTrail) bool { return k.isAt(stood) })
 			}
 		}

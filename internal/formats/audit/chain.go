@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -44,10 +45,36 @@ const (
 	Forked = "trail-forked"
 	// Unsigned is for entries that only the other site's copy had, and that their own site had not signed.
 	Unsigned = "trail-unsigned"
+	// Repeat takes the place of a moved entry's action if the other site's copy has the same event.
+	Repeat = "trail-repeat"
 )
+
+// IsAboutTrail reports whether the event has one of those actions.
+func (e *Event) IsAboutTrail() bool { return strings.HasPrefix(e.Action, "trail-") }
 
 // MovedFormat starts the detail of a Moved or a Forked entry. It takes how many were moved, and the number that the first had.
 const MovedFormat = "the %d entries before this one stood from number %d on"
+
+// repeatFormat starts the detail of a Repeat entry. It takes the event's own action, and the number of the entry that has it.
+const repeatFormat = "%q is in entry %d already. "
+
+// MarkRepeat makes an event say that an earlier entry has it, so that no reader counts it twice.
+func (e *Event) MarkRepeat(of uint64) {
+	e.Action, e.Detail = Repeat, fmt.Sprintf(repeatFormat, e.Action, of)+e.Detail
+}
+
+// Original undoes MarkRepeat, and returns the number that it was given. Any other event is its own original, with 0.
+func (e *Event) Original() (original *Event, of uint64) {
+	if e.Action != Repeat {
+		return e, 0
+	}
+	original = e.CloneVT()
+	if _, err := fmt.Sscanf(e.Detail, strings.TrimSpace(repeatFormat), &original.Action, &of); err != nil {
+		return e, 0
+	}
+	original.Detail = strings.TrimPrefix(e.Detail, fmt.Sprintf(repeatFormat, original.Action, of))
+	return original, of
+}
 
 // MaxTextBytes bounds each text of an event, so that any entry fits in the command that copies it.
 const MaxTextBytes = 64 << 10

@@ -15,6 +15,9 @@ import (
 // An entry that the twin had confirmed cannot differ for that reason, so then one of the two has been rewritten.
 // Nor can the twin's copy rightly go on past the last seal that this site gave it.
 
+// unmarkedRepeatsVersion is the last whose commands move an entry as it is, even if the twin's copy has the same event.
+const unmarkedRepeatsVersion = 4
+
 const sealTable table = 'S'
 
 var (
@@ -50,6 +53,27 @@ func (m *machine) takeCopy(c *Mirror) {
 		m.record(&Event{Date: cmp.Or(int64(m.meta.date), last.Date), Action: audit.Unsigned, Detail: fmt.Sprintf(
 			"entries %d to %d are from the other site's copy, and this site's signature does not cover them: they were put there, or copied by a release before 0.5.0",
 			first.Number, last.Number)})
+	}
+}
+
+// recordMoved puts entries at the trail's end, after some of the twin's copy have been taken in their place.
+// Two sets of this site's disks may each have recorded one change. None is dropped, since an earlier check of the trail
+// may end at any entry, but the second says that it is a repeat.
+func (m *machine) recordMoved(moved, copied [][]byte, taken []int) {
+	numbers := map[string][]uint64{} // of the entries that were taken, by digest
+	if len(moved) > 0 && m.version > unmarkedRepeatsVersion {
+		for _, i := range taken {
+			digest := string(digestOf(copied[i]))
+			numbers[digest] = append(numbers[digest], decode[Event](copied[i]).Number)
+		}
+	}
+	for _, entry := range moved {
+		event, digest := decode[Event](entry), string(digestOf(entry))
+		if same := numbers[digest]; len(same) > 0 && !event.IsAboutTrail() {
+			event.MarkRepeat(same[0])
+			numbers[digest] = same[1:]
+		}
+		m.record(event)
 	}
 }
 

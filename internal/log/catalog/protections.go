@@ -16,6 +16,7 @@ func protects(entry []byte) bool {
 	if event.UnmarshalVTUnsafe(entry) != nil || event.Refused != "" {
 		return false
 	}
+	event, _ = event.Original() // a mark may know it by this number
 	switch event.Action {
 	case "lock", "keep", "hold", "release", "reinstate":
 		return len(event.Backup) > 0
@@ -62,7 +63,7 @@ func Unmoved(r rsm.Reader, own vault.Site, entries [][]byte) uint64 {
 
 // digestOf leaves out what changes when an entry is moved.
 func digestOf(entry []byte) []byte {
-	event := decode[Event](entry)
+	event, _ := decode[Event](entry).Original()
 	event.Number, event.Previous = 0, nil
 	sum := sha256.Sum256(encode(event))
 	return sum[:]
