@@ -24,7 +24,7 @@ type Listing struct {
 	Unconfirmed bool
 	// Alone means that the site which answered was out of touch with the other.
 	Alone bool
-	// Copying means that it is saved, and that the site which answered has yet to copy its key or its data.
+	// Copying means that it is saved, and that the site which answered has yet to copy its key or its data, or to copy them again.
 	Copying             bool
 	LogicalBytes, Files uint64
 	// Incomplete means that some files could not be read; Damaged, that stored data was lost.

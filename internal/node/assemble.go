@@ -22,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/node/reshape"
+	"github.com/lockvault/lockvault/internal/node/shortage"
 	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/node/upgrade"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -207,10 +208,15 @@ func (n *node) openStorage() (err error) {
 
 func (n *node) openCatalog() (err error) {
 	var keeper *retention.Service
+	shortages := shortage.New(shortage.Config{
+		Peers: n.gated, Server: n.server, Log: n.cell, Unreadable: n.packs.Unreadable, ReadKey: n.keys.StartRead,
+		MayLack: func() bool { return n.rebuild.MayLack() || n.repair.MayLack() || n.keys.MayLack() },
+	})
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, RaiseMarks: n.rebuild.RaiseMarks, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 		MarkCommit:  n.rebuild.MarkCommit,
+		FlagCopying: shortages.FlagCopying,
 		ReopenCases: cases.Reopener(n.gated),
 		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
 		LockOwed:    func(ctx context.Context, source string) error { return keeper.LockOwed(ctx, source) },

@@ -15,6 +15,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N24 | [Mixed releases blamed the credential](N24-mixed-releases.md) | Fixed |
 | W1 | [A policy expired the only backup of a second path](W1-one-series-for-a-source.md) | Fixed |
 | W2 | [A node that kept no mark served erased backups](W2-no-mark-kept.md) | Fixed |
+| N16a | [Backups that a site had lost the shards of were listed as `committed`](N16a-committed-rows-did-not-restore.md) | Fixed |
+| N16b | [A key shard was left on a seventh node](N16b-surplus-key-shard.md) | Fixed |
+| N16c | [One removal was in the audit trail twice](N16c-removal-audited-twice.md) | Fixed |
 | N11 | [A machine took an erased backup for `latest`, though it had been told of a later one](N11-client-forgot-its-commit.md) | Fixed |
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
 | N2 | [A piped dump that died was committed](N2-failed-pipe-is-committed.md) | Fixed |

@@ -155,6 +155,9 @@ func (s *Service) Whole() bool {
 	return s.Stage() >= Stage_OPEN && view(s, s.complete)
 }
 
+// MayLack reports whether this node serves nothing yet, or its cell has yet to copy keys or packs from its twin.
+func (s *Service) MayLack() bool { return s.Stage() == Stage_CLOSED || !view(s, s.complete) }
+
 func (s *Service) complete(r rsm.Reader) bool {
 	return established(r) && !slices.Contains(packdir.Lacking(r), s.Peers.Self().CellID())
 }

@@ -48,6 +48,12 @@ func (r Reading) here(ctx context.Context) (vault.BackupKey, error) {
 		"key of backup %s: only %d of its %d shards can be read at this site", r.backup.ID(), found, vault.KeyShards)
 }
 
+// OpensHere reports whether this site's shards give the key.
+func (r Reading) OpensHere(ctx context.Context) bool {
+	_, err := r.here(ctx)
+	return err == nil
+}
+
 var errGone = errors.New("too few of its shards are left at this site")
 
 func (r Reading) isCurrent(ctx context.Context) bool {

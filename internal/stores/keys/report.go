@@ -31,6 +31,13 @@ func (s *Service) ownLacks() []vault.BackupID {
 	return slices.Compact(ids)
 }
 
+// MayLack reports whether this node awaits a shard of some key.
+func (s *Service) MayLack() bool {
+	s.lacking.mu.Lock()
+	defer s.lacking.mu.Unlock()
+	return len(s.lacking.ids)+len(s.mending) > 0
+}
+
 // serveLacks names the first of them, so that nodes which lack the same keys name the same.
 func (s *Service) serveLacks(context.Context, *vault.Identity, *Blob) (*Blob, error) {
 	reply := new(Blob)

@@ -78,6 +78,8 @@ type Config struct {
 	RaiseMarks func(ctx context.Context, copied uint64) error
 	// MarkCommit, if set, returns once the high-water marks of both sites cover a settled commit, and all of its group.
 	MarkCommit func(context.Context, vault.BackupID) error
+	// FlagCopying, if set, changes the rows of the backups that this site has lost too many shards of.
+	FlagCopying func(ctx context.Context, state rsm.Reader, rows []*api.Backup)
 	// Credential is the node's own. It signs erasure receipts and the audit trail.
 	Credential *pki.Credential
 }
