@@ -28,6 +28,7 @@ That very outcome did not recur in 15 runs, 12 of which were ended early once sm
 
 - Shards of 1 MiB fill such disks unevenly. The first refusal came with up to 21 MB of a site's 128 MB still free.
 - A crowded node hands shards to emptier ones, and looks every 5 seconds ([S43](S43-outage-left-cell-full.md)). In four of six trials with 17 large backups, the cell was full, and writable 14 seconds later, with nothing erased.
+- In one run, `status` said "writable" straight after the first refusal, 11 seconds in.
 - The second size was refused as soon as 2 seconds after the first. So all three can be refused before a node looks, and there is room again when the script asks. Both answers are then true, and the script is wrong to assume that room cannot return.
 
 The first guess was that cleanup had freed an aborted upload. No cycle ran in any of the runs.

@@ -33,6 +33,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N3 | [A clone's WAL replaced the real server's](N3-wal-from-a-clone.md) | Fixed |
 | N4 | [A gap in the WAL passed for its end](N4-wal-gap-ends-recovery.md) | Fixed |
 | N20 | [The recipe's base backup failed on a busy server](N20-base-backup-of-busy-server.md) | Fixed |
+| N22 | [A restore failed on another file's write error](N22-restore-failed-on-anothers-error.md) | Fixed |
+| N23 | [A swap file came back with holes](N23-swap-file-got-holes.md) | Fixed |
 
 ## Old, empty and mistaken disks
 

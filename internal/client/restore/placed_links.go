@@ -101,6 +101,11 @@ func (j *job) standsFor(e *tree.Entry, in handle, name string) bool {
 		return found.modified.Equal(e.ModTime)
 	}
 	defer func() { _ = file.close() }()
+	return j.holdsAll(file, e)
+}
+
+// holdsAll reports whether a file starts with all of an entry's content.
+func (j *job) holdsAll(file handle, e *tree.Entry) bool {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	var offset int64

@@ -177,7 +177,11 @@ func (s *surveyor) start(c *comparison, piece []tree.Extent, offset int64) {
 			if extent.IsHole() {
 				extent.Length = min(extent.Length, c.found.size-offset)
 			}
-			if s.holds(c.file, &extent, offset, buffer) {
+			same := s.holds(c.file, &extent, offset, buffer)
+			if same && c.staged && !extent.IsHole() && isZero((*buffer)[:extent.Size]) {
+				same = false // it may never have been written, and must not stay a hole
+			}
+			if same {
 				runs = extend(runs, offset, extent.Length)
 			} else if c.differs.Store(true); extent.IsHole() {
 				c.filled.Store(true)
@@ -200,12 +204,14 @@ func (j *job) holds(file handle, extent *tree.Extent, offset int64, buffer *[]by
 	}
 	end := offset + extent.Length
 	for offset = file.nextData(offset); offset < end; offset = file.nextData(offset + writeBytes) {
-		if found := (*buffer)[:min(end-offset, writeBytes)]; !file.readAt(found, offset) || bytes.Count(found, []byte{0}) != len(found) {
+		if found := (*buffer)[:min(end-offset, writeBytes)]; !file.readAt(found, offset) || !isZero(found) {
 			return false
 		}
 	}
 	return true
 }
+
+func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
 
 func (s *surveyor) conclude(c *comparison) error {
 	m := match{whole: !c.differs.Load(), longer: c.found.size > c.entry.Size}

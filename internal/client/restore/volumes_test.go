@@ -133,19 +133,39 @@ func TestAFolderThatWasDeletedFromAnOverlayGetsItsTimeBack(t *testing.T) {
 	require.Equal(t, savedTime.UnixNano(), statOf(t, dest+"/a/d").Mtim.Nano())
 }
 
-// The disk has room for the volume's own records and the first files. The rest fail only as they are written back.
-func TestAWriteThatFailsUnderAnOverlayFailsTheRestore(t *testing.T) {
-	g, dest := newGateways(t), mounted(t, `mkdir thin disk; mount -t tmpfs -o size=16M thin thin; truncate -s 100M thin/image
-		mkfs.ext4 -q -b 4096 -J size=4,location=2M -N 1000 thin/image; fallocate -l 12M thin/image; mount -o loop thin/image disk; `+mountOverlay)+"/dest"
+// mountThin's disk has room for the volume's own records and the first files. The rest fail only as they are written back.
+const mountThin = `mkdir thin disk; mount -t tmpfs -o size=16M thin thin; truncate -s 100M thin/image
+	mkfs.ext4 -q -b 4096 -J size=4,location=2M -N 1000 thin/image; fallocate -l 12M thin/image; mount -o loop thin/image disk; `
+
+func TestAWriteThatFailsAsItIsWrittenBackFailsTheRestore(t *testing.T) {
+	for folder, script := range map[string]string{"dest": mountThin + mountOverlay, "disk": mountThin} {
+		g, dest := newGateways(t), mounted(t, script)+"/"+folder
+		var entries []tree.Entry
+		for i := range 200 {
+			entries = append(entries, g.file(fmt.Sprint("a", i), nil))
+		}
+		large := g.file("", random(1, 200<<10))
+		for i := range 150 {
+			large.Path = fmt.Sprint("z", i)
+			entries = append(entries, large)
+		}
+		_, err := g.client("").Restore(t.Context(), g.save(entries...), dest, client.RestoreOptions{})
+		require.ErrorContains(t, err, "to the disk", folder)
+		require.NoFileExists(t, dest+"/z149")
+	}
+}
+
+func TestAnotherFilesFailedWriteDoesNotFailTheRestore(t *testing.T) {
+	g, dir := newGateways(t), mounted(t, mountThin+`fallocate -l 40M disk/table; sync -f disk
+		if dd if=/dev/urandom of=disk/table bs=1M count=40 conv=notrunc,fsync; then exit 1; fi
+		rm disk/table; mount -o remount,size=200M thin`)
 	var entries []tree.Entry
-	for i := range 200 {
-		entries = append(entries, g.file(fmt.Sprint("a", i), nil))
+	want := map[string]string{}
+	for i := range 100 {
+		name := fmt.Sprint(i)
+		entries, want[name] = append(entries, g.file(name, []byte(name))), name
 	}
-	large := g.file("", random(1, 200<<10))
-	for i := range 150 {
-		large.Path = fmt.Sprint("z", i)
-		entries = append(entries, large)
-	}
-	_, err := g.client("").Restore(t.Context(), g.save(entries...), dest, client.RestoreOptions{})
-	require.Error(t, err)
+	_, err := g.client("").Restore(t.Context(), g.save(entries...), dir+"/disk/out", client.RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, want, contents(t, dir+"/disk/out"))
 }

@@ -142,7 +142,18 @@ func (h handle) ReadAt(into []byte, offset int64) (done int, err error) {
 	return done, nil
 }
 
+// Data counts room that was allocated and never written as data, so that it comes back allocated.
 func (h handle) Data(offset, size int64) (start, end int64, err error) {
+	start, end, err = h.written(offset, size)
+	if err == nil && start > offset {
+		if from, to, found := h.unwritten(offset, start); found {
+			return from, to, nil
+		}
+	}
+	return start, end, err
+}
+
+func (h handle) written(offset, size int64) (start, end int64, err error) {
 	if start, err = unix.Seek(int(h), offset, unix.SEEK_DATA); err == nil {
 		end, err = unix.Seek(int(h), start, unix.SEEK_HOLE)
 	}
