@@ -46,3 +46,21 @@ Timed on an idle machine, nights 1, 2 and 4 were then no slower with a quota, an
 Setting a quota makes a new version of the map. A client that heard of one fetched it from some other node, at the price of a second handshake, and the benchmark's
 clients forget a cached map every other night. A real fleet would have paid that every night, since the cluster's date is in the map.
 A client now fetches the map over the connection that it has, and a backup does so only for a change of shape or settings, or every 16 days for the date.
+
+## A running account
+
+The scan was bounded by a limit of 20,000 backups, and a database's log reaches that in a month ([N19](bugs/N19-quota-counted-backups.md)). These ways to drop the limit were weighed. Only the last was built.
+
+| Option | Cost of a commit among N backups | Verdict |
+| --- | --- | --- |
+| Keep the scan | N reads, once in 16 commits, and always past half of the quota | It grows. |
+| Each node remembers a sum, and the log counts what was added since | One read, but N at each start, and at each commit of a source that lives at its limit | It grows just where it hurts. |
+| Each node keeps all the shares in memory, fed by the log's events | N at each start, and about 130 bytes a backup on every gateway | Every node would measure again. |
+| A sum in the log, with each backup's share and what has been measured | A few rows | Chosen. |
+
+What is charged has not changed. The sum is two bounds, and a commit measures only if its verdict lies between them. The results go into the log, so a share is measured once, and once more if its base goes.
+The objection to a counter, that old replicas would not write it, went with the full stop for this upgrade and the format level after it. The trust in the last backup's sum went with the scan.
+
+A source with over 1,024 backups gets no rough charges. Otherwise half a quota of them would wait for the one commit that first passes the bound.
+
+A site that finds the source reserved by the other now reserves too, even under half of the quota. Reasoning showed that two uploads of one name could otherwise each wait for the other: one holds the name, and one the quota.

@@ -284,6 +284,7 @@ func (n *node) openGateway() error {
 	if err != nil {
 		return err
 	}
+	n.reporters = append(n.reporters, quotas.Report)
 	door, err := gateway.New(gateway.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,

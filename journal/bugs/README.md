@@ -35,6 +35,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N20 | [The recipe's base backup failed on a busy server](N20-base-backup-of-busy-server.md) | Fixed |
 | N22 | [A restore failed on another file's write error](N22-restore-failed-on-anothers-error.md) | Fixed |
 | N23 | [A swap file came back with holes](N23-swap-file-got-holes.md) | Fixed |
+| N19 | [A quota stopped a source at 20,000 backups](N19-quota-counted-backups.md) | Fixed |
 
 ## Old, empty and mistaken disks
 

@@ -1,6 +1,6 @@
 # S38: With small chunks, a source far under its quota still needs a cell that is down
 
-Partly fixed. Chunks that fill their packs no longer need the cell, but a few in each of many packs still can.
+Partly fixed. Chunks that fill their packs no longer need the cell, but a few in each of many packs still can. Since [N19](N19-quota-counted-backups.md) such a backup exits 5 within seconds, and `status` names its source.
 
 **Who found it.** A tester of the fix of [S36](S36-bound-missed-tree-nodes.md), which caused it.
 
@@ -18,7 +18,7 @@ Going by the logical size or by the size of chunks let that one through ([S32](S
 **Failed attempt.** Going by the size of chunks only while the cell does not answer. The known test then passed, but so did the backup of a source whose same 500 refs were nodes of a tree,
 and which was refused as over its quota once the cell was back. It was not kept.
 
-**Left to try.** Log a backup's size once it has been measured. That takes a new command, and cannot help if the cell goes down before the first measurement, as it did in the report.
+**Since done.** A backup's size is logged once it has been measured. That cannot help if the cell goes down before the first measurement, as it did in the report.
 
 **Tests.** `TestAPackOfSmallChunksInACellThatIsDownHoldsUpNoSourceFarUnderItsQuota` fails without the fix. `TestKnownBug_S38_*` shows the rest.
 

@@ -99,6 +99,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: 'The last rehearsal of a recovery from {{ $labels.site }} missed its deadline, or could not read every source.'}
+      - alert: LockvaultQuotaRefuses
+        expr: max by (source) (lockvault_quota_refused) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: 'Source {{ $labels.source }} is not being backed up: its quota refused its last backup.'}
       - alert: LockvaultNoReport
         expr: absent(lockvault_report_age_seconds < 3 * 3600)
         for: 30m

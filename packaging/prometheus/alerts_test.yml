@@ -166,3 +166,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="LockvaultCellSilent"}', value: 1}]
+  - name: a source that its quota refuses is named once, however many nodes have refused it
+    interval: 1m
+    input_series:
+      - {series: 'lockvault_quota_refused{node="a",source="wal"}', values: 1+0x20}
+      - {series: 'lockvault_quota_refused{node="b",source="wal"}', values: 1+0x20}
+      - {series: 'lockvault_quota_refused{node="b",source="mended"}', values: 1+0x5 stale}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LockvaultQuotaRefuses
+        exp_alerts:
+          - exp_labels: {severity: warning, source: wal}
+            exp_annotations: {summary: 'Source wal is not being backed up: its quota refused its last backup.'}

@@ -145,6 +145,12 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, nil
 	case *Command_Reserve:
 		return nil, m.reserve(c.Id, op.Reserve)
+	case *Command_Count:
+		m.count(op.Count)
+		return nil, nil
+	case *Command_Measured:
+		m.measured(op.Measured)
+		return nil, nil
 	case *Command_CutOff:
 		m.cutOff(op.CutOff)
 		m.noteCaughtUp() // only a cell that has compared itself with its twin logs a cut-off

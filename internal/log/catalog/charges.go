@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/sha256"
+	"math"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -41,6 +42,9 @@ func reservers(r rsm.Reader, source string) (open []byte) {
 	return open
 }
 
+// Reserved reports whether an upload of the other site has reserved a source.
+func Reserved(r rsm.Reader, source string) bool { return len(reservers(r, source)) > 0 }
+
 func (m *machine) reserve(upload []byte, source string) error {
 	if len(upload) != idSize {
 		return malformed("reservation")
@@ -53,8 +57,8 @@ func (m *machine) reserve(upload []byte, source string) error {
 
 // Committing reports whether this site has logged a commit of the source that it has yet to hear its twin decide.
 func Committing(r rsm.Reader, source string) bool {
-	for id := range Listed(r, source, nil) {
-		if GetIntent(r, id).GetAction() == Action_COMMIT {
+	for _, o := range Intents(r, math.MaxInt) {
+		if o.Intent.Action == Action_COMMIT && liveBackup(r, o.ID).GetSource() == source {
 			return true
 		}
 	}
@@ -67,7 +71,7 @@ func (c *Charge) settle(r rsm.Reader, here vault.Site, source string) error {
 	if allowance == nil {
 		return nil
 	}
-	if (here != 0 || !allowance.Reserved) && len(reservers(r, source)) > 0 {
+	if (here != 0 || !allowance.Reserved) && Reserved(r, source) {
 		return vault.Errorf(vault.Busy, "a backup of %q at the other site is being held against its quota", source)
 	}
 	var taken, wholes uint64

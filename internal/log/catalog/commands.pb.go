@@ -61,6 +61,8 @@ type Command struct {
 	//	*Command_CutOff
 	//	*Command_TrailCopied
 	//	*Command_SourceHolds
+	//	*Command_Count
+	//	*Command_Measured
 	//	*Command_Adopt
 	//	*Command_AdoptPart
 	//	*Command_RecoverTrail
@@ -372,6 +374,24 @@ func (x *Command) GetSourceHolds() *SourceHolds {
 	return nil
 }
 
+func (x *Command) GetCount() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Count); ok {
+			return x.Count
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetMeasured() *Measured {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Measured); ok {
+			return x.Measured
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAdopt() *Adopt {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Adopt); ok {
@@ -535,6 +555,15 @@ type Command_SourceHolds struct {
 	SourceHolds *SourceHolds `protobuf:"bytes,60,opt,name=source_holds,json=sourceHolds,proto3,oneof"`
 }
 
+type Command_Count struct {
+	// A source, more of whose backups are to be entered in its account.
+	Count string `protobuf:"bytes,211,opt,name=count,proto3,oneof"`
+}
+
+type Command_Measured struct {
+	Measured *Measured `protobuf:"bytes,212,opt,name=measured,proto3,oneof"`
+}
+
 type Command_Adopt struct {
 	// At a cell that may be behind its twin (R8, R16).
 	Adopt *Adopt `protobuf:"bytes,30,opt,name=adopt,proto3,oneof"`
@@ -611,6 +640,10 @@ func (*Command_CutOff) isCommand_Op() {}
 func (*Command_TrailCopied) isCommand_Op() {}
 
 func (*Command_SourceHolds) isCommand_Op() {}
+
+func (*Command_Count) isCommand_Op() {}
+
+func (*Command_Measured) isCommand_Op() {}
 
 func (*Command_Adopt) isCommand_Op() {}
 
@@ -1186,6 +1219,120 @@ func (x *Commit) GetOnce() *Once {
 	return nil
 }
 
+// Measured is what a gateway has found out about some of a source's shares.
+type Measured struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Shares        []*Measurement         `protobuf:"bytes,2,rep,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Measured) Reset() {
+	*x = Measured{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Measured) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Measured) ProtoMessage() {}
+
+func (x *Measured) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Measured.ProtoReflect.Descriptor instead.
+func (*Measured) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Measured) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Measured) GetShares() []*Measurement {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+type Measurement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The positions of the backup, and of the base that it was compared with, if any.
+	Position      []byte `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Base          []byte `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
+	Added         *Size  `protobuf:"bytes,3,opt,name=added,proto3" json:"added,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Measurement) Reset() {
+	*x = Measurement{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Measurement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Measurement) ProtoMessage() {}
+
+func (x *Measurement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
+func (*Measurement) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Measurement) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *Measurement) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *Measurement) GetAdded() *Size {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
 // Once is what the gateway saw as it found a name free.
 type Once struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1199,7 +1346,7 @@ type Once struct {
 
 func (x *Once) Reset() {
 	*x = Once{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1358,7 @@ func (x *Once) String() string {
 func (*Once) ProtoMessage() {}
 
 func (x *Once) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1371,7 @@ func (x *Once) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Once.ProtoReflect.Descriptor instead.
 func (*Once) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Once) GetMembers() []byte {
@@ -1253,7 +1400,7 @@ type OpenGroup struct {
 
 func (x *OpenGroup) Reset() {
 	*x = OpenGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1412,7 @@ func (x *OpenGroup) String() string {
 func (*OpenGroup) ProtoMessage() {}
 
 func (x *OpenGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1425,7 @@ func (x *OpenGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenGroup.ProtoReflect.Descriptor instead.
 func (*OpenGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenGroup) GetNode() uint32 {
@@ -1306,7 +1453,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1465,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1478,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutOff) GetToken() uint64 {
@@ -1354,7 +1501,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1513,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1526,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupMember) GetId() []byte {
@@ -1420,7 +1567,7 @@ type CommitGroup struct {
 
 func (x *CommitGroup) Reset() {
 	*x = CommitGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1579,7 @@ func (x *CommitGroup) String() string {
 func (*CommitGroup) ProtoMessage() {}
 
 func (x *CommitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1592,7 @@ func (x *CommitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitGroup.ProtoReflect.Descriptor instead.
 func (*CommitGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitGroup) GetMembers() []*GroupCommit {
@@ -1466,7 +1613,7 @@ type GroupCommit struct {
 
 func (x *GroupCommit) Reset() {
 	*x = GroupCommit{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1625,7 @@ func (x *GroupCommit) String() string {
 func (*GroupCommit) ProtoMessage() {}
 
 func (x *GroupCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1638,7 @@ func (x *GroupCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommit.ProtoReflect.Descriptor instead.
 func (*GroupCommit) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupCommit) GetPlace() uint32 {
@@ -1519,7 +1666,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1678,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1691,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refusals) GetMembers() []uint32 {
@@ -1574,7 +1721,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1733,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1746,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refuse) GetIntent() *Intent {
@@ -1646,7 +1793,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1805,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1818,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Decide) GetIntent() *Intent {
@@ -1741,7 +1888,7 @@ type GroupDecide struct {
 
 func (x *GroupDecide) Reset() {
 	*x = GroupDecide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1900,7 @@ func (x *GroupDecide) String() string {
 func (*GroupDecide) ProtoMessage() {}
 
 func (x *GroupDecide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1913,7 @@ func (x *GroupDecide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDecide.ProtoReflect.Descriptor instead.
 func (*GroupDecide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupDecide) GetId() []byte {
@@ -1812,7 +1959,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1971,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1984,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Decision) GetSequence() uint64 {
@@ -1905,7 +2052,7 @@ type Shredded struct {
 
 func (x *Shredded) Reset() {
 	*x = Shredded{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2064,7 @@ func (x *Shredded) String() string {
 func (*Shredded) ProtoMessage() {}
 
 func (x *Shredded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2077,7 @@ func (x *Shredded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shredded.ProtoReflect.Descriptor instead.
 func (*Shredded) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 // Finish records that both sites have.
@@ -1942,7 +2089,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2101,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2114,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 // Revise changes what only this site knows of a backup, if its revision is still the one named.
@@ -1987,7 +2134,7 @@ type Revise struct {
 
 func (x *Revise) Reset() {
 	*x = Revise{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2146,7 @@ func (x *Revise) String() string {
 func (*Revise) ProtoMessage() {}
 
 func (x *Revise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2159,7 @@ func (x *Revise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revise.ProtoReflect.Descriptor instead.
 func (*Revise) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Revise) GetRevision() uint64 {
@@ -2118,7 +2265,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2277,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2290,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -2224,7 +2371,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2383,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2396,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Note) GetNonce() uint64 {
@@ -2291,7 +2438,7 @@ type Ration struct {
 
 func (x *Ration) Reset() {
 	*x = Ration{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2450,7 @@ func (x *Ration) String() string {
 func (*Ration) ProtoMessage() {}
 
 func (x *Ration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2463,7 @@ func (x *Ration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ration.ProtoReflect.Descriptor instead.
 func (*Ration) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ration) GetSource() string {
@@ -2349,7 +2496,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2508,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2521,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Mirror) GetEntries() [][]byte {
@@ -2416,7 +2563,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2575,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2588,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Copied) GetEntries() uint64 {
@@ -2491,7 +2638,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2650,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2663,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -2621,7 +2768,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2780,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2793,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Settled) GetCommitted() []byte {
@@ -2676,7 +2823,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2835,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2848,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Release) GetCounts() bool {
@@ -2729,7 +2876,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\x82\x0e\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xd7\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12.\n" +
@@ -2765,7 +2912,9 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"open_group\x18\x15 \x01(\v2\x1c.lockvault.catalog.OpenGroupH\x00R\topenGroup\x124\n" +
 	"\acut_off\x18\x17 \x01(\v2\x19.lockvault.catalog.CutOffH\x00R\x06cutOff\x12?\n" +
 	"\ftrail_copied\x18\x97\x01 \x01(\v2\x19.lockvault.catalog.CopiedH\x00R\vtrailCopied\x12C\n" +
-	"\fsource_holds\x18< \x01(\v2\x1e.lockvault.catalog.SourceHoldsH\x00R\vsourceHolds\x120\n" +
+	"\fsource_holds\x18< \x01(\v2\x1e.lockvault.catalog.SourceHoldsH\x00R\vsourceHolds\x12\x17\n" +
+	"\x05count\x18\xd3\x01 \x01(\tH\x00R\x05count\x12:\n" +
+	"\bmeasured\x18\xd4\x01 \x01(\v2\x1b.lockvault.catalog.MeasuredH\x00R\bmeasured\x120\n" +
 	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
 	"\n" +
 	"adopt_part\x18\x1f \x01(\v2\x18.lockvault.catalog.StageH\x00R\tadoptPart\x12@\n" +
@@ -2810,7 +2959,14 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
 	"allowEmpty\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12,\n" +
-	"\x04once\x18\xd2\x01 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\"6\n" +
+	"\x04once\x18\xd2\x01 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\"Z\n" +
+	"\bMeasured\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x126\n" +
+	"\x06shares\x18\x02 \x03(\v2\x1e.lockvault.catalog.MeasurementR\x06shares\"l\n" +
+	"\vMeasurement\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\fR\bposition\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\fR\x04base\x12-\n" +
+	"\x05added\x18\x03 \x01(\v2\x17.lockvault.catalog.SizeR\x05added\"6\n" +
 	"\x04Once\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\fR\amembers\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\"Y\n" +
@@ -2931,7 +3087,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -2944,108 +3100,114 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Stage)(nil),       // 8: lockvault.catalog.Stage
 	(*Checkpoint)(nil),  // 9: lockvault.catalog.Checkpoint
 	(*Commit)(nil),      // 10: lockvault.catalog.Commit
-	(*Once)(nil),        // 11: lockvault.catalog.Once
-	(*OpenGroup)(nil),   // 12: lockvault.catalog.OpenGroup
-	(*CutOff)(nil),      // 13: lockvault.catalog.CutOff
-	(*GroupMember)(nil), // 14: lockvault.catalog.GroupMember
-	(*CommitGroup)(nil), // 15: lockvault.catalog.CommitGroup
-	(*GroupCommit)(nil), // 16: lockvault.catalog.GroupCommit
-	(*Refusals)(nil),    // 17: lockvault.catalog.Refusals
-	(*Refuse)(nil),      // 18: lockvault.catalog.Refuse
-	(*Decide)(nil),      // 19: lockvault.catalog.Decide
-	(*GroupDecide)(nil), // 20: lockvault.catalog.GroupDecide
-	(*Decision)(nil),    // 21: lockvault.catalog.Decision
-	(*Shredded)(nil),    // 22: lockvault.catalog.Shredded
-	(*Finish)(nil),      // 23: lockvault.catalog.Finish
-	(*Revise)(nil),      // 24: lockvault.catalog.Revise
-	(*Tick)(nil),        // 25: lockvault.catalog.Tick
-	(*Note)(nil),        // 26: lockvault.catalog.Note
-	(*Ration)(nil),      // 27: lockvault.catalog.Ration
-	(*Mirror)(nil),      // 28: lockvault.catalog.Mirror
-	(*Copied)(nil),      // 29: lockvault.catalog.Copied
-	(*Adopt)(nil),       // 30: lockvault.catalog.Adopt
-	(*Settled)(nil),     // 31: lockvault.catalog.Settled
-	(*Release)(nil),     // 32: lockvault.catalog.Release
-	(*api.Ticket)(nil),  // 33: lockvault.api.Ticket
-	(*Intent)(nil),      // 34: lockvault.catalog.Intent
-	(*Upload)(nil),      // 35: lockvault.catalog.Upload
-	(*Bucket)(nil),      // 36: lockvault.catalog.Bucket
-	(*SourceHolds)(nil), // 37: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 38: lockvault.catalog.Backup
-	(*Refusal)(nil),     // 39: lockvault.catalog.Refusal
-	(*History)(nil),     // 40: lockvault.catalog.History
-	(*Wrap)(nil),        // 41: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 42: lockvault.audit.Event
-	(*audit.Seal)(nil),  // 43: lockvault.audit.Seal
+	(*Measured)(nil),    // 11: lockvault.catalog.Measured
+	(*Measurement)(nil), // 12: lockvault.catalog.Measurement
+	(*Once)(nil),        // 13: lockvault.catalog.Once
+	(*OpenGroup)(nil),   // 14: lockvault.catalog.OpenGroup
+	(*CutOff)(nil),      // 15: lockvault.catalog.CutOff
+	(*GroupMember)(nil), // 16: lockvault.catalog.GroupMember
+	(*CommitGroup)(nil), // 17: lockvault.catalog.CommitGroup
+	(*GroupCommit)(nil), // 18: lockvault.catalog.GroupCommit
+	(*Refusals)(nil),    // 19: lockvault.catalog.Refusals
+	(*Refuse)(nil),      // 20: lockvault.catalog.Refuse
+	(*Decide)(nil),      // 21: lockvault.catalog.Decide
+	(*GroupDecide)(nil), // 22: lockvault.catalog.GroupDecide
+	(*Decision)(nil),    // 23: lockvault.catalog.Decision
+	(*Shredded)(nil),    // 24: lockvault.catalog.Shredded
+	(*Finish)(nil),      // 25: lockvault.catalog.Finish
+	(*Revise)(nil),      // 26: lockvault.catalog.Revise
+	(*Tick)(nil),        // 27: lockvault.catalog.Tick
+	(*Note)(nil),        // 28: lockvault.catalog.Note
+	(*Ration)(nil),      // 29: lockvault.catalog.Ration
+	(*Mirror)(nil),      // 30: lockvault.catalog.Mirror
+	(*Copied)(nil),      // 31: lockvault.catalog.Copied
+	(*Adopt)(nil),       // 32: lockvault.catalog.Adopt
+	(*Settled)(nil),     // 33: lockvault.catalog.Settled
+	(*Release)(nil),     // 34: lockvault.catalog.Release
+	(*api.Ticket)(nil),  // 35: lockvault.api.Ticket
+	(*Intent)(nil),      // 36: lockvault.catalog.Intent
+	(*Upload)(nil),      // 37: lockvault.catalog.Upload
+	(*Bucket)(nil),      // 38: lockvault.catalog.Bucket
+	(*SourceHolds)(nil), // 39: lockvault.catalog.SourceHolds
+	(*Backup)(nil),      // 40: lockvault.catalog.Backup
+	(*Size)(nil),        // 41: lockvault.catalog.Size
+	(*Refusal)(nil),     // 42: lockvault.catalog.Refusal
+	(*History)(nil),     // 43: lockvault.catalog.History
+	(*Wrap)(nil),        // 44: lockvault.catalog.Wrap
+	(*audit.Event)(nil), // 45: lockvault.audit.Event
+	(*audit.Seal)(nil),  // 46: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	33, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	35, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	34, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
-	18, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
-	21, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
-	23, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	15, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	35, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	36, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
-	19, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
+	36, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	20, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
+	23, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
+	25, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
+	17, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
+	37, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	38, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
+	21, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 14: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 15: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
-	22, // 16: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
-	24, // 17: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
-	25, // 18: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
-	26, // 19: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	28, // 20: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	12, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
-	13, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	29, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	37, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	30, // 25: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	8,  // 26: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	28, // 27: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	32, // 28: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	0,  // 29: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 30: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	35, // 31: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 32: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	38, // 33: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 34: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	33, // 35: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	11, // 36: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
-	14, // 37: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	16, // 38: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 39: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	39, // 40: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	34, // 41: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	39, // 42: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	34, // 43: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	38, // 44: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 45: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	20, // 46: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	38, // 47: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	38, // 48: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	39, // 49: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	40, // 50: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	38, // 51: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	41, // 52: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	42, // 53: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	27, // 54: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	43, // 55: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	38, // 56: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 57: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	42, // 58: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	34, // 59: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	42, // 60: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	31, // 61: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	24, // 16: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
+	26, // 17: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
+	27, // 18: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
+	28, // 19: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
+	30, // 20: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	14, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
+	15, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
+	31, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
+	39, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	11, // 25: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
+	32, // 26: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	8,  // 27: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	30, // 28: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	34, // 29: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	0,  // 30: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 31: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	37, // 32: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 33: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	40, // 34: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 35: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	35, // 36: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	13, // 37: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	12, // 38: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
+	41, // 39: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	16, // 40: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	18, // 41: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 42: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	42, // 43: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	36, // 44: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	42, // 45: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	36, // 46: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	40, // 47: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 48: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	22, // 49: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	40, // 50: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	40, // 51: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	42, // 52: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	43, // 53: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	40, // 54: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	44, // 55: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	45, // 56: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	29, // 57: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	46, // 58: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	40, // 59: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 60: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	45, // 61: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	36, // 62: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	45, // 63: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	33, // 64: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -3082,13 +3244,15 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_CutOff)(nil),
 		(*Command_TrailCopied)(nil),
 		(*Command_SourceHolds)(nil),
+		(*Command_Count)(nil),
+		(*Command_Measured)(nil),
 		(*Command_Adopt)(nil),
 		(*Command_AdoptPart)(nil),
 		(*Command_RecoverTrail)(nil),
 		(*Command_MoveFence)(nil),
 		(*Command_Release)(nil),
 	}
-	file_internal_log_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{
+	file_internal_log_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
 		(*Revise_OpenSecret)(nil),
 		(*Revise_SwitchSecret)(nil),
@@ -3100,7 +3264,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

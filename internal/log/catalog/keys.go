@@ -51,6 +51,8 @@ func Uses() []rsm.Use {
 		{Prefix: orderTable.key(), ScanOnly: true},
 		{Prefix: sourceTable.key(), ScanOnly: true},
 		{Prefix: nameTable.key(), ScanOnly: true},
+		{Prefix: dependentTable.key(), ScanOnly: true},
+		{Prefix: looseTable.key(), ScanOnly: true},
 		{Prefix: auditTable.key(), SeldomAbsent: true},
 		{Prefix: rootTable.key(), SeldomAbsent: true, GrowsAfter: 4},
 	}

@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 
@@ -20,9 +19,8 @@ const (
 	// A backup of up to maxRoughChunks is charged the whole of each pack that it adds to, while that leaves half
 	// of the quota free. It is measured only if a refusal or an answer comes to depend on it.
 	maxRoughChunks = 1 << 14
-	// A node adds a source up at least once in trustedBackups, and for each part in trustedPart of its quota.
-	trustedBackups = 16
-	trustedPart    = 64
+	// A source with more than maxRoughBackups is always measured, so that no later commit has many to catch up on.
+	maxRoughBackups = 1024
 	// largeTreeNode is twice the weight at which a tree's node is cut, whatever the size of chunks.
 	largeTreeNode = 256 << 10
 	// largePack is more than any pack holds. The largest is one call's chunks, with the tree's nodes that a gateway completes.
@@ -49,12 +47,20 @@ func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error)
 	if err := s.checkCell(b.Upload); err != nil {
 		return nil, err
 	}
+	charge, err := s.judgeForBothSites(ctx, b, limit)
+	return charge, s.note(b.Source, limit, err)
+}
+
+func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
 	charge, err := s.judge(ctx, b, limit)
 	if err != nil {
 		return nil, err
 	}
-	// A site may fill half of the quota by itself.
-	if other := limit - limit/2; charge.Allowance.Bytes >= other {
+	// A site may fill half of the quota by itself. But only a reservation lets it pass one of the other site's,
+	// whose upload may in turn be waiting for this one, as for a name.
+	var contested bool
+	s.config.Log.View(func(r rsm.Reader) { contested = catalog.Reserved(r, b.Source) })
+	if other := limit - limit/2; charge.Allowance.Bytes >= other && !contested {
 		charge.Allowance.Bytes -= other
 		return charge, nil
 	}
@@ -67,88 +73,82 @@ func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error)
 	return charge, err
 }
 
-// judge holds a backup against those that this replica lists, and allows others the rest of the quota.
+// judge holds a backup against the source's account at this replica, and allows others the rest of the quota.
 func (s *Service) judge(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
-	u, refs, parentRefs := b.Upload, b.Refs, b.ParentRefs
-	var parent, newest *catalog.Backup
+	now, err := s.refine(ctx, b.Source, func(*catalog.Account) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	var roughRoom uint64
+	record := max(recordBytes, uint64(b.ManifestBytes+len(b.Refs.Encode())))
+	if now.Backups < maxRoughBackups && b.Refs.Len() <= maxRoughChunks {
+		roughRoom = limit/2 - min(limit/2, now.AtMost+record)
+	}
+	charge, err := s.chargeChunks(ctx, b, roughRoom, limit)
+	if err != nil {
+		return nil, err
+	}
+	if record > recordBytes {
+		charge.Record = record
+	}
+	needed := record + charge.Added
+	now, err = s.refine(ctx, b.Source, func(a *catalog.Account) bool { return a.AtMost+needed <= limit || a.AtLeast+needed > limit })
+	if err != nil {
+		return nil, err
+	}
+	if now.AtMost+needed > limit && charge.Rough {
+		return nil, vault.Errorf(vault.Busy, "other backups of %q have filled half of its quota meanwhile", b.Source)
+	}
+	if now.AtMost+needed > limit {
+		return nil, overQuota(b.Source, limit, now.AtLeast)
+	}
+	charge.Allowance = &catalog.Allowance{After: now.newest, Bytes: limit - now.AtMost - needed}
+	return charge, nil
+}
+
+// base is the backup that a new one is compared with. It has no ID if the source has none.
+type base struct {
+	id    []byte
+	refs  refset.Set
+	whole *catalog.Size
+}
+
+// baseOf returns the backup's parent or, if it has none any more, the source's newest.
+func (s *Service) baseOf(b Backup) (found base, err error) {
+	var encoded [][]byte
 	s.config.Log.View(func(r rsm.Reader) {
-		newest = catalog.Newest(r, u.Source)
-		if parent = newest; !bytes.Equal(u.Parent, newest.GetId()) {
-			id, _ := vault.ID16[vault.BackupID](u.Parent) // no backup has the zero ID
-			parent = catalog.GetBackup(r, id)
+		parentID, _ := vault.ID16[vault.BackupID](b.Parent) // no backup has the zero ID
+		if parent := catalog.GetBackup(r, parentID); parent != nil {
+			found = base{id: b.Parent, refs: b.ParentRefs, whole: catalog.WholeOf(r, parent)}
+		} else if newest := catalog.Newest(r, b.Source); newest != nil {
+			found, encoded = base{id: newest.Id, whole: catalog.WholeOf(r, newest)}, newest.EncodedRefs(r)
+		} else {
+			found.whole = &catalog.Size{Precision: catalog.Precision_EXACT}
 		}
 	})
-	if parent == nil {
-		parentRefs = nil
+	if encoded != nil {
+		found.refs, err = catalog.Union(encoded)
 	}
-	record := max(recordBytes, uint64(b.ManifestBytes+len(refs.Encode())))
-	allow := func(charge *catalog.Charge, total uint64) *catalog.Charge {
-		if charge.Allowance = (&catalog.Allowance{Bytes: limit - total}); newest != nil {
-			charge.Allowance.After = newest.Position()
-		}
-		if record > recordBytes {
-			charge.Record = record
-		}
-		return charge
+	return found, err
+}
+
+// chargeChunks gives rough sizes if what the backup adds then fits in roughRoom, and otherwise exact ones.
+func (s *Service) chargeChunks(ctx context.Context, b Backup, roughRoom, limit uint64) (*catalog.Charge, error) {
+	from, err := s.baseOf(b)
+	if err != nil {
+		return nil, err
 	}
-	wholeKnown := parent == nil || parent.Charge != nil
-	added := refs.Without(parentRefs)
-	var charge *catalog.Charge
-	if wholeKnown && refs.Len() <= maxRoughChunks {
+	added := b.Refs.Without(from.refs)
+	if roughRoom > 0 && from.whole.GetPrecision() != catalog.Precision_UNKNOWN {
 		bound, err := s.bound(ctx, added)
 		if err != nil {
 			return nil, err
 		}
-		charge = &catalog.Charge{Whole: parent.GetCharge().GetWhole() + bound, Added: bound, Parent: parent.GetId(), Rough: true}
-		earlier := newest.GetCharge().GetAllWholes()
-		charge.AllWholes = earlier + record + charge.Whole
-		if (newest == nil || earlier > 0) && charge.AllWholes <= limit/2 && s.sender(u.Source).trust(bound, limit) {
-			return allow(charge, charge.AllWholes), nil
+		if whole := from.whole.Bytes + bound; bound <= roughRoom && whole <= limit/2 {
+			return &catalog.Charge{Whole: whole, Added: bound, Parent: from.id, Rough: true}, nil
 		}
 	}
-
-	used := s.usageOf(u.Source)
-	if used.backups >= maxBackups {
-		return nil, refuse("source %q has %d backups, which is the most that a quota allows", u.Source, used.backups)
-	}
-	if err := s.boundUnrecorded(ctx, &used); err != nil {
-		return nil, err
-	}
-	if charge != nil && used.atMost+record+charge.Added <= limit/2 && charge.Whole <= limit/2 {
-		s.sender(u.Source).foundRoom()
-	} else {
-		var err error
-		if charge, err = s.measure(ctx, added, refs, parentRefs, parent); err != nil {
-			return nil, err
-		}
-	}
-	charge.AllWholes = used.wholes + record + charge.Whole
-	if total := used.atMost + record + charge.Added; total <= limit {
-		return allow(charge, total), nil
-	}
-	stored, err := s.exactly(ctx, used)
-	if err != nil {
-		return nil, err
-	}
-	if total := stored + record + charge.Added; total <= limit {
-		return allow(charge, total), nil
-	}
-	return nil, overQuota(u.Source, limit, stored)
-}
-
-// trust reports whether a backup may rest on the sum in the newest one. That sum lacks backups that
-// were committed at both sites at once, so each node trusts it for only so much before it adds the source up.
-func (from *sender) trust(size, limit uint64) bool {
-	from.mu.Lock()
-	defer from.mu.Unlock()
-	from.trusted += max(size, limit/trustedPart/trustedBackups, recordBytes)
-	return from.trusted <= limit/trustedPart
-}
-
-func (from *sender) foundRoom() {
-	from.mu.Lock()
-	defer from.mu.Unlock()
-	from.trusted = 0
+	return s.measure(ctx, b.Refs, added, from)
 }
 
 // bound returns no less than the chunks' size. It reads tables only for packs that this replica does not list.
@@ -157,7 +157,7 @@ func (s *Service) bound(ctx context.Context, refs refset.Set) (uint64, error) {
 	if len(unlisted) == 0 {
 		return size, nil
 	}
-	rest, err := s.config.Size(ctx, unlisted)
+	rest, err := s.size(ctx, unlisted)
 	return size + rest, err
 }
 
@@ -187,19 +187,19 @@ func (s *Service) listedPacks(refs refset.Set) (size uint64, unlisted refset.Set
 	return size, unlisted
 }
 
-// measure reads the sizes of what a backup adds and drops, or if its parent's whole is not known, of what it adds and keeps.
-func (s *Service) measure(ctx context.Context, added, refs, parentRefs refset.Set, parent *catalog.Backup) (*catalog.Charge, error) {
-	charge := &catalog.Charge{Parent: parent.GetId()}
+// measure reads the sizes of what a backup adds, and of what it drops or of what it keeps, whichever is less work.
+func (s *Service) measure(ctx context.Context, refs, added refset.Set, from base) (*catalog.Charge, error) {
+	charge := &catalog.Charge{Parent: from.id}
 	var measuring errgroup.Group
-	measuring.Go(func() (err error) { charge.Added, err = s.config.Size(ctx, added); return err })
+	measuring.Go(func() (err error) { charge.Added, err = s.size(ctx, added); return err })
 	measuring.Go(func() (err error) {
-		if parent != nil && (parent.Charge == nil || parent.Charge.Rough) {
-			charge.Whole, err = s.config.Size(ctx, refs.Without(added))
+		dropped := from.refs.Without(refs)
+		if from.whole.GetPrecision() != catalog.Precision_EXACT || refs.Len()-added.Len() < dropped.Len() {
+			charge.Whole, err = s.size(ctx, refs.Without(added))
 			return err
 		}
-		inherited := parent.GetCharge().GetWhole()
-		dropped, err := s.config.Size(ctx, parentRefs.Without(refs))
-		charge.Whole = inherited - min(inherited, dropped)
+		size, err := s.size(ctx, dropped)
+		charge.Whole = from.whole.Bytes - min(from.whole.Bytes, size)
 		return err
 	})
 	err := measuring.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +34,7 @@ type laptop struct {
 
 	elsewhere     bool // its commits reach this log from the twin, and so cannot be refused
 	manifestBytes int
+	fresh         bool  // each backup has only its own chunk, as a segment of a log does
 	tiny          bool  // its files are next to nothing beside its tree
 	refusal       error // that the log is to give
 }
@@ -69,6 +71,9 @@ func (l *laptop) prepare() (commit func(), err error) {
 		require.NoError(l.t, err)
 	}
 	refs := inherited.Clone()
+	if l.fresh {
+		clear(refs)
+	}
 	refs.Add(vault.Ref{Pack: packID})
 	charge, err := l.Charge(l.t.Context(), Backup{Upload: u, Refs: refs, ParentRefs: inherited, ManifestBytes: l.manifestBytes})
 	if l.unrecorded {
@@ -163,11 +168,14 @@ func TestOldBackupsInACellThatIsDownHoldUpNoSourceFarUnderItsQuota(t *testing.T)
 }
 
 // chargeBesideSmallChunks is chargeBesideOldChunks for a source that uses a twentieth of its quota, in 500 chunks of 4 KiB.
-func chargeBesideSmallChunks(t *testing.T, packs int) error {
+func chargeBesideSmallChunks(t *testing.T, packs int) (err error) {
 	const chunks, size = 500, 4 << 10
-	l := newLaptop(t, 20*chunks*size)
-	l.config.Peers.Map().Settings.ChunkSize = size
-	return chargeBesideOldChunks(l, packs, chunks/packs)
+	synctest.Test(t, func(t *testing.T) {
+		l := newLaptop(t, 20*chunks*size)
+		l.config.Peers.Map().Settings.ChunkSize = size
+		err = chargeBesideOldChunks(l, packs, chunks/packs)
+	})
+	return err
 }
 
 func TestAPackOfSmallChunksInACellThatIsDownHoldsUpNoSourceFarUnderItsQuota(t *testing.T) {

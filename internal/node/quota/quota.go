@@ -28,10 +28,7 @@ import (
 const (
 	maxQuotas   = 1024
 	recordBytes = catalog.LeastRecordBytes
-	// maxBackups bounds the work of adding up a source that has a quota.
-	maxBackups  = 20_000
 	maxSenders  = 1 << 16
-	maxMeasured = 1 << 16
 )
 
 // Config is what a Service needs.
@@ -49,15 +46,15 @@ type Config struct {
 
 // Service judges one gateway's uploads.
 type Service struct {
-	config   Config
-	senders  *lru.Cache[string, *sender]
-	measured *lru.Cache[share, uint64]
+	config  Config
+	senders *lru.Cache[string, *sender]
+	refused *lru.Cache[string, refusedSource]
 }
 
 // New registers the calls about quotas.
 func New(config Config) (s *Service, err error) {
 	s = &Service{config: config}
-	if s.measured, err = lru.New[share, uint64](maxMeasured); err != nil {
+	if s.refused, err = lru.New[string, refusedSource](maxRefused); err != nil {
 		return nil, err
 	}
 	if s.senders, err = lru.New[string, *sender](maxSenders); err != nil {
@@ -74,8 +71,10 @@ func (s *Service) limitOf(u *catalog.Upload) uint64 {
 	if u.Replaces != nil {
 		return 0
 	}
-	return s.config.Peers.Map().QuotaOf(u.Source)
+	return s.quotaOf(u.Source)
 }
+
+func (s *Service) quotaOf(source string) uint64 { return s.config.Peers.Map().QuotaOf(source) }
 
 // checkCell keeps a source from using its quota once in every cell.
 func (s *Service) checkCell(u *catalog.Upload) error {
@@ -105,7 +104,7 @@ func Refused(err error) bool {
 }
 
 func overQuota(source string, limit, used uint64) error {
-	return refuse("this backup would take source %q over its quota of %s, of which its backups use %s",
+	return refuse("this backup would take source %q over its quota of %s, of which its backups use at least %s",
 		source, humanize.IBytes(limit), humanize.IBytes(used))
 }
 
@@ -119,9 +118,8 @@ func (s *Service) serveUsage(ctx context.Context, from *vault.Identity, request 
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	used := s.usageOf(request.Source)
-	bytes, err := s.exactly(ctx, used)
-	return &api.Usage{Backups: used.backups, Bytes: bytes, Limit: s.config.Peers.Map().QuotaOf(request.Source)}, err
+	used, err := s.refine(ctx, request.Source, func(*catalog.Account) bool { return false })
+	return &api.Usage{Backups: used.Backups, Bytes: used.AtMost, Limit: s.quotaOf(request.Source)}, err
 }
 
 func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.QuotaChange) (*api.Empty, error) {

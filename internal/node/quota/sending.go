@@ -16,7 +16,10 @@ const (
 	// Uploads that came to nothing may have sent wasteAllowed quotas in wasteFor, by when cleanup has caught up.
 	wasteAllowed = 4
 	wasteFor     = time.Hour
-	// Until a source has sent slightBytes, or one part in slightPart of its quota, only its commit adds up what it stores.
+	// maxUploads bounds those that a node remembers of one source.
+	maxUploads = 20_000
+	// A source that is at its quota may have slightBytes under way, or one part in slightPart of its quota.
+	// So it hears from its commit whether a name that is saved once has the same bytes.
 	slightBytes = 1 << 20
 	slightPart  = 16
 )
@@ -27,11 +30,8 @@ type sender struct {
 	counted time.Time
 	// As of counted, and since then for open.
 	stored, open, wasted uint64
-	added                bool // stored has been added up
 
 	logged uint64 // by uploads that are not committed
-
-	trusted uint64 // committed through this node since it last found room
 }
 
 type sent struct {
@@ -62,18 +62,19 @@ func (s *Service) Admit(u *catalog.Upload, bytes int) error {
 	from := s.sender(u.Source)
 	from.mu.Lock()
 	defer from.mu.Unlock()
-	fits := func() bool { return from.stored+from.open+uint64(bytes) <= limit }
-	if time.Since(from.counted) > recountAfter || !fits() {
-		s.recount(from)
+	fits := func() bool {
+		underWay := from.open + uint64(bytes)
+		return from.stored+underWay <= limit || underWay <= min(slightBytes, limit/slightPart)
 	}
-	if !from.added && from.open+from.wasted+uint64(bytes) > min(slightBytes, limit/slightPart) {
-		from.stored, from.added = s.usageOf(u.Source).sure, true
+	if time.Since(from.counted) > recountAfter || !fits() {
+		s.recount(u.Source, from)
 	}
 	switch {
 	case !fits():
-		return overQuota(u.Source, limit, from.stored)
+		return s.note(u.Source, limit, overQuota(u.Source, limit, from.stored))
 	case from.wasted/wasteAllowed >= limit:
-		return refuse("source %q has lately sent %d times its quota in backups that failed: try again in an hour", u.Source, wasteAllowed)
+		return s.note(u.Source, limit,
+			refuse("source %q has lately sent %d times its quota in backups that failed: try again in an hour", u.Source, wasteAllowed))
 	}
 	from.heard(u.ID()).bytes += uint64(bytes)
 	from.open += uint64(bytes)
@@ -91,11 +92,12 @@ func (s *Service) AdmitEntry(u *catalog.Upload, bytes int) error {
 	from.mu.Lock()
 	defer from.mu.Unlock()
 	if time.Since(from.counted) > recountAfter {
-		s.recount(from)
+		s.recount(u.Source, from)
 	}
 	upload := from.uploads[u.ID()]
-	if from.logged/wasteAllowed >= limit || upload == nil && len(from.uploads) >= maxBackups {
-		return refuse("source %q has lately begun more backups that it did not commit than its quota allows: try again in an hour", u.Source)
+	if from.logged/wasteAllowed >= limit || upload == nil && len(from.uploads) >= maxUploads {
+		return s.note(u.Source, limit,
+			refuse("source %q has lately begun more backups that it did not commit than its quota allows: try again in an hour", u.Source))
 	}
 	if upload == nil {
 		bytes += recordBytes
@@ -113,11 +115,11 @@ func (from *sender) heard(id vault.BackupID) *sent {
 	return from.uploads[id]
 }
 
-func (s *Service) recount(from *sender) {
+func (s *Service) recount(source string, from *sender) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	from.counted, from.added, from.stored, from.open, from.wasted = time.Now(), false, 0, 0, 0
-	from.logged = 0
+	from.counted, from.stored = time.Now(), catalog.GetAccount(state, source).AtLeast
+	from.open, from.wasted, from.logged = 0, 0, 0
 	for id, upload := range from.uploads {
 		switch {
 		case catalog.GetUpload(state, id) != nil:

@@ -2,126 +2,116 @@ package quota
 
 import (
 	"context"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
-	// maxCharge keeps sums from overflowing.
-	maxCharge = 1 << 49
+	// sharesPerEntry is how many shares are measured before the results are logged.
+	sharesPerEntry = 256
 	// measuredAtOnce lets the measurements of one source share reads of tables.
 	measuredAtOnce = 64
 )
 
-// usage is what a source's backups in this cell are charged.
-type usage struct {
-	backups uint64
-	sure    uint64 // all but the rough shares
-	atMost  uint64
-	wholes  uint64 // what they would be charged if none had a parent
-	rough   []share
-	// unrecorded has the rough shares of backups made without a quota, or by redaction. They are in neither
-	// atMost nor wholes until boundUnrecorded: a logical size leaves out the tree, and so is no bound.
-	unrecorded []share
+// standing is a source's account, and the position of the newest backup that it counts.
+type standing struct {
+	*catalog.Account
+	newest []byte
 }
 
-// share is the chunks of a backup that its parent lacks, or with no parent all of them.
-type share struct {
-	backup, parent vault.BackupID
-	byPacks        bool // it counts the whole of their packs, which reads no tables
+func (s *Service) standingOf(source string) (now standing) {
+	s.config.Log.View(func(r rsm.Reader) {
+		now.Account = catalog.GetAccount(r, source).CloneVT()
+		if newest := catalog.Newest(r, source); newest != nil {
+			now.newest = newest.Position()
+		}
+	})
+	return now
 }
 
-// usageOf charges each backup what it adds to its parent or, once that has gone, to the backup before it.
-func (s *Service) usageOf(source string) (used usage) {
+// refine makes a source's account more exact until it bounds all the backups, and is either exact or good enough.
+// Each step is logged, so a call that is given up has not worked in vain.
+func (s *Service) refine(ctx context.Context, source string, enough func(*catalog.Account) bool) (standing, error) {
+	for {
+		now := s.standingOf(source)
+		var err error
+		switch {
+		case !now.Complete:
+			err = s.log(ctx, catalog.ToCount(source))
+		case now.Unknown > 0:
+			err = s.measureShares(ctx, source, catalog.Precision_UNKNOWN, s.boundHere)
+		case now.AtLeast == now.AtMost || enough(now.Account):
+			return now, nil
+		default:
+			err = s.measureShares(ctx, source, catalog.Precision_ROUGH, s.size)
+		}
+		if err != nil {
+			return now, err
+		}
+	}
+}
+
+// measureShares raises the precision of some shares by one step, with a function that gives sizes of that precision.
+func (s *Service) measureShares(
+	ctx context.Context, source string, from catalog.Precision, size func(context.Context, refset.Set) (uint64, error),
+) error {
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	earlier := map[vault.BackupID]bool{}
-	var previous vault.BackupID
-	for id := range catalog.Listed(state, source, nil) {
-		charge := catalog.GetBackup(state, id).Charge
-		if charge == nil {
-			charge, used.unrecorded = &catalog.Charge{Rough: true}, append(used.unrecorded, share{id, previous, true})
-		}
-		charged, bytes, rough := share{id, previous, false}, charge.Whole, charge.Rough || len(earlier) > 0
-		if parent, none := vault.ID16[vault.BackupID](charge.Parent); none == nil && earlier[parent] {
-			charged.parent, bytes, rough = parent, charge.Added, charge.Rough
-		}
-		used.wholes += charge.RecordBytes() + charge.Whole
-		if used.atMost += charge.RecordBytes() + bytes; rough {
-			used.rough, bytes = append(used.rough, charged), 0
-		}
-		used.sure += charge.RecordBytes() + bytes
-		earlier[id], previous = true, id
-	}
-	used.backups = uint64(len(earlier))
-	return used
-}
-
-func (s *Service) boundUnrecorded(ctx context.Context, used *usage) error {
-	bytes, err := s.measureShares(ctx, used.unrecorded)
-	used.atMost += bytes
-	used.wholes += uint64(len(used.unrecorded)) * min(used.atMost, maxCharge)
-	return err
-}
-
-// exactly measures the backups for which the records give only a bound.
-func (s *Service) exactly(ctx context.Context, used usage) (uint64, error) {
-	rest, err := s.measureShares(ctx, used.rough)
-	return used.sure + rest, err
-}
-
-func (s *Service) measureShares(ctx context.Context, shares []share) (uint64, error) {
-	var sum atomic.Uint64
-	all, ctx := errgroup.WithContext(ctx)
+	shares := catalog.LooseShares(state, source, from, sharesPerEntry)
+	all, measuring := errgroup.WithContext(ctx)
 	all.SetLimit(measuredAtOnce)
-	for _, one := range shares {
+	for _, share := range shares {
+		own, inherited := catalog.RefsAt(state, share.Position), catalog.RefsAt(state, share.Base)
 		all.Go(func() error {
-			bytes, err := s.measureShare(ctx, one)
-			sum.Add(bytes)
+			added, err := difference(own, inherited)
+			if err != nil {
+				return err
+			}
+			share.Added = &catalog.Size{Precision: from + 1}
+			share.Added.Bytes, err = size(measuring, added)
 			return err
 		})
 	}
-	err := all.Wait()
-	return sum.Load(), err
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	return s.log(ctx, catalog.ToRecord(source, shares))
 }
 
-func (s *Service) measureShare(ctx context.Context, of share) (uint64, error) {
-	if bytes, known := s.measured.Get(of); known {
-		return bytes, nil
+// difference returns the refs of one encoded refset that another lacks.
+func difference(encoded, without [][]byte) (refset.Set, error) {
+	refs, err := catalog.Union(encoded)
+	if err != nil {
+		return nil, err
 	}
-	var own, inherited [][]byte
-	whole := true
-	s.config.Log.View(func(r rsm.Reader) {
-		if b := catalog.GetBackup(r, of.backup); b != nil {
-			own = b.EncodedRefs(r)
-		}
-		if parent := catalog.GetBackup(r, of.parent); parent != nil {
-			inherited, whole = parent.EncodedRefs(r), false
-		}
+	others, err := catalog.Union(without)
+	return refs.Without(others), err
+}
+
+func (s *Service) log(ctx context.Context, command *catalog.Command) error {
+	if ctx.Err() != nil {
+		return vault.Errorf(vault.Unavailable, "add up a source's backups: %w", context.Cause(ctx))
+	}
+	_, err := s.config.Log.Propose(ctx, rsm.Catalog, command.Encode())
+	return vault.NoEffect(err)
+}
+
+// size reads the chunks' sizes from their packs. It waits out an election, but fails for good if a cell stays silent:
+// a client would go on trying for minutes, since its own cell is well.
+func (s *Service) size(ctx context.Context, refs refset.Set) (bytes uint64, err error) {
+	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
+		bytes, err = s.config.Size(ctx, refs)
+		return err
 	})
-	if whole { // the parent may have gone just now
-		of.parent = vault.BackupID{}
-	}
-	refs, err := catalog.Union(own)
-	if err != nil {
-		return 0, err
-	}
-	parentRefs, err := catalog.Union(inherited)
-	if err != nil {
-		return 0, err
-	}
-	size := s.config.Size
-	if of.byPacks {
-		size = s.boundHere
-	}
-	bytes, err := size(ctx, refs.Without(parentRefs))
-	if err == nil && own != nil {
-		s.measured.Add(of, bytes)
+	if vault.Transient(err) && ctx.Err() == nil {
+		return 0, refuse("the source may be near its quota, and the sizes of its chunks cannot be read now: %v", err.Error())
 	}
 	return bytes, err
 }

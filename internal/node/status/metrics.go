@@ -31,7 +31,7 @@ type Measured interface {
 }
 
 // Metrics serves one node's report to Prometheus, at /metrics. It does nothing between
-// scrapes, and no name or label comes from a user.
+// scrapes. The only text from users is the names of the few sources that their quotas refuse.
 func Metrics(node Measured, peers site.Peers, logger *slog.Logger) http.Handler {
 	self := peers.Self()
 	registry := prometheus.NewRegistry()
@@ -96,6 +96,10 @@ func (s scrape) node(r *api.NodeReport) {
 	s.counter("node_shard_reads_total", "Reads of shards.", float64(r.ShardReads))
 	s.counter("node_shard_read_bytes_total", "Bytes of shards read from the disk.", float64(r.ShardBytesRead))
 	s.counter("node_other_site_sent_bytes_total", "Bytes sent to the other site.", float64(r.BytesToOtherSite))
+	refused := prometheus.NewDesc("lockvault_quota_refused", "The node has refused the source's last backup for its quota.", []string{"source"}, s.labels)
+	for _, source := range r.RefusedSources {
+		s.out <- prometheus.MustNewConstMetric(refused, prometheus.GaugeValue, 1, source)
+	}
 }
 
 func (s scrape) cells(m *site.Map, self *site.Node) {

@@ -60,9 +60,11 @@ type NodeReport struct {
 	OldDisks bool   `protobuf:"varint,171,opt,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	Release  string `protobuf:"bytes,320,opt,name=release,proto3" json:"release,omitempty"`
 	// The highest format level that its release knows.
-	KnownLevel    uint32 `protobuf:"varint,321,opt,name=known_level,json=knownLevel,proto3" json:"known_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownLevel uint32 `protobuf:"varint,321,opt,name=known_level,json=knownLevel,proto3" json:"known_level,omitempty"`
+	// The sources whose last backups it has refused for their quotas.
+	RefusedSources []string `protobuf:"bytes,210,rep,name=refused_sources,json=refusedSources,proto3" json:"refused_sources,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -275,6 +277,13 @@ func (x *NodeReport) GetKnownLevel() uint32 {
 		return x.KnownLevel
 	}
 	return 0
+}
+
+func (x *NodeReport) GetRefusedSources() []string {
+	if x != nil {
+		return x.RefusedSources
+	}
+	return nil
 }
 
 // CellReport is a leader's account of its cell.
@@ -506,7 +515,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xcc\x06\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xf6\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -543,7 +552,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\told_disks\x18\xab\x01 \x01(\bR\boldDisks\x12\x19\n" +
 	"\arelease\x18\xc0\x02 \x01(\tR\arelease\x12 \n" +
 	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
-	"knownLevel\"\x88\x06\n" +
+	"knownLevel\x12(\n" +
+	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\x88\x06\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

@@ -148,6 +148,7 @@ func (v *view) judge() *Cluster {
 	j.explainUnreached(reply)
 	j.warnOfMissedRehearsals(reply)
 	j.Warnings = append(j.Warnings, nodeWarnings(reply)...)
+	j.Warnings = append(j.Warnings, quotaWarnings(reply)...)
 	j.Healthy = len(j.Problems) == 0
 	j.conclude()
 	j.FormatLevel, j.Nodes = int(reply.FormatLevel), releases(reply)

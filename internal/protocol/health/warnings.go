@@ -1,11 +1,15 @@
 package health
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
+
+// maxRefusedSources is how many of those get a warning of their own.
+const maxRefusedSources = 20
 
 // nodeWarnings gives each of the nodes' warnings once, after the names of those that have it.
 func nodeWarnings(reply *api.StatusReply) (warnings []string) {
@@ -21,6 +25,23 @@ func nodeWarnings(reply *api.StatusReply) (warnings []string) {
 	}
 	for _, warning := range slices.Sorted(maps.Keys(nodes)) {
 		warnings = append(warnings, list(nodes[warning])+": "+warning)
+	}
+	return warnings
+}
+
+// quotaWarnings names the sources whose backups are being refused.
+func quotaWarnings(reply *api.StatusReply) (warnings []string) {
+	sources := map[string]bool{}
+	for report := range reply.Reports() {
+		for _, source := range report.RefusedSources {
+			sources[source] = true
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(sources)) {
+		if len(warnings) == maxRefusedSources {
+			return append(warnings, fmt.Sprintf("Quotas refuse the backups of %d more sources.", len(sources)-maxRefusedSources))
+		}
+		warnings = append(warnings, fmt.Sprintf("Source %q is not being backed up: its quota refused its last backup. See lockvault quota show.", source))
 	}
 	return warnings
 }
