@@ -76,10 +76,22 @@ The code changed between the runs, and only the last row has nearly all the fixe
 | `alone` 323358 | [D74](bugs/D74-power-takes-the-last-marks.md), which is partly open. |
 | `mild` 324441 | [S48](bugs/S48-cleanup-before-the-join.md). |
 | `forward` 325250 | [D78](bugs/D78-copys-key-was-not-revealed.md). |
-| `forward` 7137 | The watcher's mistake, by the trace. A twin on old disks was given a redaction's upload again, and its pack 22 ms later, before the decision. The watcher looked in between, and is unchanged. |
-| `reshape` 327454 | The rig's mistake, by the trace. It took three nodes of a cell away for good within 2.7 s, one more than a site outlasts. The key came back from the twin 5 s later. The rig is unchanged. |
+| `forward` 7137 | The watcher's mistake, by the trace. A twin on old disks was given a redaction's upload again, and its pack 22 ms later, before the decision. The watcher looked in between. It has been [mended](#two-mends-of-the-rig). |
+| `reshape` 327454 | The rig's mistake, by the trace. It took three nodes of a cell away for good within 2.7 s, one more than a site outlasts. The key came back from the twin 5 s later. The rig has been [mended](#two-mends-of-the-rig). |
 
 `forward` 20 and 182 passed twice more at a64773c.
+
+## Two mends of the rig
+
+**`reshape` 327454** failed 5 times of 5. Before the rig destroys a third node of a cell, it now waits until the cluster has dismissed one of the first two, while the other faults go on.
+The same nodes are still destroyed, and no check has changed. A cluster that dismisses none within three minutes fails the seed. The seed then passed 8 times of 8, and so did 48 new ones of `reshape`, `regrow` and `replace`.
+
+**`forward` 7137.** The watcher demanded the packs of every open upload's checkpoints. It now has one exception: the copy of an undecided redaction, at a twin that has been on old disks and has compared itself since the intent.
+Each of its packs is demanded from when it is first seen there with the copy's slots, and all of them once the twin lists the copy.
+
+That seed no longer reaches this state, and nor did 176 others with redactions and fetches slowed down. A build that also waited 5 s before giving the copy again did, on `forward` 7149 and 7153.
+There the old watcher failed 4 runs of 15. The new one passed 30 of 30, and used its exception in 17.
+The first mend still failed there: it looked for the redaction in the twin's record of the upload, which does not name it. If the home cannot be seen at that look, the watcher makes no exception.
 
 ## On real processes
 
