@@ -44,13 +44,17 @@ func TestTheReleasesStoresOpenWhole(t *testing.T) {
 			require.Equal(t, &client.Usage{Quota: 1 << 30, Bytes: 10997, Backups: 1}, used)
 			open, err := c.Case(t.Context(), "DSR-1")
 			require.NoError(t, err)
-			var holders []string
+			var holders, lookalikes []string
 			for found, err := range c.Search(t.Context(), open.Paths, open.Sources) {
 				require.NoError(t, err)
-				require.Empty(t, found.Unreadable)
-				holders = append(holders, found.Backup.Source)
+				lookalikes = append(lookalikes, found.Lookalikes...)
+				if len(found.Lookalikes) == 0 {
+					require.Empty(t, found.Unreadable)
+					holders = append(holders, found.Backup.Source)
+				}
 			}
 			require.Equal(t, []string{"locked"}, holders)
+			require.Equal(t, []string{"/tmp/records/held/own", "/tmp/records/plain/own"}, lookalikes)
 		})
 	})
 	// Its small packs have been merged, and the erased backup's slots wiped. Part of its state is in tables, and the rest in the log.
