@@ -123,9 +123,9 @@ No run lost a backup, broke a lock or hold, served erased or wrong bytes, hung, 
 | `duplicates` | S16, which is open. Faults left 12 to 282 chunks twice at each site. The aimed step shows it with two nodes down at each site, and that later backups give the copies up. |
 | `recovery-credential-ended-early` | The cost of A4's fix, and a breach of M98 as 0.4.0 worded it. |
 | A backup failed by a closing case | The cost of L6's fix, and a breach of M28: one stuttering node held a small backup up for 4 s. |
-| `keys-left-on-disk` | In 7011 a live backup had one of its six shards on two nodes. Most likely a store whose answer was lost had been repeated on a spare. An erasure wipes every node of the cell, so only a slot is lost. 6005 did not record whose its two were. |
-| `removal-audited-twice`, `setting-audited-twice` | A site's disks were set aside, it went on, and they returned. The merged trail then had two entries for one change, one from each set of disks. No promise says that there is only one. |
-| `listed-before-copied` | Three or four disks of one cell went back while its log stayed whole, and the other site was killed before repair had ended. Older backups were listed as `committed`, and exited 5 until that site returned. `status` was not healthy, and every backup made after the fault restored. A site stands alone with two disks lost, so no verdict counts this, but `copying` does not cover it. |
+| `keys-left-on-disk` | In 7011 a live backup had one of its six shards on two nodes. Most likely a store whose answer was lost had been repeated on a spare. An erasure wipes every node of the cell, so only a slot is lost. 6005 did not record whose its two were. Since fixed: [N16b](bugs/N16b-surplus-key-shard.md). |
+| `removal-audited-twice`, `setting-audited-twice` | A site's disks were set aside, it went on, and they returned. The merged trail then had two entries for one change, one from each set of disks. No promise says that there is only one. Since fixed: [N16c](bugs/N16c-removal-audited-twice.md). |
+| `listed-before-copied` | Three or four disks of one cell went back while its log stayed whole, and the other site was killed before repair had ended. Older backups were listed as `committed`, and exited 5 until that site returned. `status` was not healthy, and every backup made after the fault restored. A site stands alone with two disks lost, so no verdict counts this, but `copying` does not cover it. Since fixed: [N16a](bugs/N16a-committed-rows-did-not-restore.md). |
 
 The same happens by design in the fault that loses three disks, so there only the backups made afterwards are demanded. A lone site is not asked to restore while it is itself cut in two.
 

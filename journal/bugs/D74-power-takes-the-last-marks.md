@@ -36,3 +36,25 @@ The rule replaced two special cases. Each node used to choose a backup to name, 
 `TestR16_ABackupIsNotAcknowledgedWhileEitherSiteCannotMarkIt`. All fail without the fix.
 
 **Cost.** While most state folders of a cell fail, its backups exit 6, as locks did already.
+
+In time and CPU it is lost in the noise. `lockvault bench night --scale 0.1` ran on four cores of a busy machine, before the fix (the parent of f58fa6a0) and after it, by turns. The table has the means of nights 2 to 4, in seconds.
+
+| Seed | Window, before | After | Nodes' CPU, before | After | Generator's CPU, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5.3 | 4.4 | 14.4 | 12.5 | 4.9 | 4.4 |
+| 2 | 3.6 | 6.2 | 10.0 | 16.6 | 3.8 | 5.6 |
+| 3 | 4.5 | 4.7 | 11.9 | 12.9 | 4.2 | 4.4 |
+
+The generator does the same work in each, so its column shows how much the machine varied. The nodes used 2.79 times its CPU before and 2.90 times after, and single nights ranged from 2.5 to 3.3.
+Night 5 of seed 3 took 35 s before the fix, with no backup slower than usual. That was not traced.
+
+Profiles of one night with 512 at once give the marks' own code, without the transport of their calls:
+
+| | Before | After |
+| --- | --- | --- |
+| Following the log (`KeepMark`) | 0.42 s | 0.15 s |
+| Asking for marks, and writing them | | 0.14 s |
+| Share of the nodes' CPU | 3.1% | 2.6% |
+
+A lone backup's median was 102 and 99 ms before, and 102 and 115 ms after, in two runs of 52. A round makes one call between the sites and 16 within them, and 16 syncs.
+A design that drops the last crossing must still mark both sites before it acknowledges. The twin could do so as it decides.
