@@ -19,3 +19,5 @@ Holds on sources are in the map, which a cell merges before it copies records. S
 **Tests.** `catalog/guard_test.go` and `heldback/guard_test.go`, for both kinds of hold, and for lawful removals that must go through.
 
 **Cost.** 8 bytes for each released hold, 256 at most, and nothing for other backups. Releases up to 0.5.0 recorded none. So disks from before such a release hold a later lawful removal back. That errs on the safe side: reinstate, release and erase again.
+
+**Simulation.** The risk of this rule is a lawful removal that old disks hold back. With N6 to N10 in place (668b90d9), 300 new seeds of all the wider kinds passed (`-kind all -first 3500000 -seeds 300`).
