@@ -137,6 +137,25 @@ func TestARollbackSparesWhatAMountHidFromTheBackup(t *testing.T) {
 	})
 }
 
+func TestARollbackSparesAnotherStickUnderTheSameDeviceName(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	// This driver gives the kernel no UUID. Each stick is a new file system on the same device.
+	const plugIn = `mkfs.exfat $(cat device); udevadm settle || true; mount.exfat-fuse $(cat device) home/usb >/dev/null 2>&1; `
+	for _, top := range []string{"home", "home/usb"} {
+		t.Run(top, func(t *testing.T) {
+			m := newMachine(t, c, `which mkfs.exfat mount.exfat-fuse; mkdir -p home/usb
+				truncate -s 20M stick; losetup -f --show stick > device`)
+			t.Cleanup(func() { _ = exec.Command("sh", "-c", `losetup -d $(cat "$0/device")`, m.dir).Run() })
+			m.sh(plugIn + `echo saved > home/usb/notes`)
+			m.OK(m.backup(top)...)
+			m.sh(`umount home/usb; ` + plugIn + `echo other > home/usb/notes; echo thesis > home/usb/thesis`)
+			require.Contains(t, m.names(1, m.restore(top, "--delete")...), "--path")
+			require.Equal(t, "other thesis", m.sh(`cat home/usb/notes home/usb/thesis`))
+		})
+	}
+}
+
 func TestAVolumeIsKnownByWhatIsOnItsDisk(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)

@@ -52,7 +52,7 @@ The tests of the guesses went with them. They asserted which mounts look hollow,
 - A rollback after a sandboxed backup now exits 1 and names the hidden folders. With an empty mask that was exit 0.
 - A volume that held only volumes, in a backup of 0.5.0, now needs `--path`. A named mask with files in such a backup is still taken for the real thing, since nothing in the backup says otherwise.
 - A client of 0.5.0 takes each newly marked top for a mask, so its `--delete` of a newer backup of a volume needs `--path`. Its plain restores work.
-- A clone of a disk has its original's identity. So do two volumes without a UUID that have one type and source.
+- A clone of a disk has its original's identity. So do two shares or FUSE mounts without a UUID that have one type and source. Two disks under one device name no longer do: see [N12a](N12a-device-name-taken-for-a-volume.md).
 - A file that is itself a mount point is read by every backup, and is saved without its hard links.
 - One tmpfs that was lost from over another of the same name is not noticed, since it looks like a restart.
 - A manifest grows by about 30 bytes, and by 18 for each mount.

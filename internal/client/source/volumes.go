@@ -31,6 +31,8 @@ type location struct {
 	volume string // see volumeID
 	path   string // inside the volume
 	device uint64
+	// namesDevice says that volume is only the name of a device, which the next disk in that socket has too.
+	namesDevice bool
 }
 
 // locate opens the file or folder at a real path.
@@ -52,11 +54,23 @@ func (ms mounts) locate(realPath string, folder bool) location {
 	if h.Stat(&found) != nil {
 		return location{}
 	}
-	return location{m, h.volumeID(m), path.Join("/", m.Root, realPath[len(point):]), found.Device}
+	volume, namesDevice := h.volumeID(m)
+	return location{m, volume, path.Join("/", m.Root, realPath[len(point):]), found.Device, namesDevice}
 }
 
-// digest is 0 for an unknown location, which matches nothing.
+// isOnDevice reports whether a mount's source is the name of a device.
+func isOnDevice(m *mountinfo.Info) bool { return strings.HasPrefix(m.Source, "/dev/") }
+
+// digest is what a rollback goes by. It is 0, which matches nothing, unless the volume can be told from others.
 func (l location) digest(entry string) uint64 {
+	if l.namesDevice {
+		return 0
+	}
+	return l.sum(entry)
+}
+
+// sum is 0 for an unknown location.
+func (l location) sum(entry string) uint64 {
 	if l.volume == "" {
 		return 0
 	}
@@ -119,7 +133,7 @@ func (d *Disk) lastingMount(n *Node) uint64 {
 	if found.mount == nil || isVolatile(found.mount) {
 		return 0
 	}
-	return found.ofMount().digest(forMount)
+	return found.ofMount().sum(forMount)
 }
 
 // topVolumes returns a record without the mounts under the top.

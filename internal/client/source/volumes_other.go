@@ -5,4 +5,6 @@ package source
 import "github.com/moby/sys/mountinfo"
 
 // volumeID tells a volume from others by its mount.
-func (handle) volumeID(m *mountinfo.Info) string { return m.FSType + " " + m.Source }
+func (handle) volumeID(m *mountinfo.Info) (id string, namesDevice bool) {
+	return m.FSType + " " + m.Source, isOnDevice(m)
+}
