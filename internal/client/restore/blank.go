@@ -39,6 +39,30 @@ func isBlank(folder handle, found status, names []string) bool {
 	})
 }
 
+// An empty file with this suffix in the staging tells later tries that the first found the destination blank.
+const blankSuffix = ".blank"
+
+// beganBlank takes the names in the destination, and reports whether that is blank, or was so at the first try.
+func (d *destination) beganBlank(names []string) bool {
+	if staging := d.stagingIn(d.root); staging != nil {
+		defer func() { _ = staging.close() }()
+		if _, err := staging.stat(d.prefix + blankSuffix); err == nil {
+			return true
+		}
+	}
+	return isBlank(d.root, d.before, names)
+}
+
+// rememberBlank does not fail: without its file, a resume only spares more.
+func (d *destination) rememberBlank() {
+	if !d.wasBlank {
+		return
+	}
+	if file, err := d.staging.createFile(d.prefix+blankSuffix, false); err == nil {
+		_ = file.close()
+	}
+}
+
 func isBlankVolume(in handle, parent status, name string) bool {
 	found, err := in.stat(name)
 	if err != nil || !found.startsVolume(parent) {

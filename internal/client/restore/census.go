@@ -64,7 +64,7 @@ func (s *stager) dropUnclaimed(folder *node) error {
 
 // isRecord reports whether a name in a staging is that of a file which a try has left for the next.
 func (d *destination) isRecord(name string) bool {
-	return name == d.prefix+noteSuffix || name == d.prefix+lateSuffix || d.isSlip(name)
+	return name == d.prefix+noteSuffix || name == d.prefix+lateSuffix || name == d.prefix+blankSuffix || d.isSlip(name)
 }
 
 // checkStaged fails if the stagings hold fewer entries than were finished. No lock keeps

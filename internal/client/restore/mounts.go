@@ -77,6 +77,8 @@ func (j *job) ruleFor(e *tree.Entry, now twin) mountRule {
 		return j.legacyRule(e, now, guarded)
 	case now.err == nil && now.kind == e.Kind && matcher.Matches(e):
 		return mountRule{}
+	case j.wasBlank: // what stands there came with this restore, or later, so no mount hid it
+		return mountRule{keepsExtras: true}
 	}
 	return mountRule{keepsExtras: true, keepsFiles: guarded, keepsFolders: guarded}
 }

@@ -23,7 +23,7 @@ const (
 
 // preview tells what a restore would do, and changes nothing.
 func (j *job) preview(path string) (err error) {
-	j.destination = &destination{}
+	j.destination = newDestination(path, j.snapshot.ID(), j.selection)
 	m := &mirror{at: &level{entry: impliedFolder("")}}
 	if j.root, j.before, err = openPath(path); err == nil {
 		defer j.root.closeTop()
@@ -76,7 +76,7 @@ func (j *job) previewMirror() (*mirror, error) {
 	if j.merging = true; !j.Overwrite && !isBlank(j.root, j.before, names) {
 		return nil, ErrNotEmpty
 	}
-	j.readOnly = j.root.mayChange(j.before)
+	j.wasBlank, j.readOnly = j.beganBlank(names), j.root.mayChange(j.before)
 	return newMirror(j.root, j.before), j.survey()
 }
 
