@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -39,7 +40,7 @@ func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error
 	case human.IsTerminal(a.stdin):
 		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: give a command after --, or a file after <")
 	case pipe == nil:
-		return client.Stream(f.stdinName, a.stdin), nil
+		return client.Stream(f.stdinName, a.stdin).Checked(watchFile(a.stdin)), nil
 	case !f.trustPipe:
 		return client.Input{}, vault.Errorf(vault.Invalid,
 			"no backup was made: standard input is a pipe or a socket, which cannot tell whether its writer failed. "+
@@ -48,6 +49,28 @@ func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error
 			shellescape.QuoteCommand(a.args), trustPipeVariable)
 	}
 	return client.Stream(f.stdinName, relay(pipe)).Checked(watchHangUps()), nil
+}
+
+var errInputChanged = errors.New("the file on standard input changed while it was read: " +
+	"try again once it is whole, or name it as a PATH to save it even so")
+
+// watchFile returns a check that fails once a regular file has been written to or cut short. Other input needs none.
+func watchFile(input io.Reader) func() error {
+	file, ok := input.(*os.File)
+	if !ok {
+		return nil
+	}
+	before, err := file.Stat()
+	if err != nil || !before.Mode().IsRegular() {
+		return nil
+	}
+	return func() error {
+		now, err := file.Stat()
+		if err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
+			return errInputChanged
+		}
+		return err
+	}
 }
 
 // inputPipe returns standard input if that is a pipe or a socket, and otherwise nil.

@@ -137,6 +137,21 @@ func TestR17_APipeIsRefusedUnlessTheCallerVouchesForIt(t *testing.T) {
 	require.Equal(t, 2, j.ProcessState.ExitCode())
 }
 
+func TestR17_AFileOnStandardInputThatIsCutShortIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, e2e.StartCluster(t), `exec "$@"`)
+	dump := must(os.Create(j.Dir + "/dump"))
+	defer dump.Close()
+	require.NoError(t, dump.Truncate(1<<40))
+	j.Stdin = dump // whose offset shows how far the backup has read
+	require.NoError(t, j.Start())
+	require.Eventually(t, func() bool { return must(dump.Seek(0, io.SeekCurrent)) > 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, dump.Truncate(0))
+	require.Error(t, j.Wait())
+	require.Equal(t, 1, j.ProcessState.ExitCode())
+	require.Zero(t, j.saved())
+}
+
 func TestAJobInASessionOfItsOwnOutlivesHangUps(t *testing.T) {
 	t.Parallel()
 	j := startJob(t, e2e.StartCluster(t), `trap "" HUP; setsid -w "$@" -- `+gated+` & wait $!`)

@@ -21,7 +21,10 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N11 | [A machine took an erased backup for `latest`, though it had been told of a later one](N11-client-forgot-its-commit.md) | Fixed |
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
 | N2 | [A piped dump that died was committed](N2-failed-pipe-is-committed.md) | Fixed |
+| N2a | [A file on standard input was committed though it was cut short](N2a-changed-file-on-standard-input.md) | Fixed |
 | N12 | [A rollback guessed which mounts were masks, and lost or blank mounts went unnoticed](N12-rollback-guessed-at-mounts.md) | Fixed |
+| N12a | [A rollback wiped another stick under the same device name](N12a-device-name-taken-for-a-volume.md) | Fixed |
+| N12b | [A rollback onto a blank disk could not be resumed](N12b-blank-disk-could-not-resume.md) | Fixed |
 | N15a | [A restore lost metadata, or gave files to the wrong user, with exit 0](N15a-metadata-lost-with-exit-0.md) | Fixed |
 | N18 | [The report, the dashboard and `status` misled](N18-reports-misled.md) | Fixed |
 | N13 | [A share's stale times kept old bytes for good, and a long write was saved torn](N13-unproved-files-were-not-read.md) | Fixed |
