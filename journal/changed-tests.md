@@ -109,3 +109,25 @@ but for those of known bugs that became ordinary ones. Changes that only add cas
 | The known bugs D71 and L61 | They became `outcounted_test.go`. | At least as strict: no exit but 5 will do. |
 
 The changes to the recorded check have [a review of their own](recorded-check.md#a-second-authors-review).
+
+## Client tests that changed since 0.5.0
+
+These verdicts are by a reader who wrote none of the changes. They come from reading, and from trials of the real program.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The tests of hang-ups, lost terminals and C67 | Their piped jobs are now refused, and are tested as such. | As strict for a pipe without `--trust-pipe`. **Weaker** for one row that left, `dump \| timeout 1h lockvault backup -- cat`: a hang-up that misses the backup is no longer noticed. [N2](bugs/N2-failed-pipe-is-committed.md) names that cost. |
+| `TestAJobUnderNohupOutlivesHangUps`, and the hang-up in `TestABackupFinishesWhateverHappensToItsOutput` | The first uses `setsid`, and the second expects exit 1. | The promise changed, to the safe side. No test now shows that a harmless logout spares a piped job. |
+| `stray_test.go`, with C58 | The rewound stream is tested in the tests of streams. | As strict: the backup now waits for the `Read`, so the refusals that it tested cannot arise. |
+| `TestAnInterruptedBackupAbortsAndIsNotSentAgain` | Its silent reader ends after a simulated minute. | The same demands. |
+| C54's known test | A test on a FUSE share replaces it. | Narrower: it needs root and bindfs, and a local disk's times are still believed. |
+| The tests of masks, hollow mounts, C99, C117, C122 and C123 | The tests of 0.5.0's backups moved to `legacy_test.go`. Two tests of the real program replace the rest. | Stricter for new backups, with real masks in six positions. **Weaker** for a volume of volumes in a backup of 0.5.0, which now needs `--path`. They missed [N12a](bugs/N12a-device-name-taken-for-a-volume.md) and [N12b](bugs/N12b-blank-disk-could-not-resume.md). |
+| The tests of which mounts are marked | Every mount is marked. | As strict. The sets are exact. |
+| `undo_test.go`, with C41 | A stopped restore leaves what it has placed, so the tests of taking back went. | As strict about writes, and C41's two tests now demand them. A late rename has nine new cases. |
+| `TestADiskThatFillsAtAnyPoint...`, `TestWithoutOverwriteNothingIsReplaced` | Part of the backup may be in place after the failure. | **Weaker,** as the promise is: each entry is old or new, where all were old. The user's file is still demanded. |
+| `TestAResumeTrustsNothingInTheHiddenFolder` | It moves the placed folder back by hand. | As strict. |
+| C73's known test, and a case of `TestAResumeLocksTheFolders...` | A read-only `DEST` with `--path` is refused. | The refusal closes the way in, and is demanded with nothing changed. |
+| C81, and the tests of refused attributes, owners and parted links | They expect exit 1. | Stricter. Three accept a failure only if attributes were counted as refused. |
+| `TestAWriteThatFailsUnderAnOverlay...` | It also runs on the bare disk, and names the error. | Stricter. |
+| `TestARecoveryTouchesOnlyWhatIsNotBack` | One repeat is refused, and needs `--restart`. | Stricter: the new file must stay. |
+| `TestPostgreSQLIsRecoveredToAMomentByTheManual` | Its steps became a rig for three tests. | As strict. The counts of rows are the same. |
