@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -34,13 +35,20 @@ type mountNote struct {
 // mounting is where a folder's file system is mounted.
 type mounting struct {
 	Points []string `json:"points"`
+	Root   string   `json:"root,omitempty"`
 	// WithState says that the state folder is on the same mount.
 	WithState bool `json:"with_state"`
 }
 
 // continues reports whether a folder is where it was. One that has moved together with the note has lost nothing.
 func (m mounting) continues(was mounting) bool {
-	return slices.Equal(m.Points, was.Points) || m.WithState && was.WithState
+	return slices.Equal(m.Points, was.Points) && !m.beneath(was) && !was.beneath(m) || m.WithState && was.WithState
+}
+
+// beneath reports whether a bind mount, such as a container's volume, shows the bare mount point of another's disk.
+// The bind of /mnt/0/vault has the root /vault while a disk is at /mnt/0, and /mnt/0/vault while none is.
+func (m mounting) beneath(other mounting) bool {
+	return slices.Equal(m.Points, other.Points) && m.Root != other.Root && strings.HasSuffix(m.Root, other.Root)
 }
 
 // checkMounts refuses folders whose mounts have changed. It writes nothing.
@@ -48,7 +56,7 @@ func (n *node) checkMounts() error {
 	if n.host.Mounts == nil {
 		return nil
 	}
-	statePoints, mountErr := n.host.Mounts(n.stateDir())
+	state, mountErr := n.host.Mounts(n.stateDir())
 	raw, readErr := n.readSmall(n.mountNotePath(), maxMountsBytes)
 	if err := cmp.Or(mountErr, readErr); err != nil {
 		return errNoState(err)
@@ -59,11 +67,11 @@ func (n *node) checkMounts() error {
 			"If they are, run: %s", n.mountNotePath(), n.acceptMountsCommand())
 	}
 	for _, dir := range []string{n.config.DataDir, n.dir("cell"), n.dir("shards"), n.keyDir()} {
-		points, err := n.host.Mounts(dir)
+		place, err := n.host.Mounts(dir)
 		if err != nil {
 			return fmt.Errorf("find the mount of %s: %w", dir, err)
 		}
-		now := mounting{Points: points, WithState: slices.Equal(points, statePoints)}
+		now := mounting{Points: place.Points, Root: place.Root, WithState: slices.Equal(place.Points, state.Points)}
 		was, known := note.Folders[dir]
 		if known && !now.continues(was) {
 			return n.errMountChanged(dir, was, now)
@@ -76,7 +84,7 @@ func (n *node) checkMounts() error {
 
 func (n *node) errMountChanged(dir string, was, now mounting) error {
 	// A mount that covers another is at a longer path, or at the same path once more.
-	if len(fmt.Sprint(now.Points)) > len(fmt.Sprint(was.Points)) {
+	if len(fmt.Sprint(now.Points)) > len(fmt.Sprint(was.Points)) || was.beneath(now) {
 		return vault.Errorf(vault.Failed, "a new mount at %s covers what the node has stored in %s. Unmount it, or copy the hidden files onto it. "+
 			"Once they are copied, or to give them up, run: %s", now.Points[0], dir, n.acceptMountsCommand())
 	}

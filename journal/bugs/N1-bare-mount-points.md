@@ -19,6 +19,8 @@ Fixed. A node starts only while its folders are on the mounts that it has used.
 
 - The mount table is followed from the root by the mounts' IDs, so its order does not matter.
 - A mount that shows what would be there without it does not count. Systemd's `ReadWritePaths` makes such a mount on a bare mount point, where it would otherwise pass for the disk.
+- A bind mount, such as a container's volume, has the same point whether or not the disk under its source is mounted. The first fix missed that: six such nodes started, and 4 of 31 backups then restored at neither site.
+  So the note also has the mount's root. The same root with more folders before it is the bare mount point. Any other root may be a swapped disk or subvolume.
 - A folder that was on the state folder's mount, and still is, may have any mount point. It has moved together with the note.
 - `node accept-mounts` deletes the note. A flag for one start was rejected, since it would be left in a unit and turn the guard off. Writing the note from the command was rejected too: the command runs as root, and outside the node's sandbox.
 

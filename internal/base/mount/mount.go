@@ -13,12 +13,19 @@ import (
 	"github.com/moby/sys/mountinfo"
 )
 
-// Holding returns the mount point of the file system that holds a folder, or would once it is made.
-// If several mounts are stacked at that point, it is listed once for each.
-func Holding(folder string) ([]string, error) {
+// Place is where a file system is mounted.
+type Place struct {
+	// Points is the mount point, listed once for each mount that is stacked there.
+	Points []string
+	// Root is the folder of the file system that shows there. It is "" for the whole of it.
+	Root string
+}
+
+// Holding returns the place of the file system that holds a folder, or would once it is made.
+func Holding(folder string) (Place, error) {
 	realPath, err := deepestExisting(folder)
 	if err != nil {
-		return nil, err
+		return Place{}, err
 	}
 	table, err := mountinfo.GetMounts(nil)
 	return holding(table, realPath), err
@@ -41,19 +48,20 @@ func deepestExisting(folder string) (string, error) {
 }
 
 // holding follows a real path down from the root as the kernel does, so the order of the table does not matter.
-func holding(table []*mountinfo.Info, realPath string) (points []string) {
+func holding(table []*mountinfo.Info, realPath string) (place Place) {
 	var current *mountinfo.Info
 	at := "/"
 	for name := range strings.SplitSeq(realPath, "/") {
 		at = path.Join(at, name)
 		for next := mountedOn(table, current, at); next != nil; next = mountedOn(table, current, at) {
 			if next.FSType != "autofs" && !BoundOnItself(next, current) {
-				points = append(slices.DeleteFunc(points, func(point string) bool { return point != at }), at)
+				place.Points = append(slices.DeleteFunc(place.Points, func(point string) bool { return point != at }), at)
+				place.Root = strings.TrimSuffix(next.Root, "/")
 			}
 			current = next
 		}
 	}
-	return points
+	return place
 }
 
 // mountedOn returns the mount at a point of the mount below. With none below, it is one whose parent the table lacks.

@@ -37,14 +37,16 @@ func TestHoldingFollowsTheKernel(t *testing.T) {
 		"/mnt/hidden":       {"/mnt"},
 		"/srv/stacked/cell": {"/srv/stacked", "/srv/stacked"},
 	} {
-		require.Equal(t, want, holding(mounts, folder), folder)
+		require.Equal(t, want, holding(mounts, folder).Points, folder)
 	}
+	require.Equal(t, "/home/data", holding(mounts, "/srv/bound/cell").Root)
+	require.Empty(t, holding(mounts, "/srv/bare").Root)
 }
 
 func TestHoldingFollowsLinksAndTakesFoldersThatAreNotMadeYet(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink("/proc/sys", link))
-	points, err := Holding(link + "/not/yet")
+	place, err := Holding(link + "/not/yet")
 	require.NoError(t, err)
-	require.True(t, strings.HasPrefix(points[0], "/proc"), points)
+	require.True(t, strings.HasPrefix(place.Points[0], "/proc"), place)
 }

@@ -17,23 +17,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/mount"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
-// mountTable is mount points, the deepest last.
+// mountTable is mount points, the deepest last. That of a bind mount is followed by a colon and its root.
 type mountTable []string
 
-func (table mountTable) holding(folder string) ([]string, error) {
-	points := []string{"/"}
-	for _, point := range table {
-		if strings.HasPrefix(folder+"/", point+"/") {
-			points = append(slices.DeleteFunc(points, func(other string) bool { return other != point }), point)
+func (table mountTable) holding(folder string) (mount.Place, error) {
+	place := mount.Place{Points: []string{"/"}}
+	for _, entry := range table {
+		if point, root, _ := strings.Cut(entry, ":"); strings.HasPrefix(folder+"/", point+"/") {
+			stacked := slices.DeleteFunc(place.Points, func(other string) bool { return other != point })
+			place = mount.Place{Points: append(stacked, point), Root: root}
 		}
 	}
-	return points, nil
+	return place, nil
 }
 
 func TestANodeStartsOnlyOnTheMountsThatItHasUsed(t *testing.T) {
@@ -50,6 +52,10 @@ func TestANodeStartsOnlyOnTheMountsThatItHasUsed(t *testing.T) {
 		"a disk over a disk":      {mountTable{"/data"}, mountTable{"/data", "/data"}, covered},
 		"only the state is moved": {mountTable{"/data"}, mountTable{"/data", nodetest.StateDir}, ""},
 		"all is moved together":   {nil, mountTable{""}, ""},
+		"a bind of no disk":       {mountTable{"/data"}, mountTable{"/data:/mnt/0"}, gone + " /data"},
+		"a bind of no folder":     {mountTable{"/data:/vault"}, mountTable{"/data:/mnt/0/vault"}, gone + " /data"},
+		"a disk under a bind":     {mountTable{"/data:/mnt/0"}, mountTable{"/data"}, covered + " in /data"},
+		"another subvolume":       {mountTable{"/data:/@old"}, mountTable{"/data:/@new"}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
