@@ -8,4 +8,8 @@ Fixed. A lookup has its own time, and is made once for each node.
 
 **Fix.** The silence is not counted until the resolver has answered, or has had 35 s. That alone would cost 5 s for each of a node's four connections, and would hold up each call to a dead node. So a process dials where a name last led, and looks it up again in the background after a failure. A stale address is safe, since the handshake says who is there. If no name server answers, the error says so.
 
-**Test.** `TestASlowNameServerIsWaitedForOnce` in `wire`.
+**A wrong guess.** That fix took the resolver to be slow for all names or for none. But the names of a lost site may hang alone, as when their zone's server stood there.
+Every command at the survivor then took 10 s, where 0.5.0 took 1.3 s. A survivor that restarted served after 71 s, not 8, since it waited for each node of its twin in turn. Each further name server would add as much.
+So once a process has reached any node, calls wait for a lookup only twice as long as its slowest dial took, and a second at least. The lookup goes on, and the node counts as silent until it ends.
+
+**Tests.** `TestASlowNameServerIsWaitedForOnce` and `TestANameThatHangsWhileOthersResolveCountsAsSilentUntilItIsFound` in `wire`.

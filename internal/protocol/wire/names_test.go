@@ -16,8 +16,10 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// slowResolver answers each question for an IPv4 address with 127.0.0.1, after a delay, and counts them.
+// slowResolver answers each question for an IPv4 address with 127.0.0.1, and counts them.
+// It delays those about east. The process then knows of no earlier dial.
 func slowResolver(t *testing.T, delay time.Duration) *atomic.Int64 {
+	wire.ForgetDials()
 	asked, before := new(atomic.Int64), net.DefaultResolver
 	t.Cleanup(func() { net.DefaultResolver = before })
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
@@ -38,7 +40,9 @@ func slowResolver(t *testing.T, delay time.Duration) *atomic.Int64 {
 				reply = append(reply, "\xc0\x0c\x00\x01\x00\x01\x00\x00\x00\x3c\x00\x04\x7f\x00\x00\x01"...)
 				reply[7] = 1
 			}
-			time.Sleep(delay)
+			if bytes.Contains(query, []byte("east")) {
+				time.Sleep(delay)
+			}
 			_, _ = far.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...))
 		}()
 		return near, nil
@@ -55,4 +59,23 @@ func TestASlowNameServerIsWaitedForOnce(t *testing.T) {
 		require.NoError(t, call(t, echo, pool.At("east.vault.test.:"+port, 1)))
 	}
 	require.EqualValues(t, 1, asked.Load())
+}
+
+// A node that tries each of its twin's nodes in turn would otherwise wait out the resolver for every one.
+func TestANameThatHangsWhileOthersResolveCountsAsSilentUntilItIsFound(t *testing.T) {
+	c := newCluster(t, wire.TCP{})
+	_, port, _ := net.SplitHostPort(c.serve("127.0.0.1:0", 1).address)
+	slowResolver(t, 4*wire.DefaultPatience)
+	pool := c.pool(vault.Identity{Name: "laptop", Roles: vault.AnyUser, Source: "laptop"})
+	require.NoError(t, call(t, echo, pool.At("west.vault.test.:"+port, 1)))
+
+	east := pool.At("east.vault.test.:"+port, 1)
+	waited := make(chan error)
+	go func() { waited <- pool.Connect(t.Context(), "east.vault.test.:"+port, 1) }()
+	err := call(t, echo, east)
+	require.ErrorIs(t, <-waited, vault.Unavailable)
+	require.ErrorIs(t, err, vault.Unavailable)
+	require.ErrorContains(t, err, "no name server answers")
+	require.Eventually(t, func() bool { return call(t, echo, east) == nil }, time.Minute, 50*time.Millisecond)
+	require.NoError(t, pool.Connect(t.Context(), "east.vault.test.:"+port, 1))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"time"
 )
 
 // Network makes the connections that TLS runs over.
@@ -24,7 +25,7 @@ func (TCP) Listen(address string) (net.Listener, error) {
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (conn net.Conn, err error) {
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer, began := net.Dialer{KeepAlive: -1}, time.Now()
 	if _, notIP := netip.ParseAddrPort(address); notIP != nil {
 		conn, err = dialByName(ctx, dialer, address)
 	} else {
@@ -33,6 +34,7 @@ func (TCP) Dial(ctx context.Context, address string) (conn net.Conn, err error) 
 	if err != nil {
 		return nil, err
 	}
+	noteDial(time.Since(began))
 	// A caller closes only when it wants nothing more delivered, and a reset frees the port at once.
 	_ = conn.(*net.TCPConn).SetLinger(0)
 	return conn, nil

@@ -15,16 +15,17 @@ import (
 // that it is made, and writes them once the handshake is over.
 type outbound struct {
 	stream
-	remote    *Remote
-	lane      int
-	stopDial  context.CancelFunc
-	dialled   chan struct{} // closed once dialErr is set
-	dialErr   error
-	load      atomic.Int32 // len(waiting)
-	ended     atomic.Bool
-	heard     atomic.Bool // since the last tick
-	queuing   atomic.Bool // see Pool.Queue
-	lookingUp atomic.Bool // the dial waits for a name server, so the silence is not the node's
+	remote     *Remote
+	lane       int
+	stopDial   context.CancelFunc
+	dialled    chan struct{} // closed once dialErr is set
+	dialErr    error
+	lateLookup chan struct{} // closed once the dial has waited too long for a name server
+	load       atomic.Int32  // len(waiting)
+	ended      atomic.Bool
+	heard      atomic.Bool // since the last tick
+	queuing    atomic.Bool // see Pool.Queue
+	lookingUp  atomic.Bool // the dial waits for a name server, so the silence is not the node's
 
 	// Guarded by mu.
 	waiting     map[uint32]*pending
@@ -49,7 +50,7 @@ var errStale = unanswered{vault.Errorf(vault.Unavailable, "the connection was cl
 func dial(remote *Remote, lane int) *outbound {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &outbound{remote: remote, lane: lane, stopDial: cancel, dialled: make(chan struct{}), waiting: map[uint32]*pending{}}
-	c.writing, c.levels = true, remote.pool.config.Levels
+	c.writing, c.levels, c.lateLookup = true, remote.pool.config.Levels, make(chan struct{})
 	c.socket.sent = &remote.pool.sent
 	c.socket.onRead = func() {
 		c.heard.Store(true)

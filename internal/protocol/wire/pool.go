@@ -97,6 +97,14 @@ func (p *Pool) connect(ctx context.Context, address string, node vault.NodeID, q
 		c.queuing.Store(true)
 	}
 	select {
+	case <-c.lateLookup:
+		if c.lookingUp.Load() {
+			return c.unreachable(errLateLookup)
+		}
+	case <-c.dialled:
+	case <-ctx.Done():
+	}
+	select {
 	case <-c.dialled:
 		if errors.Is(c.dialErr, errStale) && ctx.Err() == nil { // another caller dropped it
 			return p.connect(ctx, address, node, queuing)

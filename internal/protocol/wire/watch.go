@@ -37,6 +37,9 @@ type watch struct {
 	silence  time.Duration // of the remote, on all of its connections
 	quiet    time.Duration // of this connection
 	unpinged time.Duration
+
+	lookup     time.Duration // spent waiting for a name server
+	lateLookup bool          // the connection's channel of that name is closed
 }
 
 // startWatch makes sure that the watch ticks. The caller holds mu.
@@ -76,8 +79,7 @@ func (c *outbound) tick() {
 		return
 	}
 	if c.lookingUp.Load() {
-		c.tickAfter(tickInterval)
-		c.mu.Unlock()
+		c.awaitLookup()
 		return
 	}
 	heard := c.heard.Swap(false)
@@ -107,6 +109,22 @@ func (c *outbound) tick() {
 		c.tickAfter(tickInterval)
 		c.mu.Unlock()
 	}
+}
+
+// awaitLookup fails the calls once a lookup has taken too long, but never the dial. It releases mu.
+func (c *outbound) awaitLookup() {
+	w := &c.watch
+	w.lookup += tickInterval
+	c.tickAfter(tickInterval)
+	if w.lookup < lookupPatience() {
+		c.mu.Unlock()
+		return
+	}
+	if !w.lateLookup {
+		w.lateLookup = true
+		close(c.lateLookup)
+	}
+	c.failCalls(ending{cause: c.unreachable(errLateLookup), state: silent, nothingRan: true})
 }
 
 // patience is how long this connection's own silence may last. One silence costs one wait:
