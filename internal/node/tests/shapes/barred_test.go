@@ -204,3 +204,22 @@ func TestR19_ALatePackDoesNotNameNodesThatAreAboutToLeave(t *testing.T) {
 		requireBothSitesRead(t, s, saved.ID, gone)
 	})
 }
+
+// That is what a cell finds after the map has gone back to before a removal.
+func TestNodesThatAreBarredAndNotLeavingTakeShardsAgain(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		east, bar := s.Site(0), &packdir.Barred{Revision: 1}
+		for _, m := range east[:vault.CellFailures+1] {
+			bar.Nodes = append(bar.Nodes, uint32(m.Config.ID))
+		}
+		rig, _ := s.Rigs.Load(east[0])
+		_, err := (&packdir.Command{Bar: bar}).Propose(t.Context(), *rig.(*nodetest.SteeringRig).Log.Load())
+		require.NoError(t, err)
+		time.Sleep(nodetest.SettleTime)
+		s.ViewCurrent(east[0], func(r rsm.Reader) {
+			require.Empty(t, packdir.BarredNodes(r).Nodes)
+			require.EqualValues(t, 2, packdir.BarredNodes(r).Revision)
+		})
+		require.NoError(t, s.ReadAt("east", s.Save("east", "records")))
+	})
+}
