@@ -131,3 +131,21 @@ These verdicts are by a reader who wrote none of the changes. They come from rea
 | `TestAWriteThatFailsUnderAnOverlay...` | It also runs on the bare disk, and names the error. | Stricter. |
 | `TestARecoveryTouchesOnlyWhatIsNotBack` | One repeat is refused, and needs `--restart`. | Stricter: the new file must stay. |
 | `TestPostgreSQLIsRecoveredToAMomentByTheManual` | Its steps became a rig for three tests. | As strict. The counts of rows are the same. |
+
+## Changes since 0.5.0, outside the client
+
+A reader who wrote none of them compared each with dc4a8c6f. Renames and new cases are left out.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulation's rig, `awaitSpare` | It destroys a third node of a cell only once one of the first two is dismissed. | As strict. Three lost nodes are beyond the promise, and a cluster that dismisses none fails the seed. |
+| The simulation's watcher, `arrived` | It does not demand a resent copy's pack before that has arrived. | Narrowly less strict, and right. It needs old disks, an undecided redaction and a new round. A pack that has arrived stays demanded, and so does all of a listed copy. It has no test of its own. |
+| Commits and saves that are made by hand | They carry a ticket. | As strict. None passes for the lack of one. The four that take any error were run with their errors printed: each is refused for its tree or its size. The mutated requests get a ticket before they are changed. |
+| Requests with no ticket, with unknown fields or with no pages, and the handshakes of earlier releases | They are refused, where they were served or trimmed. | As strict, with another expectation. |
+| The known bugs A4, A25, A38, D74, L5, T40 and T43 | They are ordinary tests. | As strict, but for A25: its test now demands that a replaced site ends the credential, which is the new rule. D74's cuts the power sooner, and is stricter. |
+| `recovery_kept_test.go` and `marks/tokens_test.go` | They went with the copies in the state folder. | Their refusals are demanded on whole images, which is harder. That a good recovery credential outlasts a restart is no longer promised. |
+| `TestR13_AKeyThatIsHeldBackMovesOffNodesThatLeave` | The stopped nodes leave, where they had to stay. | Stricter: the backup must be reinstated without them. |
+| The tests of hang-ups and terminals | Those that needed the search for writers are gone. | **Less strict, as a cost of N2.** A bare pipe is refused, which is demanded. But the row `dump \| timeout 1h lockvault backup -- cat` went too, and such a dump can now be saved cut off. The manual says so. |
+| `TestANodeWritesNothingToFoldersThatAreInUse` | It no longer tries a folder that a running node of 0.4.0 holds. | **Less strict.** The check is gone, so such a start writes its stamp before the store's own lock stops it. The upgrade stops every node first. |
+| The mark's checksums | None is demanded at version 2's offset. | As strict for every release: 0.4.0 reads version 1, and 0.5.0 looks at the first checksum of a version that it does not know. |
+| The recipe's test, the repeated recovery, the dashboard's pages and the search past a lost key | They follow new behaviour. | As strict or stricter. |

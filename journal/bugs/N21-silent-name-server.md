@@ -10,6 +10,6 @@ Fixed. A lookup has its own time, and is made once for each node.
 
 **A wrong guess.** That fix took the resolver to be slow for all names or for none. But the names of a lost site may hang alone, as when their zone's server stood there.
 Every command at the survivor then took 10 s, where 0.5.0 took 1.3 s. A survivor that restarted served after 71 s, not 8, since it waited for each node of its twin in turn. Each further name server would add as much.
-So once a process has reached any node, calls wait for a lookup only twice as long as its slowest dial took, and a second at least. The lookup goes on, and the node counts as silent until it ends.
+So once a process has reached any node, calls wait for a lookup only twice as long as its slowest dial took, and a second at least. The lookup goes on, and the node counts as silent until it ends. Commands now take 1.5 s, and the restart 12 s.
 
 **Tests.** `TestASlowNameServerIsWaitedForOnce` and `TestANameThatHangsWhileOthersResolveCountsAsSilentUntilItIsFound` in `wire`.
