@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -50,12 +51,12 @@ func (c *Client) RemoveQuota(ctx context.Context, sources string) error {
 
 // Quotas returns all quotas.
 func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
-	m, err := c.cluster.Settings(ctx, c.anywhere(0).Prefer(0))
+	list, err := remote.ListRecords(ctx, c.anywhere(0).Prefer(0), record.Quota, api.ListQuotas)
 	if err != nil {
 		return nil, err
 	}
 	all := []Quota{}
-	for _, q := range m.Quotas {
+	for _, q := range list.Quotas {
 		all = append(all, Quota{q.Sources, q.Bytes})
 	}
 	return all, nil

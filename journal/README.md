@@ -63,6 +63,7 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
+| [Keyed records at two sites](two-site-records.md) | Intent, decision and outcome, over records that merge by one rule. A cancellation is a write. | |
 | [Old and empty disks](old-disks.md) | Every start assumes an old disk. Cells have seven voters, and nodes keep high-water marks. | |
 | [Catching up from the twin](rebuild.md) | A cell that was wholly down compares itself with its twin before it answers. | |
 | [Choosing a node](client-failover.md) | The client races connections after a delay, and never sends one call to two nodes at once. | |

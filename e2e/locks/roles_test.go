@@ -36,7 +36,7 @@ var whoMayCall = map[string]string{
 	"backup.receipt": "cu", "audit.read": "cu",
 	"case.open": "c", "case.export": "c", "case.change": "c", "case.search": "c", "case.list": "cua",
 	"backup.find": "src", "backup.cases": "sr", "case.closings": "s", "source.hold": "c", "source.holds": "cua",
-	"policy.change": "a", "policy.preview": "cua", "quota.set": "a", "quota.usage": "sua",
+	"policy.change": "a", "policy.preview": "cua", "quota.list": "srcua", "quota.set": "a", "quota.usage": "sua",
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
 	"credential.register": "srcua",
 	"catalog.details":     "sr", "catalog.stream": "sr", "rehearsal.record": "r",

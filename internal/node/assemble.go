@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/cell"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cases"
@@ -27,11 +28,13 @@ import (
 	"github.com/lockvault/lockvault/internal/node/upgrade"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/claim"
 	"github.com/lockvault/lockvault/internal/stores/escrow"
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
 	"github.com/lockvault/lockvault/internal/stores/repair"
 	"github.com/lockvault/lockvault/internal/stores/retention"
 	"github.com/lockvault/lockvault/internal/stores/settings"
@@ -51,15 +54,19 @@ const settingsDir = "settings"
 // services are the parts that later ones build on.
 type services struct {
 	settings *settings.Service
-	rebuild  *rebuild.Service
-	gated    site.Peers // reaches the other site only once this cell has caught up with its twin
-	index    *index.Service
-	packs    *packs.Service
-	repair   *repair.Service
-	twin     *twin.Service
-	cleaner  *cleanup.Service
-	enrol    *enrol.Service
-	status   *status.Service
+	replica  *recordstore.Replica
+	records  *recordstore.Store
+	// oldQuotas has those that a map of 0.5.0 still holds.
+	oldQuotas quota.Old
+	rebuild   *rebuild.Service
+	gated     site.Peers // reaches the other site only once this cell has caught up with its twin
+	index     *index.Service
+	packs     *packs.Service
+	repair    *repair.Service
+	twin      *twin.Service
+	cleaner   *cleanup.Service
+	enrol     *enrol.Service
+	status    *status.Service
 }
 
 // assemble builds the services from the bottom up.
@@ -67,7 +74,8 @@ func (n *node) assemble() error {
 	for _, step := range []func() error{
 		n.stampDataFolder, n.openCell, n.tagDataFolder, // the log says whose an untagged folder is
 		n.keepMountNote, n.placeKeys, n.openState,
-		n.openSettings, n.openRebuild, n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway,
+		n.openReplica, n.openSettings, n.openRebuild, n.openRecords,
+		n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -109,7 +117,7 @@ func (n *node) openCell() (err error) {
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: status.ApplyRehearsal,
-			rsm.Requests: requests.Apply, rsm.Escrow: escrow.Apply,
+			rsm.Requests: requests.Apply, rsm.Escrow: escrow.Apply, rsm.Records: records.Apply,
 		},
 	})
 	if err == nil {
@@ -126,13 +134,47 @@ type trailOf struct{ *node }
 func (t trailOf) OwnDate() int64                { return t.twin.OwnDate() }
 func (t trailOf) CopyTrail(ctx context.Context) { t.twin.CopyTrail(ctx) }
 
+func (n *node) openReplica() (err error) {
+	n.replica, err = recordstore.OpenReplica(recordstore.ReplicaConfig{
+		Server: n.server, Log: n.cell, Logger: n.logger, FS: n.host.FS, Dirs: []string{n.dir(settingsDir), n.stateDir()},
+	})
+	if err == nil {
+		n.start(n.replica.Run)
+		n.closers = append(n.closers, n.replica.Close)
+	}
+	return err
+}
+
+func (n *node) quotas() quota.Limits {
+	return func() rsm.Reader { return n.oldQuotas.Over(n.replica.State()) }
+}
+
+func (n *node) openRecords() error {
+	n.records = recordstore.New(recordstore.Config{
+		Peers: n.gated, Server: n.server, Log: n.cell, Logger: n.logger, Replica: n.replica, Trail: trailOf{n},
+		Open: n.rebuild.Compared, Mark: func(ctx context.Context) error { return n.twin.MarkProtections(ctx) },
+		SpreadHere: n.settings.SpreadHere,
+	})
+	if rig, wants := n.host.Rig.(RecordsRig); wants {
+		rig.UseRecords(n.records)
+	}
+	quotas := &quota.Admin{Store: n.records, Old: &n.oldQuotas, Spread: n.settings.Spread}
+	quotas.Register(twinChecked{n})
+	if self := n.peers.Self(); self.SiteID() == records.Home && self.Cell == 0 {
+		n.rebuild.Opened().Lead(quotas.EmptyMap)
+	}
+	return nil
+}
+
 func (n *node) openSettings() (err error) {
 	escrow.Register(n.peers, n.server, n.cell, n.logger)
 	n.settings, err = settings.New(settings.Config{
 		Peers: n.peers, Server: twinChecked{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
-		Trail:      trailOf{n},
-		Open:       func() bool { return n.rebuild.Compared() },
-		ReachLevel: n.level.Reach,
+		Records:       n.replica,
+		ForOldClients: n.quotas().ForOldClients,
+		Trail:         trailOf{n},
+		Open:          func() bool { return n.rebuild.Compared() },
+		ReachLevel:    n.level.Reach,
 		OnChange: func(m *site.Map) {
 			n.peers.SetMap(m)
 			n.takeRoll(m)
@@ -146,6 +188,7 @@ func (n *node) openSettings() (err error) {
 		},
 	})
 	if err == nil {
+		n.oldQuotas.Settings = n.settings
 		n.start(n.settings.Run)
 		n.closers = append(n.closers, n.settings.Close)
 	}
@@ -157,6 +200,10 @@ func (n *node) openRebuild() error {
 		Peers: n.peers, Afresh: n.peers.Afresh, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings,
 		Mark: n.mark, Audit: func(ctx context.Context, event *catalog.Event) error { return n.twin.Audit(ctx, event) },
 		Credential: n.config.Credential, Trust: n.config.Trust,
+		KeptRecords: n.replica.Vector,
+		CopyRecords: func(ctx context.Context, from wire.Caller, barrier bool) error {
+			return n.records.Copy(ctx, from, barrier)
+		},
 	})
 	n.gated = n.rebuild.Gated()
 	n.start(n.rebuild.KeepMark)
@@ -220,6 +267,7 @@ func (n *node) openCatalog() (err error) {
 		ReopenCases: cases.Reopener(n.gated),
 		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
 		LockOwed:    func(ctx context.Context, source string) error { return keeper.LockOwed(ctx, source) },
+		QuotaOf:     n.quotas().Of,
 	}); err != nil {
 		return err
 	}
@@ -279,7 +327,7 @@ func (n *node) openGateway() error {
 		return err
 	}
 	quotas, err := quota.New(quota.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, SpreadMap: n.settings.Spread, UpdateMap: n.settings.Update,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, Limits: n.quotas(),
 	})
 	if err != nil {
 		return err

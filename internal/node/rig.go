@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/peers"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
 )
 
 // Rig lets the simulation stand between a node's services and its peers, its log and its clock.
@@ -22,6 +23,9 @@ type Rig interface {
 	// Assembled is called before the node serves.
 	Assembled(*clock.Wall, *keys.Service)
 }
+
+// RecordsRig is a Rig that changes records itself, of kinds that no call reaches.
+type RecordsRig interface{ UseRecords(*recordstore.Store) }
 
 // Peers is what a node uses of peers.Peers.
 type Peers interface {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -39,6 +40,7 @@ type hearsay struct {
 	holdsRevision, accounted uint64 // the last counts its undecided changes too
 	protections              []*api.Protection
 	mapEdits                 []*site.Step
+	records, servedRecords   *record.Vector // of all the nodes, and of those that serve
 	removed                  map[string]bool
 	settled                  bool // some node knows that a home has logged one of those removals too
 	live                     bool // some node has one of the backups
@@ -63,6 +65,7 @@ func (c *Cluster) hear(ctx context.Context, nodes []*site.Node, about *api.Backu
 			defer mu.Unlock()
 			if reply.Serving {
 				h.answering++
+				h.servedRecords = h.servedRecords.With(reply.Records.GetDots()...)
 			}
 			if h.heard = true; !reply.LacksProtection {
 				h.compared, h.serving = h.compared || reply.Compared, h.serving || reply.Serving
@@ -73,6 +76,7 @@ func (c *Cluster) hear(ctx context.Context, nodes []*site.Node, about *api.Backu
 			if reply.Serving && reply.MapVersion > h.mapVersion {
 				h.mapVersion, h.newestMap = reply.MapVersion, node
 			}
+			h.records = h.records.With(reply.Records.GetDots()...)
 			h.live = h.live || len(reply.Live) > 0
 			h.settled = h.settled || len(reply.Removed) > len(reply.InDoubt)
 			for _, id := range reply.Removed {
@@ -229,7 +233,7 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 	old, unsure := false, own.LacksProtection // until the other's answer shows whether that bears on this one
 	if mayBeOld {                             // else a change to the holds on sources may only have been on its way as the link failed
 		mended, whole := dropRemoved(request, reply, other.removed)
-		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion
+		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion || !own.Records.Covers(other.servedRecords)
 	}
 	replaces := other.compared || other.serving && (old || unsure || other.holdsRevision > own.HoldsRevision)
 	if replaces || findsBackups(request) && other.answering > 0 && !own.Compared {

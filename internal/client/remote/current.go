@@ -17,7 +17,7 @@ func (c *Cluster) Current(ctx context.Context) (*site.Map, error) {
 	return m, err
 }
 
-// Settings is Current, through one route to cell 0, for a map whose policies or quotas are the answer.
+// Settings is Current, through one route to cell 0, for a map whose policies are the answer.
 // It fails if a site that is alone lacks a change which nodes of the other can name, but not send.
 func (c *Cluster) Settings(ctx context.Context, route Route) (*site.Map, error) {
 	m, answered, reply, err := c.currentFrom(ctx, route)

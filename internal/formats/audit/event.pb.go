@@ -39,7 +39,9 @@ type Event struct {
 	Refused string `protobuf:"bytes,9,opt,name=refused,proto3" json:"refused,omitempty"`
 	// For a change that was made: the ID of its request, or the backup's for a lock that came with the commit.
 	// Without a backup, it is a nonce of 8 bytes.
-	Request       []byte `protobuf:"bytes,10,opt,name=request,proto3" json:"request,omitempty"`
+	Request []byte `protobuf:"bytes,10,opt,name=request,proto3" json:"request,omitempty"`
+	// The high-water marks name it, whatever its action (R16).
+	Protects      bool `protobuf:"varint,270,opt,name=protects,proto3" json:"protects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *Event) GetRequest() []byte {
 	return nil
 }
 
+func (x *Event) GetProtects() bool {
+	if x != nil {
+		return x.Protects
+	}
+	return false
+}
+
 // Seal is a site's signed word that it has recorded its trail up to an entry.
 type Seal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +228,7 @@ var File_internal_formats_audit_event_proto protoreflect.FileDescriptor
 
 const file_internal_formats_audit_event_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/formats/audit/event.proto\x12\x0flockvault.audit\"\xf3\x01\n" +
+	"\"internal/formats/audit/event.proto\x12\x0flockvault.audit\"\x90\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x12\n" +
@@ -231,7 +240,8 @@ const file_internal_formats_audit_event_proto_rawDesc = "" +
 	"\x06detail\x18\b \x01(\tR\x06detail\x12\x18\n" +
 	"\arefused\x18\t \x01(\tR\arefused\x12\x18\n" +
 	"\arequest\x18\n" +
-	" \x01(\fR\arequest\"t\n" +
+	" \x01(\fR\arequest\x12\x1b\n" +
+	"\bprotects\x18\x8e\x02 \x01(\bR\bprotects\"t\n" +
 	"\x04Seal\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12 \n" +

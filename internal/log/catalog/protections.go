@@ -9,8 +9,8 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// protects reports whether a trail's entry records a change to a backup's lock, keep or holds, or to a case.
-// The map has all other protections, and each node keeps a copy of that beside its mark.
+// protects reports whether a trail's entry records a change to a backup's lock, keep or holds, to a case, or to
+// records that only cell 0 keeps. Each node has a copy of all other protections beside its mark.
 func protects(entry []byte) bool {
 	event := new(Event)
 	if event.UnmarshalVTUnsafe(entry) != nil || event.Refused != "" {
@@ -23,7 +23,7 @@ func protects(entry []byte) bool {
 	case "case open", "case close", "case reopen", "case include", "case rule-out":
 		return true
 	}
-	return false
+	return event.Protects
 }
 
 // LastProtection returns the number of the last such entry after one and up to another, or 0.

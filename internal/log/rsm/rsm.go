@@ -26,6 +26,7 @@ const (
 	Rehearse Machine = 'h'
 	Requests Machine = 'q'
 	Escrow   Machine = 'd'
+	Records  Machine = 'k'
 )
 
 // MaxCommandBytes bounds a command.
@@ -34,11 +35,12 @@ const MaxCommandBytes = 1 << 20
 // MaxCommand bounds a machine's commands. The cluster's map is logged whole, and must have room
 // for its nodes, policies, quotas, holds and revocations when two histories that have met had all at their
 // limits. It is deposited whole too, and a batch of credentials comes with its events.
+// A decision on records carries both a change and its undo.
 func (m Machine) MaxCommand() int {
 	if m == Settings || m == Escrow {
 		return 9 << 20
 	}
-	if m == Enrol {
+	if m == Enrol || m == Records {
 		return 6 << 20
 	}
 	return MaxCommandBytes

@@ -73,7 +73,7 @@ func withUpload(t *testing.T, test func(t *testing.T, first, second *Gateway, re
 				Peers: node, Server: node, Log: config.Log, Clock: new(clock.Wall), Logger: config.Logger, Credential: &pki.Credential{Key: pki.NewKey()},
 			})
 			require.NoError(t, err)
-			config.Quotas, err = quota.New(quota.Config{Peers: node, Server: node, Log: config.Log})
+			config.Quotas, err = quota.New(quota.Config{Peers: node, Server: node, Log: config.Log, Limits: func() rsm.Reader { return new(rsm.Mem) }})
 			require.NoError(t, err)
 			g, err := New(config)
 			require.NoError(t, err)

@@ -199,7 +199,7 @@ func TestARefusedSourceIsReportedUntilItHasANewBackupOrQuota(t *testing.T) {
 	}
 	for _, mend := range []func(){
 		func() { l.remove(l.listed()[0]); require.NoError(t, l.save()) },
-		func() { l.config.Peers.Map().Quotas[0].Bytes++ },
+		func() { setQuota(l.config.Limits, "*", l.config.Limits.Of("laptop")+1) },
 	} {
 		for l.save() == nil {
 			require.Empty(t, reported())

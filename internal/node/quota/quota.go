@@ -7,18 +7,13 @@ package quota
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -26,7 +21,6 @@ import (
 )
 
 const (
-	maxQuotas   = 1024
 	recordBytes = catalog.LeastRecordBytes
 	maxSenders  = 1 << 16
 )
@@ -38,10 +32,8 @@ type Config struct {
 	Log    rsm.Log
 	// Size returns the stored bytes of chunks.
 	Size func(context.Context, refset.Set) (uint64, error)
-	// SpreadMap returns once this node's map is in force in every cell.
-	SpreadMap func(context.Context) error
-	// UpdateMap changes the map at both sites.
-	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
+	// Limits has the quotas.
+	Limits Limits
 }
 
 // Service judges one gateway's uploads.
@@ -60,7 +52,6 @@ func New(config Config) (s *Service, err error) {
 	if s.senders, err = lru.New[string, *sender](maxSenders); err != nil {
 		return nil, err
 	}
-	api.SetQuota.Handle(config.Server, s.set)
 	reserveCall.Handle(config.Server, s.serveReserve)
 	api.GetUsage.Handle(config.Server, s.serveUsage)
 	return s, nil
@@ -71,10 +62,8 @@ func (s *Service) limitOf(u *catalog.Upload) uint64 {
 	if u.Replaces != nil {
 		return 0
 	}
-	return s.quotaOf(u.Source)
+	return s.config.Limits.Of(u.Source)
 }
-
-func (s *Service) quotaOf(source string) uint64 { return s.config.Peers.Map().QuotaOf(source) }
 
 // checkCell keeps a source from using its quota once in every cell.
 func (s *Service) checkCell(u *catalog.Upload) error {
@@ -119,39 +108,5 @@ func (s *Service) serveUsage(ctx context.Context, from *vault.Identity, request 
 		return nil, err
 	}
 	used, err := s.refine(ctx, request.Source, func(*catalog.Account) bool { return false })
-	return &api.Usage{Backups: used.Backups, Bytes: used.AtMost, Limit: s.quotaOf(request.Source)}, err
-}
-
-func (s *Service) set(ctx context.Context, from *vault.Identity, change *api.QuotaChange) (*api.Empty, error) {
-	if err := policy.CheckPatterns([]string{change.Sources}); err != nil {
-		return nil, err
-	}
-	request, err := requests.For(from, change)
-	if err != nil {
-		return nil, err
-	}
-	detail := fmt.Sprintf("%q: %d bytes", change.Sources, change.Bytes)
-	if change.Bytes == 0 {
-		detail = fmt.Sprintf("%q: removed", change.Sources)
-	}
-	_, err = s.config.UpdateMap(ctx, request, func(m *site.Map) error {
-		before := len(m.Quotas)
-		m.Quotas = slices.DeleteFunc(m.Quotas, func(q *site.Quota) bool { return q.Sources == change.Sources })
-		if request.Events = nil; change.Bytes > 0 || len(m.Quotas) < before {
-			request.Events = []*catalog.Event{{Action: "quota", By: from.Name, Detail: detail}}
-		}
-		if change.Bytes == 0 {
-			return nil
-		}
-		if len(m.Quotas) >= maxQuotas {
-			return vault.Errorf(vault.Failed, "there are already %d quotas, which is the limit: use patterns", maxQuotas)
-		}
-		m.Quotas = append(m.Quotas, &site.Quota{Sources: change.Sources, Bytes: change.Bytes})
-		slices.SortFunc(m.Quotas, func(a, b *site.Quota) int { return strings.Compare(a.Sources, b.Sources) })
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return new(api.Empty), s.config.SpreadMap(ctx)
+	return &api.Usage{Backups: used.Backups, Bytes: used.AtMost, Limit: s.config.Limits.Of(request.Source)}, err
 }

@@ -9,27 +9,39 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
+func setQuota(l Limits, pattern string, bytes uint64) {
+	kept, dot := l().(*rsm.Mem), &record.Dot{Kind: uint32(record.Quota), Writer: bytes}
+	written := record.Replace(records.Get(kept, record.Quota, []byte(pattern)), []byte(pattern), dot, valueOf(bytes))
+	records.Merge(kept, &record.Delta{Records: []*record.Record{written}})
+}
+
 func newService(t *testing.T, quotas ...*site.Quota) *Service {
 	net := testnet.New(context.Background(), 1, 1, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply})
-	net.Map.Quotas = quotas
-	_, err := New(Config{Peers: net.Nodes[1], Server: net.Nodes[1], Log: net.Nodes[1].Log})
+	kept := new(rsm.Mem)
+	limits := func() rsm.Reader { return kept }
+	for _, q := range quotas {
+		setQuota(limits, q.Sources, q.Bytes)
+	}
+	_, err := New(Config{Peers: net.Nodes[1], Server: net.Nodes[1], Log: net.Nodes[1].Log, Limits: limits})
 	require.NoError(t, err)
-	s, err := New(Config{Peers: net.Nodes[0], Server: net.Nodes[0], Log: net.Nodes[0].Log})
+	s, err := New(Config{Peers: net.Nodes[0], Server: net.Nodes[0], Log: net.Nodes[0].Log, Limits: limits})
 	require.NoError(t, err)
 	return s
 }
 
 func TestTheNameWinsAndThenTheLongestPattern(t *testing.T) {
 	s := newService(t, &site.Quota{Sources: "*", Bytes: 1}, &site.Quota{Sources: "lab", Bytes: 2}, &site.Quota{Sources: "lab*", Bytes: 3})
-	require.Equal(t, []uint64{1, 2, 3}, []uint64{s.config.Peers.Map().QuotaOf("la"), s.config.Peers.Map().QuotaOf("lab"), s.config.Peers.Map().QuotaOf("lab-7")})
+	require.Equal(t, []uint64{1, 2, 3}, []uint64{s.config.Limits.Of("la"), s.config.Limits.Of("lab"), s.config.Limits.Of("lab-7")})
 }
 
 func TestUploadsThatNeverCommitCannotFillTheCluster(t *testing.T) {

@@ -37,7 +37,7 @@ func (s *Service) note(source string, limit uint64, err error) error {
 func (s *Service) Report(report *api.NodeReport) {
 	for _, source := range s.refused.Keys() {
 		last, known := s.refused.Peek(source)
-		if known && time.Since(last.at) < refusedFor && last.limit == s.quotaOf(source) && s.noNewerBackup(source, last) {
+		if known && time.Since(last.at) < refusedFor && last.limit == s.config.Limits.Of(source) && s.noNewerBackup(source, last) {
 			report.RefusedSources = append(report.RefusedSources, source)
 		}
 	}

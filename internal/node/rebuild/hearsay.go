@@ -23,7 +23,7 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 	reply := &api.Hearsay{
 		Compared: s.Compared(), Serving: s.Stage() > Stage_CLOSED, MapVersion: s.Peers.Map().Version,
 		Decided: level.Committed + level.Removed - open.Commits, Undecided: open.Commits + open.Removals + open.Copies,
-		HoldsRevision: catalog.GetSourceHolds(state).GetRevision(), Era: level.Era,
+		HoldsRevision: catalog.GetSourceHolds(state).GetRevision(), Era: level.Era, Records: s.KeptRecords(),
 	}
 	if len(request.Protections) > maxProtectionsAsked {
 		return nil, vault.Errorf(vault.Invalid, "a node is asked about at most %d protections", maxProtectionsAsked)

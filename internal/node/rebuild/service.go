@@ -18,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -47,7 +48,11 @@ type Config struct {
 	// Credential is the node's own, and Trust the cluster's. They sign and check the seals of the audit trail.
 	Credential *pki.Credential
 	Trust      *pki.Trust
-	Settings   interface {
+	// KeptRecords returns what this node's own copy of the records has.
+	KeptRecords func() *record.Vector
+	// CopyRecords logs the keyed records that the twin, or without barrier one of its nodes, has and this cell lacks.
+	CopyRecords func(ctx context.Context, from wire.Caller, barrier bool) error
+	Settings    interface {
 		Refresh(ctx context.Context, from wire.Caller) error
 		Made(d *escrow.Deposit) bool
 		Void(ctx context.Context, deposits []*escrow.Deposit) (command []byte, err error)

@@ -7,6 +7,7 @@
 package api
 
 import (
+	record "github.com/lockvault/lockvault/internal/formats/record"
 	site "github.com/lockvault/lockvault/internal/protocol/site"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -249,7 +250,9 @@ type Hearsay struct {
 	// That of its log.
 	Era uint64 `protobuf:"varint,241,opt,name=era,proto3" json:"era,omitempty"`
 	// One of the saved backups that its cell, which has restarted without its twin, has no record of. No operator has given it up.
-	Forgotten     []byte `protobuf:"bytes,250,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten []byte `protobuf:"bytes,250,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// What its copy of the records has.
+	Records       *record.Vector `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +388,13 @@ func (x *Hearsay) GetEra() uint64 {
 func (x *Hearsay) GetForgotten() []byte {
 	if x != nil {
 		return x.Forgotten
+	}
+	return nil
+}
+
+func (x *Hearsay) GetRecords() *record.Vector {
+	if x != nil {
+		return x.Records
 	}
 	return nil
 }
@@ -555,7 +565,7 @@ var File_internal_protocol_api_olddisks_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\"\x8d\x01\n" +
+	"$internal/protocol/api/olddisks.proto\x12\rlockvault.api\x1a$internal/formats/record/record.proto\x1a internal/protocol/site/map.proto\"\x8d\x01\n" +
 	"\tBackupIDs\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12;\n" +
 	"\vprotections\x18x \x03(\v2\x19.lockvault.api.ProtectionR\vprotections\x12+\n" +
@@ -569,7 +579,7 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x127\n" +
-	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xff\x03\n" +
+	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xb4\x04\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -586,7 +596,8 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\tmap_edits\x18y \x03(\v2\x14.lockvault.site.StepR\bmapEdits\x12\"\n" +
 	"\flacks_backup\x18\xf0\x01 \x01(\bR\vlacksBackup\x12\x11\n" +
 	"\x03era\x18\xf1\x01 \x01(\x04R\x03era\x12\x1d\n" +
-	"\tforgotten\x18\xfa\x01 \x01(\fR\tforgottenJ\x04\bu\x10v\"\x90\x01\n" +
+	"\tforgotten\x18\xfa\x01 \x01(\fR\tforgotten\x123\n" +
+	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecordsJ\x04\bu\x10v\"\x90\x01\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\x12\x13\n" +
@@ -622,7 +633,8 @@ var file_internal_protocol_api_olddisks_proto_goTypes = []any{
 	(*AcceptOldRequest)(nil), // 4: lockvault.api.AcceptOldRequest
 	(*AcceptOldReply)(nil),   // 5: lockvault.api.AcceptOldReply
 	(*site.Step)(nil),        // 6: lockvault.site.Step
-	(*site.Map)(nil),         // 7: lockvault.site.Map
+	(*record.Vector)(nil),    // 7: lockvault.record.Vector
+	(*site.Map)(nil),         // 8: lockvault.site.Map
 }
 var file_internal_protocol_api_olddisks_proto_depIdxs = []int32{
 	2, // 0: lockvault.api.BackupIDs.protections:type_name -> lockvault.api.Protection
@@ -630,12 +642,13 @@ var file_internal_protocol_api_olddisks_proto_depIdxs = []int32{
 	6, // 2: lockvault.api.Protection.source_holds:type_name -> lockvault.site.Step
 	2, // 3: lockvault.api.Hearsay.protections:type_name -> lockvault.api.Protection
 	6, // 4: lockvault.api.Hearsay.map_edits:type_name -> lockvault.site.Step
-	7, // 5: lockvault.api.AcceptOldReply.map:type_name -> lockvault.site.Map
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 5: lockvault.api.Hearsay.records:type_name -> lockvault.record.Vector
+	8, // 6: lockvault.api.AcceptOldReply.map:type_name -> lockvault.site.Map
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_olddisks_proto_init() }

@@ -7,6 +7,8 @@
 package api
 
 import (
+	record "github.com/lockvault/lockvault/internal/formats/record"
+	site "github.com/lockvault/lockvault/internal/protocol/site"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -82,6 +84,69 @@ func (x *QuotaChange) GetTicket() *Ticket {
 	return nil
 }
 
+// QuotaList has every quota, in order of pattern.
+type QuotaList struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Quotas []*site.Quota          `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	// The writes that it goes by.
+	Vector *record.Vector `protobuf:"bytes,2,opt,name=vector,proto3" json:"vector,omitempty"`
+	// The cell has yet to compare itself with its twin, so it may be on old disks.
+	Alone         bool `protobuf:"varint,3,opt,name=alone,proto3" json:"alone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaList) Reset() {
+	*x = QuotaList{}
+	mi := &file_internal_protocol_api_quota_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaList) ProtoMessage() {}
+
+func (x *QuotaList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_quota_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
+func (*QuotaList) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_quota_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *QuotaList) GetQuotas() []*site.Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+func (x *QuotaList) GetVector() *record.Vector {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *QuotaList) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 // UsageRequest asks the source's own cell.
 type UsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -92,7 +157,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_internal_protocol_api_quota_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_quota_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -104,7 +169,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_quota_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_quota_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -117,7 +182,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_quota_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_quota_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UsageRequest) GetSource() string {
@@ -141,7 +206,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_protocol_api_quota_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_quota_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +218,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_quota_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_quota_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +231,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_quota_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_quota_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Usage) GetLimit() uint64 {
@@ -201,11 +266,15 @@ var File_internal_protocol_api_quota_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_quota_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/quota.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"m\n" +
+	"!internal/protocol/api/quota.proto\x12\rlockvault.api\x1a$internal/formats/record/record.proto\x1a\"internal/protocol/api/ticket.proto\x1a internal/protocol/site/map.proto\"m\n" +
 	"\vQuotaChange\x12\x18\n" +
 	"\asources\x18\x01 \x01(\tR\asources\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"&\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"\x82\x01\n" +
+	"\tQuotaList\x12-\n" +
+	"\x06quotas\x18\x01 \x03(\v2\x15.lockvault.site.QuotaR\x06quotas\x120\n" +
+	"\x06vector\x18\x02 \x01(\v2\x18.lockvault.record.VectorR\x06vector\x12\x14\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"&\n" +
 	"\fUsageRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\"c\n" +
 	"\x05Usage\x12\x14\n" +
@@ -226,20 +295,25 @@ func file_internal_protocol_api_quota_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_quota_proto_rawDescData
 }
 
-var file_internal_protocol_api_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_protocol_api_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_protocol_api_quota_proto_goTypes = []any{
-	(*QuotaChange)(nil),  // 0: lockvault.api.QuotaChange
-	(*UsageRequest)(nil), // 1: lockvault.api.UsageRequest
-	(*Usage)(nil),        // 2: lockvault.api.Usage
-	(*Ticket)(nil),       // 3: lockvault.api.Ticket
+	(*QuotaChange)(nil),   // 0: lockvault.api.QuotaChange
+	(*QuotaList)(nil),     // 1: lockvault.api.QuotaList
+	(*UsageRequest)(nil),  // 2: lockvault.api.UsageRequest
+	(*Usage)(nil),         // 3: lockvault.api.Usage
+	(*Ticket)(nil),        // 4: lockvault.api.Ticket
+	(*site.Quota)(nil),    // 5: lockvault.site.Quota
+	(*record.Vector)(nil), // 6: lockvault.record.Vector
 }
 var file_internal_protocol_api_quota_proto_depIdxs = []int32{
-	3, // 0: lockvault.api.QuotaChange.ticket:type_name -> lockvault.api.Ticket
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: lockvault.api.QuotaChange.ticket:type_name -> lockvault.api.Ticket
+	5, // 1: lockvault.api.QuotaList.quotas:type_name -> lockvault.site.Quota
+	6, // 2: lockvault.api.QuotaList.vector:type_name -> lockvault.record.Vector
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_quota_proto_init() }
@@ -254,7 +328,7 @@ func file_internal_protocol_api_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_quota_proto_rawDesc), len(file_internal_protocol_api_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

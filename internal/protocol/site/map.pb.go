@@ -33,10 +33,11 @@ type Map struct {
 	// Exactly two, indexed by vault.Site.
 	Sites []*SiteInfo `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	// Indexed by vault.CellID. Each stands for a cell and its twin.
-	Cells       []*Cell      `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
-	Nodes       []*Node      `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Settings    *Settings    `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
-	Policies    *policy.Set  `protobuf:"bytes,13,opt,name=policies,proto3" json:"policies,omitempty"`
+	Cells    []*Cell     `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	Nodes    []*Node     `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Settings *Settings   `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Policies *policy.Set `protobuf:"bytes,13,opt,name=policies,proto3" json:"policies,omitempty"`
+	// Only as 0.5.0 left them, until they have become records, and in answers to its clients.
 	Quotas      []*Quota     `protobuf:"bytes,12,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	Credentials *Credentials `protobuf:"bytes,14,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	// The highest node ID ever given out, if that is no longer listed. An ID is never used twice.

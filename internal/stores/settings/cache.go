@@ -3,18 +3,14 @@ package settings
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/summed"
 )
 
 const (
@@ -48,24 +44,9 @@ func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
 	return merge(first, cached), nil
 }
 
-// readCache returns the file without its hash, or nil if it is missing or damaged.
+// readCache returns nil if the file is missing or damaged.
 func readCache(disk vfs.FS, dir string) ([]byte, error) {
-	path := disk.PathJoin(dir, cacheName)
-	file, err := disk.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("read the cluster's map: %w", err)
-	}
-	raw, err := io.ReadAll(io.LimitReader(file, maxCacheBytes))
-	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	body := raw[:max(len(raw)-sha256.Size, 0)]
-	if sum := sha256.Sum256(body); len(body) == 0 || !bytes.Equal(sum[:], raw[len(body):]) {
-		return nil, nil
-	}
-	return body, nil
+	return summed.Read(disk, dir, cacheName, maxCacheBytes)
 }
 
 // Stamp caches the map unless this release has cached one there. Earlier releases, and other clusters, then refuse the folder.
@@ -82,14 +63,5 @@ func Cache(disk vfs.FS, dir string, m *site.Map) error {
 	if err != nil {
 		return err
 	}
-	body := append([]byte{cacheVersion}, raw...)
-	if err := folder.Make(disk, dir); err != nil {
-		return err
-	}
-	path, sum := disk.PathJoin(dir, cacheName), sha256.Sum256(body)
-	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return folder.Replace(disk, file, path+".new", path, append(body, sum[:]...))
+	return summed.Write(disk, dir, cacheName, append([]byte{cacheVersion}, raw...))
 }

@@ -73,7 +73,10 @@ func (s *Service) ask(ctx context.Context, method wire.Method[FetchRequest, Fetc
 	if err != nil {
 		return err
 	}
-	return s.use(reply.Map)
+	if err := s.use(reply.Map); err != nil {
+		return err
+	}
+	return s.pullRecords(ctx, vault.NodeID(reply.Node), reply.Records)
 }
 
 func (s *Service) serveBorrow(ctx context.Context, from *vault.Identity, request *FetchRequest) (*FetchReply, error) {
@@ -109,7 +112,7 @@ func (s *Service) use(m *site.Map) error {
 	return nil
 }
 
-// readCurrent reads the map behind a barrier, in cell 0.
+// readCurrent reads the map and the records behind a barrier, in cell 0.
 func (s *Service) readCurrent(ctx context.Context) (*site.Map, error) {
 	if s.config.Peers.Self().Cell != 0 {
 		return nil, vault.Errorf(vault.Invalid, "only cell 0 has the current map")
@@ -117,6 +120,7 @@ func (s *Service) readCurrent(ctx context.Context) (*site.Map, error) {
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, vault.NoEffect(err)
 	}
+	s.config.Records.TakeLog()
 	m, err := s.readLog()
 	if err == nil {
 		err = s.use(m)
@@ -132,11 +136,14 @@ func (s *Service) serveConfirm(ctx context.Context, _ *vault.Identity, request *
 	if !request.lacks(m) {
 		m = nil
 	}
-	return &FetchReply{Map: m}, err
+	return s.withRecords(&FetchReply{Map: m}), err
 }
 
 func (s *Service) serveCurrent(ctx context.Context, _ *vault.Identity, _ *api.GetMapRequest) (*api.GetMapReply, error) {
 	alone := !s.config.Open()
 	m, err := s.readCurrent(ctx)
+	if err == nil && s.config.ForOldClients != nil {
+		m = s.config.ForOldClients(m)
+	}
 	return &api.GetMapReply{Map: m, Alone: alone}, err
 }

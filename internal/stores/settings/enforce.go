@@ -22,22 +22,33 @@ var (
 	informMethod  = wire.NewMethod[Notice, Noted]("settings.inform", vault.RoleNode, wire.Ordinary)
 )
 
-// Spread returns once this node's map is in force in every catalog cell of both sites: each node that
-// its cell's leader reaches has it. Otherwise it fails as Unknown, and names the cells.
-func (s *Service) Spread(ctx context.Context) error {
+// Spread returns once this node's map and records are in force in every catalog cell of both sites: each node that
+// its cell's leader reaches has them. Otherwise it fails as Unknown, and names the cells.
+func (s *Service) Spread(ctx context.Context) error { return s.spreadAt(ctx, 0, 1) }
+
+// SpreadHere is Spread at this site alone.
+func (s *Service) SpreadHere(ctx context.Context) error {
+	return s.spreadAt(ctx, s.config.Peers.Self().SiteID())
+}
+
+func (s *Service) spreadAt(ctx context.Context, sites ...vault.Site) error {
+	if logged, err := s.readLog(); err == nil { // after a change to the records, it may list a cell that has just opened
+		s.warn(s.use(logged))
+	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	var (
+		notice  = s.notice()
 		m       = s.Map()
 		asking  sync.WaitGroup
 		mu      sync.Mutex // guards lacking
 		lacking []string
 	)
 	for _, cell := range m.OpenCells() {
-		for at := range vault.Site(vault.Sites) {
+		for _, at := range sites {
 			asking.Go(func() {
 				err := pace.Retry(ctx, site.ElectionPatience, func() error {
-					_, err := enforceMethod.Call(ctx, s.config.Peers.Cell(at, cell), noticeOf(m))
+					_, err := enforceMethod.Call(ctx, s.config.Peers.Cell(at, cell), notice)
 					return err
 				})
 				if err != nil {
@@ -119,13 +130,13 @@ func (s *Service) bringUp(ctx context.Context, member *site.Node, notice *Notice
 	to := s.config.Peers.Node(member.NodeID())
 	for offered := false; ; offered = true {
 		switch reply, err := fetchMethod.Call(ctx, to, &FetchRequest{OnlyAsk: true}); {
-		case err != nil && wire.Down(to), err == nil && !notice.isNewsTo(reply.Version, reply.Lineage):
+		case err != nil && wire.Down(to), err == nil && !notice.isNewsTo(reply.Version, reply.Lineage) && reply.Records.Covers(notice.Records):
 			return err != nil, nil
 		case err != nil:
 			return false, err
 		case offered:
 			return false, vault.Errorf(vault.Unavailable, "%s has not taken up the map", member.Name)
 		}
-		_, _ = offerMethod.Call(ctx, to, &Offer{Map: s.Map()}) // a node whose disk is full fails, and uses the map all the same
+		_, _ = offerMethod.Call(ctx, to, &Offer{Map: s.Map(), Records: notice.Records}) // a node whose disk is full fails, and uses the map all the same
 	}
 }

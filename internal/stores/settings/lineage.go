@@ -2,7 +2,6 @@ package settings
 
 import (
 	"cmp"
-	"hash/crc32"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -19,16 +18,9 @@ const (
 	holdsPart
 	// policiesPart is one, since what a policy lets expire depends on the others.
 	policiesPart
-	firstQuotaPart
-
-	// partsByName bounds the edits that a lineage lists. Two quotas that share a part count as changed together.
-	partsByName = 4096
-	maxLives    = 1024
 )
 
-func quotaPart(sources string) uint32 {
-	return firstQuotaPart + crc32.ChecksumIEEE([]byte(sources))%partsByName
-}
+const maxLives = 1024
 
 func lineageOf(m *site.Map) *site.Lineage {
 	if m.GetLineage() == nil {
@@ -114,11 +106,6 @@ func partsChanged(a, b *site.Map) (parts []uint32) {
 	}
 	if !samePolicies(a, b) {
 		parts = append(parts, policiesPart)
-	}
-	for _, q := range pairs(a.Quotas, b.Quotas, (*site.Quota).GetSources) {
-		if !proto.Equal(q.a, q.b) {
-			parts = append(parts, quotaPart(q.name))
-		}
 	}
 	return parts
 }

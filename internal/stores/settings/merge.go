@@ -198,17 +198,6 @@ func (p parted) policies() *policy.Set {
 	return set
 }
 
-// quotas takes the larger of two for one pattern, or none if one was removed, which refuses no backup that either would take.
-func (p parted) quotas() (all []*site.Quota) {
-	for _, both := range pairs(p.a.Quotas, p.b.Quotas, (*site.Quota).GetSources) {
-		a, b := p.takes(quotaPart(both.name))
-		if kept := both.kept(a, b); len(kept) == 2 || len(kept) == 1 && a != b {
-			all = append(all, slices.MaxFunc(kept, func(a, b *site.Quota) int { return cmp.Compare(a.Bytes, b.Bytes) }))
-		}
-	}
-	return all
-}
-
 func uniteCredentials(a, b *site.Credentials) *site.Credentials {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)

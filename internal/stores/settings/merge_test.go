@@ -181,7 +181,10 @@ func TestR16_AMergeKeepsWhatOnlyOneHistoryChanged(t *testing.T) {
 	base := changed(foundingMap(), 1, hold('h'))
 	released := changed(base, 1, func(m *site.Map) { m.SealedHolds, m.HoldsRevision = nil, 2 })
 	grown := changed(base, 2, func(m *site.Map) { m.Nodes = append(m.Nodes, &site.Node{Id: 2, Address: "b:1"}) })
-	m := merge(released, changed(grown, 2, func(m *site.Map) { m.Quotas = []*site.Quota{{Sources: "*", Bytes: 1}} }))
+	limited := changed(grown, 2, func(m *site.Map) { m.Quotas = []*site.Quota{{Sources: "*", Bytes: 1}} })
+	edit := &site.Step{Life: 2, Version: limited.Version, Part: quotaPart("*")} // as 0.5.0 listed it
+	limited.Lineage.Edits = unite(limited.Lineage.Edits, edit)
+	m := merge(released, limited)
 	require.Empty(t, holdsOf(m))
 	require.Len(t, m.Nodes, 2)
 	require.Len(t, m.Quotas, 1)

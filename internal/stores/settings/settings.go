@@ -3,6 +3,8 @@
 //
 // A node's map only ever gains changes, and its version only rises. The first site orders changes, and is never
 // more than one ahead of the second. Maps whose histories have parted are merged wherever they meet.
+//
+// Its messages also keep each node's copy of the records as fresh as its map: see records.go.
 package settings
 
 import (
@@ -20,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
 )
 
 // Config is what a Service needs.
@@ -31,6 +34,10 @@ type Config struct {
 	Dir    string
 	Logger *slog.Logger
 	Trail  requests.Trail
+	// Records is this node's copy of the records.
+	Records *recordstore.Replica
+	// ForOldClients, which may be nil, puts into a map what clients of 0.5.0 look for there.
+	ForOldClients func(*site.Map) *site.Map
 	// OnChange is given each newer map, in order, and must hand it to Peers. New may call it.
 	OnChange func(*site.Map)
 	// ReachLevel must succeed before a map of a higher format level is used.
@@ -44,7 +51,7 @@ type Service struct {
 	config  Config
 	current atomic.Pointer[site.Map]
 	logged  pace.Bell // cell 0's log has a new map
-	changed pace.Bell // current has; for the leader
+	changed pace.Bell // current has, or the records have changed; for the leader
 
 	clientsNeed   atomic.Uint64
 	confirmations *batch.Batcher[struct{}, struct{}]
@@ -84,6 +91,7 @@ func New(config Config) (*Service, error) {
 	noticeMethod.Handle(config.Server, s.serveNotice)
 	proposeMethod.Handle(config.Server, s.servePropose)
 	config.Log.Watch(rsm.Settings, func([]byte) { s.logged.Ring() })
+	config.Records.OnChange(s.changed.Ring)
 	config.Log.Lead(s.lead)
 	return s, nil
 }

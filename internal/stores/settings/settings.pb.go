@@ -7,6 +7,7 @@
 package settings
 
 import (
+	record "github.com/lockvault/lockvault/internal/formats/record"
 	requests "github.com/lockvault/lockvault/internal/log/requests"
 	site "github.com/lockvault/lockvault/internal/protocol/site"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -240,8 +241,11 @@ type FetchReply struct {
 	Lineage *site.Lineage `protobuf:"bytes,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Change  uint64        `protobuf:"fixed64,181,opt,name=change,proto3" json:"change,omitempty"`
 	// With logged: the log's life, and the changes that the first site has said it was about to log.
-	Life          uint64       `protobuf:"fixed64,182,opt,name=life,proto3" json:"life,omitempty"`
-	Lodged        []*site.Step `protobuf:"bytes,183,rep,name=lodged,proto3" json:"lodged,omitempty"`
+	Life   uint64       `protobuf:"fixed64,182,opt,name=life,proto3" json:"life,omitempty"`
+	Lodged []*site.Step `protobuf:"bytes,183,rep,name=lodged,proto3" json:"lodged,omitempty"`
+	// What the node's copy of the records has, and which node that is.
+	Records       *record.Vector `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
+	Node          uint32         `protobuf:"varint,271,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,10 +329,25 @@ func (x *FetchReply) GetLodged() []*site.Step {
 	return nil
 }
 
-// Offer is a map for a node that has an older one.
+func (x *FetchReply) GetRecords() *record.Vector {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *FetchReply) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+// Offer is a map for a node that has an older one, or word of records that it lacks.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Map           *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Records       *record.Vector         `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,12 +389,21 @@ func (x *Offer) GetMap() *site.Map {
 	return nil
 }
 
+func (x *Offer) GetRecords() *record.Vector {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Notice says that the sender has a map of this version.
 type Notice struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Without edits.
-	Lineage       *site.Lineage `protobuf:"bytes,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *site.Lineage `protobuf:"bytes,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// And these records.
+	Records       *record.Vector `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +452,13 @@ func (x *Notice) GetLineage() *site.Lineage {
 	return nil
 }
 
+func (x *Notice) GetRecords() *record.Vector {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 type Noted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -464,7 +499,7 @@ var File_internal_stores_settings_settings_proto protoreflect.FileDescriptor
 
 const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\n" +
-	"'internal/stores/settings/settings.proto\x12\x12lockvault.settings\x1a internal/protocol/site/map.proto\x1a$internal/log/requests/requests.proto\"\x92\x01\n" +
+	"'internal/stores/settings/settings.proto\x12\x12lockvault.settings\x1a$internal/formats/record/record.proto\x1a internal/protocol/site/map.proto\x1a$internal/log/requests/requests.proto\"\x92\x01\n" +
 	"\aCommand\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x14\n" +
@@ -478,7 +513,7 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x17\n" +
 	"\x06change\x18\xaa\x01 \x01(\x04R\x06change\x122\n" +
 	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\x12\x1a\n" +
-	"\bonly_ask\x18\xb5\x01 \x01(\bR\aonlyAsk\"\xf9\x01\n" +
+	"\bonly_ask\x18\xb5\x01 \x01(\bR\aonlyAsk\"\xc3\x02\n" +
 	"\n" +
 	"FetchReply\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x18\n" +
@@ -487,12 +522,16 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\x12\x17\n" +
 	"\x06change\x18\xb5\x01 \x01(\x06R\x06change\x12\x13\n" +
 	"\x04life\x18\xb6\x01 \x01(\x06R\x04life\x12-\n" +
-	"\x06lodged\x18\xb7\x01 \x03(\v2\x14.lockvault.site.StepR\x06lodgedJ\x04\bn\x10o\".\n" +
+	"\x06lodged\x18\xb7\x01 \x03(\v2\x14.lockvault.site.StepR\x06lodged\x123\n" +
+	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12\x13\n" +
+	"\x04node\x18\x8f\x02 \x01(\rR\x04nodeJ\x04\bn\x10o\"c\n" +
 	"\x05Offer\x12%\n" +
-	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\"V\n" +
+	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x123\n" +
+	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\"\x8b\x01\n" +
 	"\x06Notice\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
-	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\"\a\n" +
+	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\x123\n" +
+	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\"\a\n" +
 	"\x05NotedB9Z7github.com/lockvault/lockvault/internal/stores/settingsb\x06proto3"
 
 var (
@@ -520,6 +559,7 @@ var file_internal_stores_settings_settings_proto_goTypes = []any{
 	(*requests.Request)(nil), // 8: lockvault.requests.Request
 	(*site.Lineage)(nil),     // 9: lockvault.site.Lineage
 	(*site.Step)(nil),        // 10: lockvault.site.Step
+	(*record.Vector)(nil),    // 11: lockvault.record.Vector
 }
 var file_internal_stores_settings_settings_proto_depIdxs = []int32{
 	7,  // 0: lockvault.settings.Command.map:type_name -> lockvault.site.Map
@@ -529,13 +569,16 @@ var file_internal_stores_settings_settings_proto_depIdxs = []int32{
 	7,  // 4: lockvault.settings.FetchReply.map:type_name -> lockvault.site.Map
 	9,  // 5: lockvault.settings.FetchReply.lineage:type_name -> lockvault.site.Lineage
 	10, // 6: lockvault.settings.FetchReply.lodged:type_name -> lockvault.site.Step
-	7,  // 7: lockvault.settings.Offer.map:type_name -> lockvault.site.Map
-	9,  // 8: lockvault.settings.Notice.lineage:type_name -> lockvault.site.Lineage
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 7: lockvault.settings.FetchReply.records:type_name -> lockvault.record.Vector
+	7,  // 8: lockvault.settings.Offer.map:type_name -> lockvault.site.Map
+	11, // 9: lockvault.settings.Offer.records:type_name -> lockvault.record.Vector
+	9,  // 10: lockvault.settings.Notice.lineage:type_name -> lockvault.site.Lineage
+	11, // 11: lockvault.settings.Notice.records:type_name -> lockvault.record.Vector
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_settings_settings_proto_init() }

@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
 	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
@@ -40,9 +41,11 @@ func simulate(t *testing.T, test func(t *testing.T, net *testnet.Net, nodes []*n
 		var nodes []*node
 		for _, member := range net.Nodes {
 			n := &node{disk: disktest.New()}
-			var err error
+			replica, err := recordstore.OpenReplica(recordstore.ReplicaConfig{Server: member, Log: member.Log})
+			require.NoError(t, err)
 			n.Service, err = settings.New(settings.Config{
-				Peers: member, Server: member, Log: member.Log, FS: n.disk, Dir: "settings", Logger: slog.New(slog.DiscardHandler),
+				Records: replica,
+				Peers:   member, Server: member, Log: member.Log, FS: n.disk, Dir: "settings", Logger: slog.New(slog.DiscardHandler),
 				Open: func() bool { return !n.behind.Load() },
 				OnChange: func(m *site.Map) {
 					assert.Less(t, n.seen.Swap(m.Version), m.Version)

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -89,7 +90,7 @@ func (n *Notice) isNewsTo(version uint64, l *site.Lineage) bool {
 
 func (s *Service) misses(n *Notice) bool {
 	m := s.Map()
-	return n.isNewsTo(m.Version, lineageOf(m))
+	return n.isNewsTo(m.Version, lineageOf(m)) || !s.config.Records.Vector().Covers(n.Records)
 }
 
 // fetch leaves both nodes with the changes of both. One whose disk is old or empty
@@ -100,27 +101,33 @@ func (s *Service) fetch(ctx context.Context, from wire.Caller) error {
 		return err
 	}
 	err = s.take(reply.Map)
+	err = cmp.Or(err, s.pullRecords(ctx, vault.NodeID(reply.Node), reply.Records))
+	offer := &Offer{Records: s.config.Records.Vector()}
 	if m := s.Map(); (&FetchRequest{Have: reply.Version, Change: reply.Change, Lineage: reply.Lineage}).lacks(m) {
-		_, _ = offerMethod.Call(ctx, from, &Offer{Map: m}) // the next poll repeats it
+		offer.Map = m
+	}
+	if offer.Map != nil || !reply.Records.Covers(offer.Records) {
+		_, _ = offerMethod.Call(ctx, from, offer) // the next poll repeats it
 	}
 	return err
 }
 
 // serveOffer passes a map from another cell on to this one's leader, who would otherwise find it only at its next poll.
 func (s *Service) serveOffer(ctx context.Context, from *vault.Identity, offer *Offer) (*Noted, error) {
-	had := s.Map()
+	had := s.edition()
 	err := s.take(offer.Map)
-	if leader, _ := s.config.Log.Leader(); s.Map() != had && leader != 0 && s.isOutsider(from.Node) {
+	err = cmp.Or(err, s.pullRecords(ctx, from.Node, offer.Records))
+	if leader, _ := s.config.Log.Leader(); s.edition() != had && leader != 0 && s.isOutsider(from.Node) {
 		ctx, cancel := context.WithTimeout(ctx, retryInterval)
 		defer cancel()
-		_, _ = noticeMethod.Call(ctx, s.config.Peers.Node(leader), noticeOf(s.Map()))
+		_, _ = noticeMethod.Call(ctx, s.config.Peers.Node(leader), s.notice())
 	}
 	return &Noted{}, err
 }
 
 func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *FetchRequest) (reply *FetchReply, err error) {
 	m := s.Map()
-	reply = &FetchReply{Map: m, Version: m.Version, Change: m.Change, Lineage: outline(m)}
+	reply = s.withRecords(&FetchReply{Map: m, Version: m.Version, Change: m.Change, Lineage: outline(m)})
 	if request.Logged {
 		if err = s.config.Log.Barrier(ctx); err == nil {
 			err = escrow.Finish(ctx, s.config.Log) // or the caller's change could take a version that one of those has
@@ -165,10 +172,17 @@ type listener struct {
 	cell vault.CellID
 }
 
+// edition changes whenever this node has something new to tell.
+type edition struct{ version, records uint64 }
+
+func (n *Notice) edition() edition { return edition{n.Version, n.Records.Digest()} }
+
+func (s *Service) edition() edition { return s.notice().edition() }
+
 // lead keeps this node's map the newest, and tells those who depend on it.
 func (s *Service) lead(ctx context.Context, _ uint64) {
-	var told sync.Map // of versions, by listener
-	for first := s.Map().Version; ; {
+	var told sync.Map // of editions, by listener
+	for first := s.edition(); ; {
 		step, cancel := context.WithTimeout(ctx, stepTimeout)
 		wait := pollInterval
 		toldAll, polled := s.tellAll(step, &told, first), s.poll(step) == nil
@@ -207,23 +221,24 @@ func (s *Service) poll(ctx context.Context) error {
 
 // tellAll reports whether every listener has the present map. Other cells are told
 // only of changes in this term, which spares a new leader a connection to each.
-func (s *Service) tellAll(ctx context.Context, told *sync.Map, first uint64) bool {
+func (s *Service) tellAll(ctx context.Context, told *sync.Map, first edition) bool {
+	notice := s.notice()
 	m, self, listeners := s.Map(), s.config.Peers.Self(), map[listener]wire.Caller{}
 	for _, member := range s.config.Peers.Members() {
 		listeners[listener{node: member.NodeID()}] = s.config.Peers.Node(member.NodeID())
 	}
-	if self.Cell == 0 && m.Version > first {
+	if self.Cell == 0 && notice.edition() != first {
 		for cell := vault.CellID(1); int(cell) < len(m.Cells); cell++ {
 			listeners[listener{cell: cell}] = s.config.Peers.Cell(self.SiteID(), cell)
 		}
 	}
 	var all errgroup.Group
 	for who, to := range listeners {
-		if version, _ := told.Load(who); version != m.Version {
+		if last, _ := told.Load(who); last != notice.edition() {
 			all.Go(func() error {
-				_, err := noticeMethod.Call(ctx, to, noticeOf(m))
+				_, err := noticeMethod.Call(ctx, to, notice)
 				if err == nil {
-					told.Store(who, m.Version)
+					told.Store(who, notice.edition())
 				}
 				return err
 			})

@@ -129,6 +129,7 @@ func simulate(t *testing.T, test func(*rig)) {
 			s, err := New(Config{
 				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
 				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(), ConfirmMap: r.confirmMap,
+				QuotaOf:  func(string) uint64 { return 0 },
 				Stranded: func(context.Context) bool { return false },
 				Compared: func() bool { return true },
 			})

@@ -64,6 +64,8 @@ type Config struct {
 	Fetch func(context.Context, []vault.BackupID) error
 	// Resupply gives the twin the packs and the key of a redacted copy whose upload is open there, and returns the key's wrap.
 	Resupply func(context.Context, *catalog.Backup) (*catalog.Wrap, error)
+	// QuotaOf returns a source's quota, or 0.
+	QuotaOf func(source string) uint64
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
 	// LockOwed sets the locks that the policies owe this home's backups of a source, or with no source of all.

@@ -26,7 +26,7 @@ func (s *Service) registerTickets() {
 	ticketCall.Handle(on, s.serveTicket)
 	withdrawCall.Handle(on, s.serveWithdrawal)
 	// These machines add their requests' events to the trail, which the leader must copy.
-	for _, machine := range []rsm.Machine{rsm.Settings, rsm.Cases, rsm.Enrol} {
+	for _, machine := range []rsm.Machine{rsm.Settings, rsm.Cases, rsm.Enrol, rsm.Records} {
 		s.config.Log.Watch(machine, s.tasks.Notice)
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/peers"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
@@ -203,6 +204,7 @@ type SteeringRig struct {
 	machine *Machine
 	Log     atomic.Pointer[node.Cell]
 	Keys    atomic.Pointer[keys.Service]
+	records atomic.Pointer[recordstore.Store]
 	wall    atomic.Pointer[clock.Wall]
 }
 
@@ -230,6 +232,15 @@ func (l steeredLog) Propose(ctx context.Context, machine rsm.Machine, command []
 		(*hook)(&Proposal{l.rig.machine, machine, command})
 	}
 	return l.Cell.Propose(ctx, machine, command)
+}
+
+// UseRecords implements node.RecordsRig.
+func (r *SteeringRig) UseRecords(store *recordstore.Store) { r.records.Store(store) }
+
+// Records returns a machine's part in keeping the records.
+func (s *Steered) Records(m *Machine) *recordstore.Store {
+	rig, _ := s.Rigs.Load(m)
+	return rig.(*SteeringRig).records.Load()
 }
 
 // Assembled implements node.Rig.

@@ -56,6 +56,7 @@ var mayCall = map[string]string{
 	"peers.doubt":         "source restore compliance auditor admin recovery",
 	"policy.change":       "admin",
 	"policy.preview":      "compliance auditor admin",
+	"quota.list":          "source restore compliance auditor admin",
 	"quota.set":           "admin",
 	"quota.usage":         "source auditor admin",
 	"rebuild.accept":      "admin",

@@ -119,7 +119,7 @@ func TestR18_ALateCopyUndoesNoLaterChange(t *testing.T) {
 		clerk = late(s, "west")
 		require.NoError(t, clerk.SetQuota(ctx, client.Quota{Sources: "laptop", Bytes: 1 << 10}))
 		require.NoError(t, other.SetQuota(ctx, client.Quota{Sources: "laptop"}))
-		clerk.arrive("settings.fetch")
+		clerk.arrive("records.prepare")
 		quotas, err := other.Quotas(ctx)
 		require.NoError(t, err)
 		require.Empty(t, quotas, "a quota that was removed is back")
@@ -175,7 +175,7 @@ func TestR18_AnUnknownOutcomeIsSettledOnceItsTicketHasPerished(t *testing.T) {
 		var held []func() error
 		var mu sync.Mutex
 		s.Steer(func(h *nodetest.HeldCall) error {
-			if command, _ := h.Request.(*settings.Command); command.GetRequest() == nil && h.Method != "twin.change" && h.Method != "twin.withdraw" {
+			if h.Method != "records.change" && h.Method != "twin.change" && h.Method != "twin.withdraw" {
 				return h.Send()
 			}
 			mu.Lock()

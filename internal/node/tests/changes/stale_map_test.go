@@ -184,6 +184,8 @@ func TestR20_ANodeThatIsCutOffHidesNoChangeOfTheMap(t *testing.T) {
 		stranded, id := s.ClientOn("", network), vault.NewBackupID(1, 0, 1, 1)
 		_, err := stranded.Quotas(ctx)
 		require.ErrorIs(t, err, client.Unavailable)
+		_, err = stranded.Policies(ctx)
+		require.ErrorIs(t, err, client.Unavailable)
 		require.ErrorIs(t, stranded.WriteTar(ctx, io.Discard, id, client.ReadOptions{}, nil), client.Unavailable, "it cannot know that there is no such cell")
 		_, err = stranded.Erase(ctx, id)
 		require.ErrorIs(t, err, client.Unavailable)

@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
@@ -234,6 +235,10 @@ func TestR18_AChangeThatWasLostWithItsDisksNeverActs(t *testing.T) {
 		w.Steer(func(h *nodetest.HeldCall) error {
 			if sent, ok := h.Request.(interface{ GetRequest() *requests.Request }); ok && (logsAMap(h) || logsACase(h)) && len(sent.GetRequest().GetEvents()) > 0 {
 				action = sent.GetRequest().Events[0].Action
+				nodetest.Split(east, west)
+			}
+			if sent, ok := h.Request.(*records.Decide); ok { // east has logged the intent
+				action = sent.Intent.Request.Events[0].Action
 				nodetest.Split(east, west)
 			}
 			return h.Send()

@@ -136,6 +136,7 @@ func TestR16_AReturningMapLiftsNoAcknowledgedHold(t *testing.T) {
 		ctx, id := t.Context(), s.Save("east", "records")
 		partHistories(s, func() {
 			require.NoError(t, s.Client("").SetQuota(ctx, client.Quota{Sources: "*", Bytes: 1 << 30}))
+			s.SetPolicy(1000*time.Hour, 0) // a change to the map
 		}, func() {
 			_, err := s.Client("").HoldSources(ctx, "records", "court", "an order")
 			require.NoError(t, err)
@@ -332,7 +333,11 @@ func TestR20_AClientListsWhatCell0ConfirmsThoughItHasSeenAHigherVersion(t *testi
 		for _, sources := range []string{"a", "b"} {
 			require.NoError(t, admin.SetQuota(ctx, client.Quota{Sources: sources, Bytes: 1 << 30}))
 		}
+		s.SetPolicy(time.Hour, 0)
+		s.SetPolicy(2*time.Hour, 0)
 		_, err := admin.Quotas(ctx)
+		require.NoError(t, err)
+		_, err = admin.Policies(ctx)
 		require.NoError(t, err)
 		s.PutBack(s.Machines, old)
 		s.Boot(s.Machines)
@@ -342,6 +347,10 @@ func TestR20_AClientListsWhatCell0ConfirmsThoughItHasSeenAHigherVersion(t *testi
 		listed, err := admin.Quotas(ctx)
 		require.NoError(t, err)
 		require.Equal(t, []client.Quota{set}, listed)
+		s.SetPolicy(3*time.Hour, 0)
+		policies, err := admin.Policies(ctx)
+		require.NoError(t, err)
+		require.EqualValues(t, 3*time.Hour, policies.Named("p").Rules.Within)
 	})
 }
 

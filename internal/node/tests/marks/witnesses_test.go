@@ -83,18 +83,18 @@ func TestR16_AnotherCellOfTheTwinShowsOldImagesToLackAChangeToTheMap(t *testing.
 	})
 }
 
-func TestR16_ALoneSiteListsQuotasWhateverAConfigHasKeptOfTheLineage(t *testing.T) {
+func TestR16_ALoneSiteListsPoliciesWhateverAConfigHasKeptOfTheLineage(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		ctx := t.Context()
-		require.NoError(t, s.Client("").SetQuota(ctx, client.Quota{Sources: "records", Bytes: 1 << 40}))
+		s.SetPolicy(time.Hour, 0)
 		time.Sleep(nodetest.SettleTime)
 		s.Halt(s.Machines)
 		s.BootAndSettle(s.Site(0))
 		node, err := settings.Cached(s.Machines[0].Disk, "/data/settings", s.Machines[0].Config.Map)
 		require.NoError(t, err)
 		require.NotEmpty(t, node.GetLineage().RatifiedEdits())
-		quotasWith := func(edit func(*site.Map)) ([]client.Quota, error) {
+		policiesWith := func(edit func(*site.Map)) (*client.Policies, error) {
 			cfg, err := s.Secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
 			require.NoError(t, err)
 			cfg.Map = node.CloneVT()
@@ -102,7 +102,7 @@ func TestR16_ALoneSiteListsQuotasWhateverAConfigHasKeptOfTheLineage(t *testing.T
 			c, err := client.New(cfg, client.Options{Cache: client.NoCache{}, Network: &s.Network})
 			require.NoError(t, err)
 			s.Clients = append(s.Clients, c)
-			return c.Quotas(ctx)
+			return c.Policies(ctx)
 		}
 		otherLives := func(m *site.Map) {
 			for _, step := range slices.Concat(m.Lineage.Made, m.Lineage.Edits) {
@@ -113,11 +113,11 @@ func TestR16_ALoneSiteListsQuotasWhateverAConfigHasKeptOfTheLineage(t *testing.T
 			"written by 0.4.0": func(m *site.Map) { m.Lineage, m.Change = nil, 0 },
 			"rounded":          func(m *site.Map) { otherLives(m); m.Change = uint64(float64(m.Change)) },
 		} {
-			quotas, err := quotasWith(edit)
+			set, err := policiesWith(edit)
 			require.NoError(t, err, name)
-			require.Len(t, quotas, 1, name)
+			require.Len(t, set.Policies, 1, name)
 		}
-		_, err = quotasWith(func(m *site.Map) { otherLives(m); m.Change = ^m.Change })
+		_, err = policiesWith(func(m *site.Map) { otherLives(m); m.Change = ^m.Change })
 		require.ErrorIs(t, err, client.Unavailable, "a map of another history has the same version")
 	})
 }

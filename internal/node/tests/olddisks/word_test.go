@@ -56,7 +56,7 @@ func TestR16_AcceptOldReachesACellThatTheClientsConfigLacks(t *testing.T) {
 		for c.Secrets.Map.CellFor(first) != 0 {
 			first += "a"
 		}
-		require.NoError(t, c.Client("").SetQuota(ctx, client.Quota{Sources: "other", Bytes: 1 << 30})) // the config's map is not the latest
+		c.SetPolicy(1000*time.Hour, 0) // the config's map is not the latest
 		rollBack := c.Snapshot(c.Site(0))
 		c.Save("east", first)
 		c.Save("east", c.Source)

@@ -26,6 +26,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
+	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
@@ -37,11 +38,13 @@ func TestTheReleasesStoresOpenWhole(t *testing.T) {
 		openStore(t, unpack(t, "store-v1.tar.gz"), "7c9be63d89d9d9b316e417c745030000", []string{"locked", "held", "plain"}, func(*client.Client) {})
 	})
 	t.Run("with shared packs, a quota and a case", func(t *testing.T) {
-		openStore(t, unpack(t, "store-v1-second.tar.gz"), "a6a3bd784e5230b046b5bfc945030000", []string{"held", "plain", "locked"}, func(c *client.Client) {
+		second := unpack(t, "store-v1-second.tar.gz")
+		openStore(t, second, "a6a3bd784e5230b046b5bfc945030000", []string{"held", "plain", "locked"}, func(c *client.Client) {
 			require.Equal(t, packOfOwnFile(t, c, "locked"), packOfOwnFile(t, c, "plain"))
 			used, err := c.Usage(t.Context(), "plain")
 			require.NoError(t, err)
 			require.Equal(t, &client.Usage{Quota: 1 << 30, Bytes: 10997, Backups: 1}, used)
+			changeAQuota(t, c, second, "*")
 			open, err := c.Case(t.Context(), "DSR-1")
 			require.NoError(t, err)
 			var holders, lookalikes []string
@@ -89,6 +92,7 @@ func TestTheReleasesStoresOpenWhole(t *testing.T) {
 			openStore(t, dir, store.erased, sources, func(c *client.Client) {
 				requireRedacted(t, c, store.redacted, "DSR-1")
 				requireSettings(t, c)
+				changeAQuota(t, c, dir, "plain")
 				requireTrailsGoOn(t, c, dir)
 				changeAHeldBackup(t, c)
 				checks, err := c.Check(t.Context(), true)
@@ -119,6 +123,25 @@ func requireTrailsGoOn(t *testing.T, c *client.Client, dir string) {
 	require.Len(t, earlier, vault.Sites)
 	_, err = c.VerifyAudit(t.Context(), earlier)
 	require.NoError(t, err)
+}
+
+// changeAQuota requires that the quotas leave the stored map by themselves, and stay in force beside new ones.
+func changeAQuota(t *testing.T, c *client.Client, dir, pattern string) {
+	ctx, stored, added := t.Context(), client.Quota{Sources: pattern, Bytes: 1 << 30}, client.Quota{Sources: "z*", Bytes: 1}
+	cfg, err := config.LoadNode(filepath.Join(dir, "nodes", "east-0", "node.json"))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		m, err := settings.Cached(vfs.Default, filepath.Join(cfg.DataDir, "settings"), cfg.Map)
+		return err == nil && m.Version > 1 && len(m.Quotas) == 0
+	}, 3*time.Minute, 100*time.Millisecond)
+	require.NoError(t, c.SetQuota(ctx, added))
+	quotas, err := c.Quotas(ctx)
+	require.NoError(t, err)
+	require.Equal(t, []client.Quota{stored, added}, quotas)
+	require.NoError(t, c.RemoveQuota(ctx, added.Sources))
+	used, err := c.Usage(ctx, "plain")
+	require.NoError(t, err)
+	require.Equal(t, stored.Bytes, used.Quota)
 }
 
 func requireSettings(t *testing.T, c *client.Client) {

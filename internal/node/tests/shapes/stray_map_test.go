@@ -97,7 +97,9 @@ func strayHoldMeetsAnother(t *testing.T, collide bool) {
 		nodetest.Split(lost, stays)
 		nodetest.Join(lost, west)
 		time.Sleep(nodetest.SettleTime)
-		require.ErrorIs(t, c.Client("").SetQuota(ctx, client.Quota{Sources: "*", Bytes: 1 << 30}), client.Unknown)
+		rules := &client.PolicyRules{Sources: []string{"other"}, Zone: "UTC", Within: int64(time.Hour), Tiers: []*client.PolicyTier{{}, {}, {}, {}}}
+		_, err := c.Client("").SetPolicy(ctx, new(client.Policies), "p", rules) // it takes the stray one's version
+		require.NoError(t, err)
 		require.ErrorIs(t, hold("", "order"), client.Unknown)
 		nodetest.Join(stays, slices.Concat(lost, west))
 		c.Healthy()
@@ -113,7 +115,7 @@ func strayHoldMeetsAnother(t *testing.T, collide bool) {
 			_, err := c.Client("").ReleaseSources(ctx, "*", "stray", "why")
 			require.NoError(t, err)
 		}
-		_, err := c.Client("east").Erase(ctx, id)
+		_, err = c.Client("east").Erase(ctx, id)
 		require.ErrorContains(t, err, `"order"`)
 	})
 }

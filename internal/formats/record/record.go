@@ -1,0 +1,89 @@
+// Package record is the format of a keyed record that both sites keep.
+//
+// Copies of a record may be merged in any order, any number of times, and come to the same result. A version stays
+// until a write that has seen it replaces it. Two writes that have not seen each other both stay:
+//
+//	east: hold "court" is released     versions: [removed]
+//	west, cut off: the hold is added   versions: [the old hold, the new hold]
+//	merged, at either site             versions: [removed, the new hold]
+//
+// So whoever reads a kind must say what several values mean. It takes the one that protects data.
+package record
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Kind names a table of records. It is stored, so no value may change.
+type Kind uint8
+
+// The kinds.
+const (
+	// Quota has a pattern of sources as its key, and a number of bytes (8, big-endian) as its value.
+	Quota Kind = 1
+)
+
+// OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.
+func (k Kind) OnNodes() bool { return k == Quota }
+
+// AnyKind accepts every kind.
+func AnyKind(Kind) bool { return true }
+
+// Values returns the record's distinct values, in order. An empty one is a removal. A nil record has none.
+func (r *Record) Values() (values [][]byte) {
+	for _, version := range r.GetVersions() {
+		values = append(values, version.GetValues()...)
+	}
+	slices.SortFunc(values, bytes.Compare)
+	return slices.CompactFunc(values, bytes.Equal)
+}
+
+// Exists reports whether any of the record's values is not a removal.
+func (r *Record) Exists() bool {
+	return slices.ContainsFunc(r.Values(), func(value []byte) bool { return len(value) > 0 })
+}
+
+// Revision changes with each write to the record. Revisions have no order. That of a nil record is 0.
+func (r *Record) Revision() uint64 { return r.GetSeen().Digest() }
+
+// Holds reports whether a write is among the record's versions.
+func (r *Record) Holds(dot *Dot) bool {
+	return slices.ContainsFunc(r.GetVersions(), func(v *Version) bool { return compareDots(v.GetDot(), dot) == 0 })
+}
+
+// Replace returns the record that a write makes of old, which may be nil.
+func Replace(old *Record, key []byte, dot *Dot, values ...[]byte) *Record {
+	return &Record{
+		Kind: dot.Kind, Key: key, Versions: []*Version{{Dot: dot, Values: values}}, Seen: old.GetSeen().With(dot),
+	}
+}
+
+// Add is Replace for a write that leaves the other versions in place.
+func Add(old *Record, key []byte, dot *Dot, value []byte) *Record {
+	next := Replace(old, key, dot, value)
+	next.Versions = sorted(append(next.Versions, old.GetVersions()...))
+	return next
+}
+
+// Merge returns what two copies of a record know together. a may be nil.
+func Merge(a, b *Record) *Record {
+	merged := &Record{Kind: b.Kind, Key: b.Key, Seen: a.GetSeen().With(b.GetSeen().GetDots()...)}
+	for _, version := range a.GetVersions() {
+		if b.Holds(version.GetDot()) || !b.GetSeen().Has(version.GetDot()) {
+			merged.Versions = append(merged.Versions, version)
+		}
+	}
+	for _, version := range b.GetVersions() {
+		if !a.GetSeen().Has(version.GetDot()) {
+			merged.Versions = append(merged.Versions, version)
+		}
+	}
+	merged.Versions = sorted(merged.Versions)
+	return merged
+}
+
+func sorted(versions []*Version) []*Version {
+	slices.SortFunc(versions, func(a, b *Version) int { return compareDots(a.GetDot(), b.GetDot()) })
+	return versions
+}

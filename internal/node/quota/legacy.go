@@ -1,0 +1,92 @@
+package quota
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/formats/record"
+	"github.com/lockvault/lockvault/internal/log/records"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
+	"github.com/lockvault/lockvault/internal/stores/settings"
+)
+
+// Releases up to 0.5.0 kept the quotas in the map. A node goes by those until any quota is a record.
+// The first site then makes records of them all, in one change, and takes them out of the map.
+
+// convertEvery is how often its leader looks whether the map has any.
+const convertEvery = 5 * time.Second
+
+// Old reads the quotas that a map still has.
+type Old struct {
+	Settings *settings.Service
+	last     atomic.Pointer[asRecords]
+}
+
+type asRecords struct {
+	of    *site.Map
+	state rsm.Reader
+}
+
+// Over returns a state, or the map's quotas as records if it has yet to have any.
+func (o *Old) Over(state rsm.Reader) rsm.Reader {
+	m := o.Settings.Map()
+	if len(m.Quotas) == 0 || records.Written(state, record.Quota) {
+		return state
+	}
+	if last := o.last.Load(); last != nil && last.of == m {
+		return last.state
+	}
+	delta, made := new(record.Delta), new(rsm.Mem)
+	for _, q := range m.Quotas {
+		delta.Records = append(delta.Records, record.Replace(nil, []byte(q.Sources), &record.Dot{Kind: uint32(record.Quota)}, valueOf(q.Bytes)))
+	}
+	records.Merge(made, delta)
+	o.last.Store(&asRecords{m, made})
+	return made
+}
+
+// ForOldClients returns a map with the quotas in it, where clients of 0.5.0 list them from.
+func (l Limits) ForOldClients(m *site.Map) *site.Map {
+	quotas := all(l())
+	if len(quotas)+len(m.Quotas) == 0 {
+		return m
+	}
+	m = m.CloneVT()
+	m.Quotas = quotas
+	return m
+}
+
+// convert comes before any other change to the quotas.
+func (o *Old) convert(ctx context.Context, store *recordstore.Store) error {
+	if len(o.Settings.Map().Quotas) == 0 {
+		return nil
+	}
+	if err := o.Settings.Confirm(ctx); err != nil {
+		return err
+	}
+	return store.Change(ctx, nil, func(tx *records.Tx) error {
+		if tx.Untouched(record.Quota) {
+			for _, q := range o.Settings.Map().Quotas {
+				tx.Put(record.Quota, []byte(q.Sources), valueOf(q.Bytes))
+			}
+		}
+		return nil
+	})
+}
+
+// EmptyMap is a job for the leader of the first site's cell 0. Each step is tried again at the next look.
+func (a *Admin) EmptyMap(ctx context.Context, _ uint64) {
+	for pace.Sleep(ctx, convertEvery) {
+		if len(a.Old.Settings.Map().Quotas) == 0 || a.Old.convert(ctx, a.Store) != nil || a.Spread(ctx) != nil {
+			continue
+		}
+		_, _ = a.Old.Settings.Update(ctx, nil, func(m *site.Map) error {
+			m.Quotas = nil
+			return nil
+		})
+	}
+}

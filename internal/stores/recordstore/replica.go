@@ -1,0 +1,191 @@
+package recordstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/record"
+	"github.com/lockvault/lockvault/internal/log/records"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/summed"
+)
+
+const (
+	fileName = "records"
+	// fileVersion is the file's first byte. A record.Delta with every record follows.
+	fileVersion  = 1
+	maxFileBytes = 1 << 30
+	// saveAgainAfter spaces the tries at writing a file to a disk that is full.
+	saveAgainAfter = 5 * time.Second
+)
+
+var pullReplicaCall = wire.NewMethod[PullRequest, PullReply]("records.pull", vault.RoleNode, wire.Always)
+
+// ReplicaConfig is what a Replica needs.
+type ReplicaConfig struct {
+	Server wire.Registrar
+	Log    rsm.Log // only that of a cell 0 has records
+	Logger *slog.Logger
+	FS     vfs.FS
+	// Dirs each get a copy. One lies outside the data folder, and so outlasts an old or empty disk (R16).
+	Dirs []string
+}
+
+// Replica is a node's own copy of the kinds by which it judges clients. It only ever gains writes.
+// The messages that keep the map fresh carry its vector, and package settings has it pull what it lacks (R20).
+type Replica struct {
+	config  ReplicaConfig
+	current atomic.Pointer[replicaState]
+	watch   atomic.Pointer[func()]
+	wake    pace.Bell
+
+	taking  pace.Lock
+	store   rsm.Mem
+	unsaved bool
+}
+
+// replicaState is a frozen copy of the store.
+type replicaState struct {
+	rsm.Reader
+	vector *record.Vector
+}
+
+// OpenReplica merges the files that it finds. A damaged one counts as none, since other nodes have the records too.
+func OpenReplica(config ReplicaConfig) (*Replica, error) {
+	r := &Replica{config: config, wake: pace.NewBell()}
+	var found []*record.Vector
+	for _, dir := range config.Dirs {
+		delta, err := readFile(config.FS, dir)
+		if errors.Is(err, rsm.ErrNewerFormat) {
+			return nil, err
+		} else if err != nil {
+			config.Logger.Warn("a copy of the records cannot be read", "error", err)
+		}
+		records.Merge(&r.store, delta)
+		found = append(found, delta.GetUpTo())
+	}
+	r.publish()
+	for _, vector := range found {
+		r.unsaved = r.unsaved || !vector.Covers(r.Vector())
+	}
+	pullReplicaCall.Handle(config.Server, func(_ context.Context, _ *vault.Identity, request *PullRequest) (*PullReply, error) {
+		return pageOf(r.State(), record.Kind.OnNodes, request), nil
+	})
+	config.Log.Watch(rsm.Records, func([]byte) { r.wake.Ring() })
+	return r, nil
+}
+
+// State returns the records as they are now. records.Get and records.List read it.
+func (r *Replica) State() rsm.Reader { return r.current.Load() }
+
+// Vector returns the writes that the replica has.
+func (r *Replica) Vector() *record.Vector { return r.current.Load().vector }
+
+// OnChange has changed called whenever the replica has gained a write. It must not block.
+func (r *Replica) OnChange(changed func()) { r.watch.Store(&changed) }
+
+// Run follows the log, and writes again the files that could not be written, until ctx ends.
+func (r *Replica) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		r.TakeLog()
+		r.wake.WaitFor(ctx, saveAgainAfter)
+	}
+}
+
+// Close waits until what is being taken is on disk.
+func (r *Replica) Close() error {
+	r.taking.Lock()
+	defer r.taking.Unlock()
+	return nil
+}
+
+// TakeLog takes up all that this node has applied.
+func (r *Replica) TakeLog() {
+	state, release := r.config.Log.Snapshot()
+	defer release()
+	_ = r.takeFrom(func(request *PullRequest) (*PullReply, error) { // one snapshot cannot fail
+		return pageOf(state, record.Kind.OnNodes, request), nil
+	})
+}
+
+// Pull takes up what another node's replica has.
+func (r *Replica) Pull(ctx context.Context, from wire.Caller) error {
+	return r.takeFrom(func(request *PullRequest) (*PullReply, error) { return call(ctx, pullReplicaCall, from, request) })
+}
+
+// takeFrom reads all the pages first, so that readers see a change whole and a silent source holds up no other.
+func (r *Replica) takeFrom(from source) error {
+	var pages []*records.Page
+	err := transfer(r.Vector(), from, func(page *records.Page) error {
+		pages = append(pages, page)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.taking.Lock()
+	defer r.taking.Unlock()
+	changed := false
+	for _, page := range pages {
+		changed = records.Merge(&r.store, page.Delta) || changed
+	}
+	if changed || r.unsaved {
+		r.save()
+	}
+	if changed {
+		r.publish()
+	}
+	return nil
+}
+
+func (r *Replica) publish() {
+	r.current.Store(&replicaState{r.store.Clone(), records.VectorOf(&r.store)})
+	if changed := r.watch.Load(); changed != nil {
+		(*changed)()
+	}
+}
+
+// save comes before a change is published, so a node that shows a vector has it on disk. A full disk does not keep
+// the change from being used.
+func (r *Replica) save() {
+	all := &record.Delta{UpTo: records.VectorOf(&r.store)}
+	for page, next := records.Changes(&r.store, record.AnyKind, nil, nil); ; {
+		if all.Records = append(all.Records, page...); next == nil {
+			break
+		}
+		page, next = records.Changes(&r.store, record.AnyKind, nil, next)
+	}
+	raw, err := all.MarshalVT()
+	for _, dir := range r.config.Dirs {
+		err = errors.Join(err, summed.Write(r.config.FS, dir, fileName, append([]byte{fileVersion}, raw...)))
+	}
+	if err != nil && !r.unsaved {
+		r.config.Logger.Warn("a copy of the records is out of date", "error", err)
+	}
+	r.unsaved = err != nil
+}
+
+// readFile returns nil if there is none.
+func readFile(disk vfs.FS, dir string) (*record.Delta, error) {
+	body, err := summed.Read(disk, dir, fileName, maxFileBytes)
+	if body == nil {
+		return nil, err
+	}
+	delta := new(record.Delta)
+	if err = rsm.CheckFormat("it", body, fileVersion); err == nil {
+		err = delta.UnmarshalVT(body[1:])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the records in %s: %w", dir, err)
+	}
+	return delta, nil
+}
