@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -149,7 +150,9 @@ func (s *Service) lodge(ctx context.Context, request *requests.Request, base, ne
 func (s *Service) level(ctx context.Context, sites []vault.Site, request *requests.Request) (newest *site.Map, judge *FetchReply, _ error) {
 	newest = s.Map()
 	replies := make([]*FetchReply, len(sites))
-	for i, at := range sites {
+	// The judge is asked last, or a copy of the request could see its own change at the other site, and not that it has acted.
+	used := false
+	for i, at := range slices.Backward(sites) {
 		reply, err := fetchMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Logged: true, Request: request})
 		if err != nil {
 			return nil, nil, err
@@ -157,8 +160,9 @@ func (s *Service) level(ctx context.Context, sites []vault.Site, request *reques
 		if replies[i] = reply; reply.Map != nil {
 			newest = merge(reply.Map, newest)
 		}
-		replies[0].Used = replies[0].Used || reply.Used
+		used = used || reply.Used
 	}
+	replies[0].Used = used
 	for i, at := range sites {
 		if replies[i].Map.GetVersion() < newest.Version {
 			if _, err := s.propose(ctx, at, &Command{Map: newest}); err != nil {
