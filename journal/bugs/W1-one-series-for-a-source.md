@@ -17,6 +17,8 @@ Fixed. A policy keeps what it would keep of each set of paths alone.
 | Count together all names that have come once | The first backups of three weekly jobs displace each other. |
 | Leave out only the run's own date, and lock in a series only from its second backup | Chosen. A name that it does not understand costs space, and neither data nor a lock. |
 
+**A further find (W1a).** Any four digits after the date passed for a time of day. So `db-2027-01-08-5432.sql` and `db-2027-01-08-5433.sql` were one series, and the only backup of the second expired. They must now be a time that a clock can show, with no digit after it. A number such as 1002 cannot be told from one, and the manual says so.
+
 **Cost.** One HMAC and one regular expression for each backup, and six bytes in its record. A source that spans the upgrade gets one more lock in each tier, for the first tagged backup. A series that ends keeps its last backups, as a retired source does.
 
 **Tests.** `TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves` in `changes`, and two in `policy`.

@@ -14,8 +14,11 @@ import (
 // dateSlack is how far from its commit a date in a backup's path may be, and still be that run's own.
 const dateSlack = 3 * day
 
+// timeOfDay matches 23:30 or 233059, but no other number, such as the port 5432. Its group is the byte after it.
+const timeOfDay = `[-_.T ]?(?:[01]\d|2[0-3])[-:.]?[0-5]\d(?:[-:.]?[0-5]\d)?(\D|$)`
+
 // dateInName matches 2027-01-08 or 20270108, with any time of day that follows.
-var dateInName = regexp.MustCompile(`(2\d{3})[-_.]?(\d\d)[-_.]?(\d\d)(?:[-_.T ]?\d\d[-:.]?\d\d(?:[-:.]?\d\d)?)?`)
+var dateInName = regexp.MustCompile(`(2\d{3})[-_.]?(\d\d)[-_.]?(\d\d)(?:` + timeOfDay + `)?`)
 
 // SeriesName returns bytes that are equal for the backups of one series.
 // It leaves out the run's own date, so that "db-2027-01-08.sql" continues "db-2027-01-07.sql".
@@ -23,11 +26,12 @@ func SeriesName(paths [][]byte, now time.Time) (name []byte) {
 	undated := make([][]byte, len(paths))
 	for i, path := range paths {
 		undated[i] = dateInName.ReplaceAllFunc(path, func(found []byte) []byte {
-			date, err := time.Parse("20060102", string(bytes.Join(dateInName.FindSubmatch(found)[1:], nil)))
+			groups := dateInName.FindSubmatch(found)
+			date, err := time.Parse("20060102", string(bytes.Join(groups[1:4], nil)))
 			if err != nil || now.Sub(date).Abs() > dateSlack {
 				return found
 			}
-			return []byte{0} // which no path has
+			return append([]byte{0}, groups[4]...) // no path has a zero
 		})
 	}
 	slices.SortFunc(undated, bytes.Compare)

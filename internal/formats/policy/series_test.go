@@ -29,6 +29,8 @@ func TestR17_OnlyARunsOwnDateIsLeftOutOfItsSeries(t *testing.T) {
 		{"db1.sql", "db2.sql"},
 		{"db1-2027-01-08.sql", "db2-2027-01-08.sql"},
 		{"2027-01-08-1.sql", "2027-01-08-2.sql"},
+		{"db-2027-01-08-5432.sql", "db-2027-01-08-5433.sql"},
+		{"ward-20270108-10021.sql", "ward-20270108-10031.sql"},
 		{"/archive/2026-03-01", "/archive/2026-03-02"},
 		{"patient-20270199", "patient-20270198"},
 	} {
