@@ -26,4 +26,6 @@ At first `case show` called a backup a lookalike although a later symlink proved
 
 **Cost.** An officer has to rule on chance matches. A source that saves each home folder as a root has one for each `notes.txt`.
 
-**What is left.** A snapshot inside a root that also contains the case's path, and a snapshot of the case's very folder under another name, are still copies under another path. So is the rest of [L5](L5-case-closes-over-a-file.md).
+**A further find (N6a).** In a backup of a folder with 100 snapshots, the 256 nearest entries reached 56. The officer included all that were shown, and the case closed over the other 44. A ruling now leads to its siblings: each folder between the root and the shared end is swapped for every other beside it. To read the whole tree of each included backup was weighed, but a nightly snapshot makes that every backup of its source. Test: `TestARulingLeadsToEverySnapshotInTheSameFolder`.
+
+**What is left.** A folder with so many snapshots that the nearest entries reach inside none is missed. A snapshot inside a root that also contains the case's path, and a snapshot of the case's very folder under another name, are still copies under another path. So is the rest of [L5](L5-case-closes-over-a-file.md).

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -23,7 +24,8 @@ import (
 //
 //   - itself, or a folder above it, with the same last name as the path;
 //   - any end of the path directly below it;
-//   - any end of two names or more below one of the folders nearest to it, as in a folder of snapshots.
+//   - any end of two names or more below one of the folders nearest to it, as in a folder of snapshots;
+//   - the siblings of a lookalike that has been ruled on: /snaps/*/patients/4471 for /snaps/1/patients/4471.
 //
 // A case may cover every backup of the cluster, so no backup's whole tree is read.
 
@@ -36,7 +38,7 @@ const (
 
 // underAnotherRoot returns a finding for a backup with lookalikes that are not ruled out, or nil.
 func (in scope) underAnotherRoot(l api.Layout, b *catalog.Backup) (*api.Finding, error) {
-	_, ruledOut := in.ruledOn(b)
+	included, ruledOut := in.ruledOn(b)
 	search := lookalikeSearch{Layout: l, ruledOut: ruledOut, best: map[string][]string{}, budget: nearestEntries}
 	roots := l.Named
 	if roots == nil {
@@ -47,6 +49,9 @@ func (in scope) underAnotherRoot(l api.Layout, b *catalog.Backup) (*api.Finding,
 			return !path.IsAbs(name) || l.Named != nil && overlaps(name[1:], []string{root})
 		})
 		if err := search.inRoot(root, wanted); err != nil {
+			return nil, err
+		}
+		if err := search.besideRulings(root, wanted, slices.Concat(included, ruledOut)); err != nil {
 			return nil, err
 		}
 	}
@@ -121,28 +126,88 @@ func (s *lookalikeSearch) inRoot(root string, wanted []string) error {
 	return err
 }
 
+// besideRulings tries each ruled path with every other name for one of the folders between the root and its shared end.
+// The nearest entries reach only the first snapshots in a folder of many, and this finds the rest.
+func (s *lookalikeSearch) besideRulings(root string, wanted, ruled []string) error {
+	if s.Named == nil || len(ruled) == 0 {
+		return nil
+	}
+	byLastName := map[string][]string{}
+	for _, name := range wanted {
+		byLastName[path.Base(name)] = append(byLastName[path.Base(name)], name)
+	}
+	top, _ := s.Place("/" + root)
+	type siblings struct{ of, folder, rest string }
+	tried := map[siblings]bool{}
+	for _, lookalike := range ruled {
+		place, _ := s.Place(lookalike)
+		for _, name := range byLastName[path.Base(lookalike)] {
+			start := place
+			for range sharedEnd(name, lookalike) {
+				start, _ = tree.Split(start)
+			}
+			for ; start != top && tree.Within(start, top); start, _ = tree.Split(start) {
+				folder, _ := tree.Split(start)
+				next := siblings{name, folder, place[len(start):]}
+				if tried[next] {
+					continue
+				}
+				tried[next] = true
+				if err := s.tryInEach(name, folder, next.rest); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// tryInEach tries the same rest of a path, which starts with a slash, below each of a folder's subfolders.
+func (s *lookalikeSearch) tryInEach(of, folder, rest string) error {
+	if entry, err := s.Entry(folder); entry == nil {
+		return err
+	}
+	subfolders, _, err := s.subfolders(folder, math.MaxInt)
+	for _, subfolder := range subfolders {
+		if err == nil {
+			err = s.try(of, subfolder+rest)
+		}
+	}
+	return err
+}
+
 // nearestFolders lists the folders below a place, level by level, until the budget is spent.
 func (s *lookalikeSearch) nearestFolders(top string) ([]string, error) {
 	folders := []string{top}
 	for i := 0; i < len(folders) && s.budget > 0; i++ {
-		if _, err := s.Tree.Lookup(folders[i]); err != nil {
+		below, listed, err := s.subfolders(folders[i], s.budget)
+		if err != nil {
 			return nil, err
 		}
-		for ; s.budget > 0; s.budget-- {
-			entry, err := s.Tree.Next()
-			if errors.Is(err, io.EOF) || err == nil && !tree.Within(entry.Path, folders[i]) {
-				break
-			}
-			if err == nil && entry.Kind == tree.Dir {
-				folders = append(folders, entry.Path)
-				err = s.Tree.Seek(tree.After(entry.Path))
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
+		folders, s.budget = append(folders, below...), s.budget-listed
 	}
 	return folders[1:], nil
+}
+
+// subfolders lists up to most of a folder's entries, and returns the folders among them.
+func (s *lookalikeSearch) subfolders(folder string, most int) (found []string, listed int, _ error) {
+	if _, err := s.Tree.Lookup(folder); err != nil {
+		return nil, 0, err
+	}
+	for ; listed < most; listed++ {
+		entry, err := s.Tree.Next()
+		if errors.Is(err, io.EOF) || err == nil && !tree.Within(entry.Path, folder) {
+			break
+		}
+		if err == nil && entry.Kind == tree.Dir {
+			found = append(found, entry.Path)
+			err = s.Tree.Seek(tree.After(entry.Path))
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	return found, listed, nil
 }
 
 // try notes a place as a lookalike of a path, if the backup has it.

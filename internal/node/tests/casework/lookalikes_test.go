@@ -136,6 +136,24 @@ func TestALookalikeIsFoundInALargeSnapshot(t *testing.T) {
 	})
 }
 
+// The search of the nearest entries reaches only some of the snapshots.
+func TestARulingLeadsToEverySnapshotInTheSameFolder(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		paths := []string{liveScan, "snaps/0/snapshot/patients/4472/notes"}
+		for i := range 100 {
+			paths = append(paths, fmt.Sprintf("snaps/%d/snapshot/patients/4471/scan", i))
+		}
+		c := newClinic(o, paths...)
+		c.backUp("s", "srv")
+		c.backUp("proxy", "snaps")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		for answer(o, "DSR") != nil {
+			require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", undecided(o, "DSR")))
+		}
+		require.Equal(o, []string{"snaps/0/snapshot/patients/4472/notes"}, c.kept("proxy"))
+	})
+}
+
 func TestAnotherPatientsFileOfTheSameNameIsNoLookalike(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		c := newClinic(o, liveScan, "srv/patients/4472/scan", "snap/patients/4472/scan")
