@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -13,7 +14,8 @@ import (
 // WriteWAL writes one file of a PostgreSQL server's archived WAL, which a source holds as streams under their own names.
 //
 // It fails as NotFound only if the archive ends before that file. A segment that is missing from the middle
-// fails as Damaged, and a name that is stored with two contents as Locked. An empty source is the credential's own.
+// fails as Damaged, and a name that is stored with two contents as Locked. A source with no segment at all is Failed.
+// If source is "", it is the credential's own.
 func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string, options ReadOptions) error {
 	if source == "" {
 		source = c.OwnSource()
@@ -28,6 +30,9 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	stored, listErr := c.streamNames(ctx, source)
 	if listErr != nil {
 		return vault.Errorf(Unavailable, "WAL segment %s is not stored, and later ones cannot be ruled out: %v", name, listErr.Error())
+	}
+	if !slices.ContainsFunc(stored, wal.IsSegment) {
+		return vault.Errorf(Failed, "source %q holds no WAL segment at all: check its name", source)
 	}
 	later, listErr := wal.After(name, stored, func(history string) (string, error) {
 		var text strings.Builder

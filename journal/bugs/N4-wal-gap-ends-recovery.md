@@ -11,6 +11,9 @@ Fixed. A recovery stops if a segment is missing and later WAL is stored.
 **Options that lost.** Probing the next few names misses a long gap. An index in the order of the names would put their order in the log. A pipeline of `list` and `grep` in the recipe would pass over names that cannot be read.
 
 **What no check can see.** Segments that are erased from the very end look like segments that were never archived.
+An erased `.history` file makes `recovery_target_timeline = latest` follow the abandoned timeline, which a trial showed. To stop at a missing one was weighed and left: it expires lawfully while its timeline goes on, and every later recovery asks for it.
+
+**A further find (N4a).** With a credential that reads every source, a misspelt `--source` gave exit 4, so the server would go live on its base backup alone. A source that holds no segment now exits 1. Test: `TestASourceWithoutWALIsNoArchiveThatHasEnded`.
 
 **Tests.** `TestAGapIsToldFromTheEnd`, `TestAGapInTheWALIsNotItsEnd` and `TestThePostgreSQLRecipeStopsAtAClonesWALAndAtAGap`.
 

@@ -280,3 +280,14 @@ func TestAGapInTheWALIsNotItsEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestASourceWithoutWALIsNoArchiveThatHasEnded(t *testing.T) {
+	withArchive(t, func(t *testing.T, a archive) {
+		a.mustSave("", "base.tar", segment(1), once)
+		for _, wrong := range []string{source, "misspelt"} {
+			err := a.Client("").WriteWAL(t.Context(), t.Output(), wrong, "000000010000000000000003", client.ReadOptions{})
+			require.ErrorIs(t, err, client.Failed)
+			require.ErrorContains(t, err, "holds no WAL")
+		}
+	})
+}
