@@ -38,6 +38,14 @@ def all_rows(listing: Event) -> Any:
     return listing.get("rows"), listing.get("solo")
 
 
+def await_expiries(run: Run) -> None:
+    """Expiry pauses for as long as the sites were apart, which cannot be longer than the run."""
+    cleanup = run.ask("must", "gc", "--wait")
+    pause = (cleanup["out"] or {}).get("put_off_seconds", 0)
+    run.demand(pause < run.age(), "expiry-put-off-too-long", cleanup, pause)
+    time.sleep(min(pause, run.age()))
+
+
 def inventory(run: Run) -> Event:
     """What each site holds after a cleanup. It is "steady" if nothing expired while it was taken."""
     before = run.listing("east", keep_solo=True)
@@ -74,6 +82,7 @@ def take(run: Run) -> None:
     run.heal("the end")
     shutil.rmtree(Stage(run).image_dir, ignore_errors=True)
     time.sleep(max(SHORT_LOCKS, run.kept_until + 3 - now()))
+    await_expiries(run)
     for _ in range(6):
         found = inventory(run)
         if found["steady"]:

@@ -63,6 +63,20 @@ def keep_working(run: Run, number: int, client: cast.Client) -> None:
         run.record.note_exception()
 
 
+def deal_faults(run: Run, dealer: Dealer, names: list[str]) -> bool:
+    """Goes through the faults in shuffled order, again and again. Stops if the cluster does not heal."""
+    rng, end = dealer.rng, now() + run.args.seconds
+    hand: list[str] = []
+    healed, rounds = True, 0
+    while healed and now() < end:
+        time.sleep(2 + rng.random() * 3)
+        hand = hand or rng.sample(names, len(names))
+        name = "upgrade" if run.args.upgrade_to and rounds % 3 == 0 else hand.pop()
+        healed = dealer.deal(name, rng.randint(0, run.args.overlap))
+        rounds += 1
+    return healed
+
+
 def under_faults(run: Run) -> bool:
     """Returns whether the cluster healed after every fault."""
     rng, names = random.Random(run.args.seed), deck.chosen(run.args)
@@ -76,14 +90,13 @@ def under_faults(run: Run) -> bool:
         threads.append(threading.Thread(target=keep_working, args=(run, number, client), daemon=True))
     for thread in threads:
         thread.start()
-    time.sleep(CALM)
-    hand: list[str] = []
-    healed, end = True, now() + run.args.seconds
-    while healed and now() < end:
-        time.sleep(2 + rng.random() * 3)
-        hand = hand or rng.sample(names, len(names))
-        healed = dealer.deal(hand.pop(), rng.randint(0, run.args.overlap))
-    run.stop.set()
-    for thread in threads if healed else ():
-        thread.join()
+    healed = False
+    try:
+        time.sleep(CALM)
+        healed = deal_faults(run, dealer, names)
+    finally:
+        run.stop.set()
+        give_up = now() + 30  # in a cluster that did not heal, some clients never end
+        for thread in threads:
+            thread.join(None if healed else max(0, give_up - now()))
     return healed

@@ -148,3 +148,46 @@ On e155925 the steps met 107 expectations, without those for memory and PostgreS
 That tester's own lighter checker drew 454 faults over 4,411 requests, with damage to 24 kinds of file, bursts of changes of shape and listings of several pages, and saw no violation. Reading the code then gave L64.
 
 Not reached: both sites on old disks for good.
+
+## The move into the project, for 0.6.0
+
+The checker was 3,900 dense lines outside the project, without types or tests, and nothing ran it but by hand. Someone who wrote none of the product
+rewrote it as the package `checker/`. The record's format stayed, so the old and the new judge could be compared on the same two records (10000 and 10001 below).
+The old one found nothing in either. The new one found only what it no longer excuses.
+
+| Option | Outcome |
+| --- | --- |
+| Reformat the old files, and annotate them | Rejected. Rows were lists read by number, faults were nests of lambdas, and three files each re-judged what another had excused. |
+| Rewrite it in Go, on `bench history` | Rejected. That shares the product's client package, and this check is worth having because it shares nothing. |
+| ruff as the linter | Debian 12 lacks it. flake8 and mypy are there. The layout is that of `black -l 120`. |
+
+### Excuses that were taken back
+
+| It let pass | Now |
+| --- | --- |
+| Any error during a fault that `just_saved` followed, since that step kills a site and was counted as part of the fault | The step is a fault of its own, from its kill on. |
+| Any error during most rollbacks of one node, since pausing the site for the image counted as harm. This one was found in the rewrite. | The image is a step of its own too. |
+| Every clash of two changes of policy | `needless-policy-clash`, unless another client's change may have taken effect meanwhile. |
+| A failed restore of a `committed` row at a lone site that had lost three disks | `listed-after-three-lost-disks` |
+| A read that a lone site refuses while a removal is in doubt (L11) | `read-refused-in-doubt` |
+| The backups of clients that judge themselves were left out of the last listings, so `keys-left-on-disk` named the wrong ones | They count for keys, space and the sites' agreement. |
+| A stale `latest` or `recover` after a fault of the clocks, and any error with "quota" in it | Both are judged. Only the sources that are meant to pass their quota may be refused for it. |
+| Stalls | Five kinds, by [the manual's bounds](../docs/recorded-check.md#stalls). |
+
+A stall is measured against the run's own usual time, because the load is heavy for its cores by design. An absolute 2 s would mostly measure the machine.
+The load now starts 10 s before the first fault, to learn that time. The last look waits for the last `--keep` and for any pause in expiry, where it used to wait 35 s.
+Without that, the checker could kill a site just as a backup expired, and so cause `read-refused-in-doubt` itself, as it did in 10000.
+
+### New promises
+
+| Promise | How it is checked |
+| --- | --- |
+| `--once` | Two or three machines save one name at one moment, at both sites, with equal or different bytes and keeps of 2 to 25 s. Some are killed or frozen. |
+| A pipe is refused | One dump in six comes through a pipe. |
+| No node runs on a bare mount point | Two to sixteen nodes start with their tmpfs moved away. Others get an empty one. |
+| Expiry is put off after a cut | Every listing in the pause must have each backup that fell due after the cut began. |
+| Tokens and recovery credentials end with a new life | Three clients use theirs 15 to 45 s after the issue. A refusal needs a fault that could have begun a life, and a restart of the whole cell 0 demands one. |
+| Settings are the same at both sites | Two administrators set one quota at once, besides the registers with one writer. |
+| Marks name every commit | `roll_back_alone` starts a site alone on an image that is up to 3 s old. |
+| The format level | With `--upgrade-to`, every third fault restarts hosts on a build that knows one level more, or takes one back. Then `upgrade finish` is run, and the old build must not start. |
+| A machine remembers its last backup; holds are spared when histories meet | The aimed steps `last_backup` and `histories_meet`. Both put whole machines back, where the manual promises too little for the other clients' answers to be judged. |

@@ -6,10 +6,11 @@ import sys
 import tempfile
 import traceback
 
-from checker.aimed import backups, erasure, installation, monitoring, nodes, postgres, restores, retention, upgrade
+from checker.aimed import backups, erasure, installation, monitoring, nodes, old_machines, postgres, restores
+from checker.aimed import retention, upgrade
 from checker.aimed.bench import Cluster, Step, expect, failures
 
-MODULES = (backups, restores, retention, erasure, nodes, installation, monitoring, upgrade, postgres)
+MODULES = (backups, restores, retention, erasure, nodes, old_machines, installation, monitoring, upgrade, postgres)
 
 
 def run(step: Step, binary: str) -> None:

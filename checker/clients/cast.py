@@ -3,16 +3,16 @@ import random
 from collections.abc import Callable
 from typing import NamedTuple
 
-from checker.clients import backups, chain, credentials, late_copies, officers, own_case, patients, policies
-from checker.clients import restores, settings, streams, watchers
+from checker.clients import backups, chain, credentials, late_copies, officers, once, own_case, patients
+from checker.clients import policies, restores, settings, streams, watchers
 from checker.rig.record import SITES
 from checker.rig.run import Run
 from checker.rig.source import Source
 
 CROWD = 12
 # --no-removals leaves these out: the last two only for their size.
-REMOVERS = """twice chain own_case removed_policies locking_policies quotas cases refused frozen late limited governed
-    repeated large_tree big resumed""".split()
+REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late
+    limited governed repeated large_tree big resumed""".split()
 
 
 class Client(NamedTuple):
@@ -96,6 +96,8 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(own_case.own_case, count=2)
     add(streams.by_name)
     add(streams.twice)
+    add(once.archivers, count=2)
+    add(settings.quota_race)
     add(settings.quota_register, settings.Register(run, "M1-quota"))
     add(settings.policy_register, settings.Register(run, "M1-policy"))
     return clients, names

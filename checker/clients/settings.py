@@ -2,8 +2,9 @@
 import random
 from typing import Any
 
-from checker.rig.record import SOLO, Event
+from checker.rig.record import SITES, SOLO, Event
 from checker.rig.run import ANY, Run
+from checker.rig.threads import for_each
 
 
 class Register:
@@ -43,6 +44,34 @@ def quota_register(run: Run, rng: random.Random, register: Register) -> float:
             read = run.ask("change", "quota", "show", source, site=site, extract=lambda out: out["quota"] or None)
         register.check(read)
     return 1
+
+
+def quota_race(run: Run, rng: random.Random) -> float:
+    """Two administrators set one quota at both sites at once. Both then show the same one, until its removal."""
+    source = f"{SOLO}race-{rng.getrandbits(32):x}"
+    register, changes = Register(run, "M1-quota-race"), {}
+
+    def set_at(site: str) -> None:
+        size = (1 << 20) + SITES.index(site)
+        changes[size] = run.call("quota-set", "quota", "set", source, size, site=site)
+
+    def read_everywhere(settled: bool) -> None:
+        for site in rng.sample(ANY, len(ANY)):
+            read = run.ask("change", "quota", "show", source, site=site, extract=lambda out: out["quota"] or None)
+            register.check(read)
+            if settled and read["rc"] == 0:
+                register.possible = [read["out"]]
+
+    for_each(SITES, set_at)
+    exits = {change["rc"] for change in changes.values()}
+    register.possible = [size for size, change in changes.items() if change["rc"] in (0, 6)]
+    if 0 not in exits:
+        register.possible.append(None)
+    read_everywhere(settled=6 not in exits)
+    if 0 in exits and 6 not in exits:
+        register.changed(run.call("quota-remove", "quota", "remove", source, site=rng.choice(ANY)), None)
+        read_everywhere(settled=False)
+    return 2
 
 
 def policy_register(run: Run, rng: random.Random, register: Register) -> float:

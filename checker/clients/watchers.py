@@ -35,7 +35,8 @@ def trail_follower(run: Run, rng: random.Random) -> float:
 
 def watcher(run: Run, rng: random.Random) -> float:
     def extract(out: Any) -> Any:
-        return dict(verdict=out["verdict"], problems=out["problems"][:3], lost=[s["lost_packs"] for s in out["sites"]])
+        lost = [site["lost_packs"] for site in out["sites"]]
+        return dict(verdict=out["verdict"], problems=out["problems"][:3], lost=lost, level=out["format_level"])
 
     run.ask("verdict", "status", who="auditor", site=rng.choice(ANY), extract=extract)
     return 1

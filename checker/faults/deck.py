@@ -2,25 +2,27 @@
 import argparse
 from collections.abc import Callable
 
-from checker.faults import empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds, reshaping
+from checker.faults import empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds, reshaping, upgrades
 from checker.faults.fault import Fault
 
-MODULES = (empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds, reshaping)
+MODULES = (empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds, reshaping, upgrades)
 
 # Each leaves a cell short of two nodes at most, so no client may see an error.
 MILD = """kill_one kill_two kill_leader kill_entry pause_leader pause_gateways stutter skew empty_two roll_back_node
     rot_node replace_node add_and_remove_node""".split()
-SEVERE = """kill_cell kill_site pause_site kill_all cut cut_one_way flap kill_leaders kill_site_and_two add_cell
+SEVERE = """kill_cell kill_site pause_site kill_all cut cut_for_long cut_one_way flap kill_leaders kill_site_and_two
+    add_cell
     empty_four empty_cell empty_site empty_in_turn empty_twice empty_site_and_two empty_cell_and_wait
     roll_back_five roll_back_cell roll_back_site roll_back_in_turn roll_back_mixed roll_back_machines
     roll_back_behind_gateway roll_back_to_catch_up replace_cell replace_site
     rebuild_then_cut rebuild_then_kill rebuild_then_lose_other""".split()
 DISKS = """roll_back_beside_running roll_back_beside_paused roll_back_beside_late roll_back_the_majority
-    roll_back_and_forward roll_back_both_in_turn roll_back_both_and_forward
+    roll_back_and_forward roll_back_both_in_turn roll_back_both_and_forward roll_back_alone
     empty_for_a_while empty_twins_for_a_while empty_three_and_wait empty_key_dirs""".split()
 STORMS = """storm_of_starts storm_of_pauses roll_back_storm roll_back_to_a_cut roll_back_to_and_fro
     empty_under_skew""".split()
-LIMITS = "limit_writes_two limit_writes_many limit_files_two limit_files_many terminate_in_turn terminate_many".split()
+LIMITS = "limit_writes_two limit_writes_many limit_files_two limit_files_many".split()
+STOPS = "terminate_in_turn terminate_many".split()
 LONG = "long_cut long_pause".split()
 MOUNTS = """up_to_headroom fill_two fill_many fill_many_and_restart
     mount_missing_two mount_missing_many mount_empty_disks""".split()
@@ -39,7 +41,7 @@ def kind(name: str) -> Callable[[Fault], None]:
 
 
 def needs_image(name: str) -> bool:
-    return name.startswith(("roll_back", "rebuild")) and name != "roll_back_to_catch_up"
+    return name.startswith(("roll_back", "rebuild")) and name not in ("roll_back_to_catch_up", "roll_back_alone")
 
 
 def touches_disks(name: str) -> bool:
@@ -59,10 +61,11 @@ def chosen(args: argparse.Namespace) -> list[str]:
         "storms": STORMS,
         "long": LONG,
     }
-    names = mild + SEVERE + DISKS + STORMS + LIMITS
+    names = mild + SEVERE + DISKS + STORMS + STOPS
     if args.mounts:  # a mount point cannot be removed or renamed
         names = [name for name in names if not touches_disks(name)] + MOUNTS
-    names += NETWORK + NETWORK_AND_KILLS if args.network else []
+    # Under --network the nodes have other groups than the checker, which therefore may not set their limits.
+    names += NETWORK + NETWORK_AND_KILLS if args.network else LIMITS
     found = []
     for part in args.only.split(","):
         matches = groups.get(part) or ([part] if part in names else [name for name in names if part in name])

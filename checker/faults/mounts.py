@@ -23,7 +23,7 @@ def give_each_node_a_disk(run: Run) -> None:
     for node in nodes:
         subprocess.run(["bash", "-ec", script, node.data_dir], check=True)
         for state in glob.glob(f"{node.home}/state-*"):
-            subprocess.run([run.binary, "node", "accept-mounts", state], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run([run.binary, "node", "accept-mounts", state], check=True, capture_output=True)
     run.cluster.dev("start", "all")
     run.heal("mounts")
 

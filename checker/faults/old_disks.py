@@ -76,6 +76,15 @@ def roll_back_to_catch_up(f: Fault) -> None:
     roll_back_site(f)
 
 
+def roll_back_alone(f: Fault) -> None:
+    """Everything dies a moment after a site's image was taken. That site starts on the image, without the other."""
+    f.image = disks.take_image(f, f.site)
+    f.nap(f.rng.choice((0.5, 1, 3)))
+    with f.own(f.everyone), f.down(f.at(other(f.site))):
+        roll_back_site(f)
+        f.wait()
+
+
 def roll_back_to_a_cut(f: Fault) -> None:
     """Goes back to an image that is full of undecided changes."""
     with f.link_cut():

@@ -141,6 +141,12 @@ def cut(f: Fault) -> None:
         f.wait()
 
 
+def cut_for_long(f: Fault) -> None:
+    """Long enough for the pause in expiry that follows to show."""
+    with f.link_cut():
+        time.sleep(25)
+
+
 def cut_one_way(f: Fault) -> None:
     with f.link_cut("--from", f.site):
         f.wait()

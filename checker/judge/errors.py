@@ -3,7 +3,7 @@ from checker.judge.history import History, command, may_have_acted, unknown
 from checker.rig.record import SITES, Event
 
 ONE_SITE_OPS = ("restore", "list", "latest", "find", "recover", "holds", "use", "recovery-issue")
-BACKUP_OPS = ("backup", "save", "twice")
+BACKUP_OPS = ("backup", "save", "twice", "once")
 POLICY_OPS = ("policy-set", "policy-remove", "policy-reg")
 SETTLED = 180  # seconds after which docs/promises.md calls an unknown outcome settled
 

@@ -180,10 +180,14 @@ class History:
             return NEVER
         return max(began + KEEP_ALL, earliest(e["t0"] for e in own if e["serial"] > made["serial"]))
 
-    def may_go(self, id: str) -> float:
-        """The earliest moment at which anything may have removed a backup."""
+    def first_asked_to_go(self, id: str) -> float:
+        """The start of the first request that may have erased or redacted a backup."""
         made = self.origin[id]
         causes = self.tried("erase", id) + self.tried("redact", id)
         if made["source"].startswith("rec-"):
             causes += [e for e in self.by["case-redact"] if e["path"] in made["files"]]
-        return min(self.expires(made), earliest(e["t0"] for e in causes))
+        return earliest(e["t0"] for e in causes)
+
+    def may_go(self, id: str) -> float:
+        """The earliest moment at which anything may have removed a backup."""
+        return min(self.expires(self.origin[id]), self.first_asked_to_go(id))

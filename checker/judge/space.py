@@ -70,7 +70,7 @@ def chunks(h: History, end: Event, site: SiteStatus, rows: list[Row], solo: list
 
 def keys(h: History, end: Event, site: SiteStatus, live: set[str]) -> None:
     name, on_disk = site["name"], end["keys"][site["name"]]
-    saved = set(h.saved) | {e["out"]["id"] for e in done(h.ops("save", "twice"))}
+    saved = set(h.saved) | {e["out"]["id"] for e in done(h.ops("save", "twice", "once"))}
     for id in (on_disk.keys() & saved) - live:
         h.violation("erased-key-left", end, f"{id}: {on_disk[id]}")
     spare = {id: shards for id, shards in on_disk.items() if id not in live or len(shards) > KEY_SHARDS}

@@ -1,12 +1,12 @@
 """Runs every check on a record, and prints the verdict."""
 import collections
 
-from checker.judge import answers, credentials, errors, holds, listings, lives, locks, redactions, restores
-from checker.judge import space, stalls, trail
+from checker.judge import answers, credentials, errors, holds, listings, lives, locks, once, pauses, redactions
+from checker.judge import restores, space, stalls, trail
 from checker.judge.history import History
 from checker.rig import record
 
-TOPICS = (lives, locks, holds, redactions, restores, listings, answers, errors, credentials, trail, space)
+TOPICS = (lives, locks, holds, pauses, once, redactions, restores, listings, answers, errors, credentials, trail, space)
 
 
 def judge(events: list[record.Event], stall_limit: float) -> History:

@@ -34,16 +34,21 @@ class Cluster:
     def __init__(self, binary: str, folder: str, record: Record, use_groups: bool) -> None:
         self.binary, self.dir, self.record = binary, folder, record
         self.use_groups = use_groups  # each node runs under the group that network.py knows it by
+        self.programs: dict[Node, str] = {}  # for the nodes that run another release than binary
 
-    def dev(self, verb: str, *argv: str, group: int | None = None, may_fail: bool = False) -> str:
-        command = [self.binary, "dev", verb, "--dir", self.dir, *argv]
+    def program(self, node: Node) -> str:
+        return self.programs.get(node, self.binary)
+
+    def dev(self, verb: str, *argv: str, group: int | None = None, may_fail: bool = False, binary: str = "") -> str:
+        command = [binary or self.binary, "dev", verb, "--dir", self.dir, *argv]
         done = subprocess.run(command, capture_output=True, text=True, group=group)
         if done.returncode and not may_fail:
             self.record.note("rig", err=f"dev {verb} {argv}: {done.stderr}")
         return done.stdout
 
     def start(self, node: Node, may_fail: bool = False) -> None:
-        self.dev("start", node.name, group=node.port if self.use_groups else None, may_fail=may_fail)
+        group = node.port if self.use_groups else None
+        self.dev("start", node.name, group=group, may_fail=may_fail, binary=self.program(node))
 
     def pids(self) -> dict[Node, int]:
         """The process of each node that is up."""

@@ -29,6 +29,7 @@ def parse() -> argparse.Namespace:
     add("--just-saved", type=float, default=0.25, help="how often a site must do so at the first backup after a fault")
     add("--network", action="store_true", help="also lose packets inside a site; needs root, nft and unshare -n")
     add("--mounts", action="store_true", help="give each node a tmpfs, for --only fill_ or mount_; needs unshare -m")
+    add("--upgrade-to", metavar="PROGRAM", help="make every third fault a part of an upgrade to this next release")
 
     add = parser.add_argument_group("the clients").add_argument
     add("--pace", type=float, default=1, help="multiplies the clients' pauses")

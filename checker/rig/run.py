@@ -36,7 +36,7 @@ class Ack(NamedTuple):
 class Run:
     def __init__(self, args: argparse.Namespace, work: str, cluster_dir: str) -> None:
         self.args, self.work = args, work
-        self.binary = os.environ["LOCKVAULT_BIN"]
+        self.binary = self.first_binary = os.environ["LOCKVAULT_BIN"]  # an upgrade changes the first
         self.record = Record(f"{work}/record.jsonl")
         self.cluster = Cluster(self.binary, cluster_dir, self.record, args.network)
         self.stop = threading.Event()  # set when the load ends
@@ -91,8 +91,11 @@ class Run:
             files.write(event["crash"], err)
         if then:
             then()
-        if parse:
-            parse(event, out)
+        try:
+            if parse:
+                parse(event, out)
+        except Exception as error:
+            raise RuntimeError(f"cannot read the answer to {words}: {out[:2000]!r}") from error
         return self.record.note(op, **event)
 
     def ask(self, op: str, *argv: object, extract: Callable[[Any], Any] = lambda out: out, **more: Any) -> Event:

@@ -114,6 +114,34 @@ class Errors(unittest.TestCase):
         self.assertEqual(kinds(*restart, request("use", 9, issue=issue)), {"credential-outlives-restart"})
 
 
+def once(t0, id, content, rc=0, keep=9):
+    facts = {"source": "s", "name": "w", "content": content, "keep": keep, "lock": 0, "request": str(t0)}
+    return request("once", t0, rc, out={"id": id, "already_saved": False}, **facts)
+
+
+class Once(unittest.TestCase):
+    def test_a_name_has_one_backup_until_it_may_expire(self):
+        self.assertEqual(kinds(once(0, "x", "A"), once(0.01, "y", "A")), {"once-saved-twice"})
+        self.assertEqual(kinds(once(0, "x", "A"), once(10, "y", "B")), set())
+
+    def test_other_bytes_are_refused_and_the_same_are_not(self):
+        self.assertEqual(kinds(once(0, "x", "A"), once(1, "x", "B")), {"once-accepted-other-bytes"})
+        self.assertEqual(kinds(once(0, "x", "A"), once(1, None, "B", rc=3)), set())
+        self.assertEqual(kinds(once(0, "x", "A"), once(1, None, "A", rc=3)), {"once-refused-without-rival"})
+
+    def test_a_repeat_extends_the_keep(self):
+        empty = request("use", 12, once="list", source="s", out=[])
+        self.assertEqual(kinds(once(0, "x", "A"), empty), set())
+        self.assertEqual(kinds(once(0, "x", "A"), once(5, "x", "A"), empty), {"saved-backup-missing"})
+
+
+class Pauses(unittest.TestCase):
+    def test_expiry_waits_for_as_long_as_the_cut_lasted(self):
+        cut = backup(0, keep=9), {"op": "cut", "t0": 5, "t1": 35}
+        self.assertEqual(kinds(*cut, listing(40, has=False)), {"expired-too-soon-after-cut"})
+        self.assertEqual(kinds(*cut, listing(40), listing(66, has=False)), set())
+
+
 class Stalls(unittest.TestCase):
     def test_each_cause_has_its_kind(self):
         self.assertEqual(kinds(small_backup(1, 3)), {"stall-without-fault"})
