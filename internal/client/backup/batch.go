@@ -109,6 +109,7 @@ type file struct {
 	changed       bool
 	xattrs        []tree.Xattr
 	xattrErr      error
+	protected     bool
 	xattrsDropped bool // see holdAttributes
 }
 
@@ -199,7 +200,10 @@ func (f *file) compare(n *source.Node) {
 	now := *n
 	if err := f.handle.Stat(&now); err != nil {
 		f.note(err)
-	} else if f.xattrs, f.xattrErr = now.Xattrs, now.XattrErr; !source.SameVersion(&now.Entry, &n.Entry) || now.Device != n.Device {
+		return
+	}
+	f.xattrs, f.xattrErr, f.protected = now.Xattrs, now.XattrErr, now.Protected
+	if !source.SameVersion(&now.Entry, &n.Entry) || now.Device != n.Device {
 		f.note(io.EOF)
 	}
 }
