@@ -107,7 +107,7 @@ class Errors(unittest.TestCase):
 
     def test_a_recovery_credential_ends_with_its_sites_life(self):
         issue = {"t0": 0, "t1": 1, "sites": ["east"]}
-        down = {"op": "down", "since": 2, "t0": 2, "t1": 3, "new_life": ["east"]}
+        down = {"op": "down", "since": 2, "t0": 2, "t1": 3, "nodes": [], "new_life": ["east"]}
         restart = fault("kill_site", 2, 4, spared=["west"]), down
         self.assertEqual(kinds(request("use", 9, 8, issue=issue)), {"recovery-credential-ended-early"})
         self.assertEqual(kinds(*restart, request("use", 9, 8, issue=issue)), set())
