@@ -64,3 +64,12 @@ The objection to a counter, that old replicas would not write it, went with the 
 A source with over 1,024 backups gets no rough charges. Otherwise half a quota of them would wait for the one commit that first passes the bound.
 
 A site that finds the source reserved by the other now reserves too, even under half of the quota. Reasoning showed that two uploads of one name could otherwise each wait for the other: one holds the name, and one the quota.
+
+Through the command line, 21,090 segments were archived under a quota at a steady 37 to 58 a second, on three cores that process starts kept busy. `quota show` took 138 ms among 25,000 backups.
+
+The extra rows did not show in `bench night --scale 0.1` with a quota of 1 GiB, but the runs were too noisy to show a few percent. They alternated on three cores of a busy machine, and a time limit cut the last one off.
+
+| Version | Nodes' CPU, seconds | Night 5, seconds |
+| --- | --- | --- |
+| The scan | 225, 216, 191 | 12.4, 31.9, 7.8 |
+| The account | 177, 213 | 8.4, 8.4 |

@@ -43,6 +43,21 @@ A backup that is asked for once with `--keep` and once without must satisfy both
 
 A first guess was to commit the repeat if the first backup is damaged. The command line's contract says that the same bytes add no backup, so it fails and names the way out.
 
+## Figures
+
+Sixteen nodes and the client shared three cores, with their folders in memory, 20 ms between the sites and a quota on every source. Each figure is the range of three medians of 21 calls through the Go client, with streams of 24 bytes.
+
+| Step | Among 10 to 200 backups | Among 25,000 |
+| --- | --- | --- |
+| A backup without `--once` | 143 to 147 ms | 136 to 146 ms |
+| With it, at the first site | 173 to 178 ms | 163 to 169 ms |
+| With it, at the second | 147 to 151 ms | 138 to 141 ms |
+| Finding the oldest name, with `Once` | 2.2 to 3.3 ms | 2.4 to 3.5 ms |
+| Finding that a name is absent | 1.0 to 1.6 ms | 0.8 to 1.7 ms |
+| `wal-fetch` at the end of the WAL, one run | 15 ms | 501 ms |
+
+A million backups were not tried. The reservation could run beside the writing of the key, which would save the first site its 28 ms.
+
 ## What remains
 
 - A plain backup may still take a name that was saved once. Readers that ask for `--once` then stop.

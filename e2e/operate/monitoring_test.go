@@ -118,6 +118,8 @@ func TestMonitoring(t *testing.T) {
 	recordRehearsal(t, issue("rita", "restore").Config, nodes[1].Address)
 	board := fmt.Sprint("127.0.0.1:", port+2*nodeCount+1)
 	defer checkDashboard(t, auditor.Config, board, nodes[0])()
+	admin.OK("quota", "set", "greedy", "1KiB")
+	scheduler.Fails(5, "backup", "--stdin-name", "dump", "--source", "greedy")
 	t.Run("prometheus", func(t *testing.T) {
 		checkPrometheus(t, targets, board, fmt.Sprint("127.0.0.1:", port+2*nodeCount), sources)
 	})
@@ -180,6 +182,7 @@ scrape_configs: [{job_name: lockvault, static_configs: [{targets: ["%s"]}]}, {jo
 		`min(lockvault_node_disk_bytes) > 0`,
 		`min(lockvault_cell_twin_reachable) == 1`,
 		fmt.Sprintf(`ALERTS{alertname="LockvaultNodeDown", instance=%q}`, targets[0]),
+		`ALERTS{alertname="LockvaultQuotaRefuses", source="greedy"}`,
 		`ALERTS{alertname="LockvaultBackupsMissed"}`,
 		`ALERTS{alertname="LockvaultErasureDeadlineNear"}`,
 	}
