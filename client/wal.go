@@ -14,8 +14,8 @@ import (
 // WriteWAL writes one file of a PostgreSQL server's archived WAL, which a source holds as streams under their own names.
 //
 // It fails as NotFound only if the archive ends before that file. A segment that is missing from the middle
-// fails as Damaged, and a name that is stored with two contents as Locked. A source with no segment at all is Failed.
-// If source is "", it is the credential's own.
+// fails as Damaged, and so does a missing history file that hides stored timelines. A name that is stored with two
+// contents fails as Locked. A source with no segment at all is Failed. If source is "", it is the credential's own.
 func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string, options ReadOptions) error {
 	if source == "" {
 		source = c.OwnSource()
@@ -24,14 +24,14 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 		return vault.Errorf(Invalid, "give the source that holds the WAL")
 	}
 	err := c.writeOnce(ctx, to, source, name, options)
-	if KindOf(err) != NotFound || !wal.IsSegment(name) {
+	if KindOf(err) != NotFound || !wal.IsSegment(name) && !wal.IsHistory(name) {
 		return err
 	}
 	stored, listErr := c.streamNames(ctx, source)
 	if listErr != nil {
-		return vault.Errorf(Unavailable, "WAL segment %s is not stored, and later ones cannot be ruled out: %v", name, listErr.Error())
+		return vault.Errorf(Unavailable, "WAL file %s is not stored, and later ones cannot be ruled out: %v", name, listErr.Error())
 	}
-	if !slices.ContainsFunc(stored, wal.IsSegment) {
+	if wal.IsSegment(name) && !slices.ContainsFunc(stored, wal.IsSegment) {
 		return vault.Errorf(Failed, "source %q holds no WAL segment at all: check its name", source)
 	}
 	later, listErr := wal.After(name, stored, func(history string) (string, error) {
@@ -41,7 +41,7 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	})
 	switch {
 	case listErr != nil:
-		return vault.Errorf(Unavailable, "WAL segment %s is not stored, and later timelines cannot be ruled out: %v", name, listErr.Error())
+		return vault.Errorf(Unavailable, "WAL file %s is not stored, and later timelines cannot be ruled out: %v", name, listErr.Error())
 	case later == "":
 		return err
 	}

@@ -11,10 +11,13 @@ Fixed. A recovery stops if a segment is missing and later WAL is stored.
 **Options that lost.** Probing the next few names misses a long gap. An index in the order of the names would put their order in the log. A pipeline of `list` and `grep` in the recipe would pass over names that cannot be read.
 
 **What no check can see.** Segments that are erased from the very end look like segments that were never archived.
-An erased `.history` file makes `recovery_target_timeline = latest` follow the abandoned timeline, which a trial showed. To stop at a missing one was weighed and left: it expires lawfully while its timeline goes on, and every later recovery asks for it.
 
 **A further find (N4a).** With a credential that reads every source, a misspelt `--source` gave exit 4, so the server would go live on its base backup alone. A source that holds no segment now exits 1. Test: `TestASourceWithoutWALIsNoArchiveThatHasEnded`.
 
+**Another (N4b).** An erased `.history` file made `recovery_target_timeline = latest` go live on the abandoned timeline, with 7 rows in place of 10. To stop at every missing one was no fix: the file expires lawfully while its timeline goes on, and every later recovery asks for it. It is now a gap only while the stored WAL of an earlier timeline begins at or before that of a timeline which the file hides. That also covers a trial's timeline that has expired between two others. Test: `TestAnErasedHistoryFileDoesNotHideItsTimeline`.
+
+`wal-fetch` is not told why PostgreSQL asks, or from which base backup. So it also stops some recoveries that would have been right, as when two timelines were archived side by side and the later one's history has expired. The manual gives the way on.
+
 **Tests.** `TestAGapIsToldFromTheEnd`, `TestAGapInTheWALIsNotItsEnd` and `TestThePostgreSQLRecipeStopsAtAClonesWALAndAtAGap`.
 
-**Cost.** The end of a recovery opens every manifest of the source. A base backup that is older than the WAL now starts only without `recovery.signal`.
+**Cost.** The end of a recovery opens every manifest of the source, once for each missing file that it asks for. A base backup that is older than the WAL now starts only without `recovery.signal`.

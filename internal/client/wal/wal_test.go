@@ -36,6 +36,24 @@ func TestAGapIsToldFromTheEnd(t *testing.T) {
 	}
 }
 
+func TestAMissingHistoryIsAGapOnlyIfItHidesATimeline(t *testing.T) {
+	for what, test := range map[string]struct {
+		stored []string
+		want   string
+	}{
+		"no such timeline":               {[]string{segment(1, 8), segment(1, 9)}, ""},
+		"erased":                         {[]string{segment(1, 7), segment(1, 9), segment(2, 8), segment(2, 9)}, segment(2, 8)},
+		"left in the first segment":      {[]string{segment(1, 8), segment(2, 8)}, segment(2, 8)},
+		"a timeline beyond it":           {[]string{segment(1, 7), "00000003.history", segment(3, 8)}, segment(3, 8)},
+		"expired in its turn":            {[]string{segment(2, 20), "00000003.history", segment(3, 21)}, ""},
+		"only the abandoned end is left": {[]string{segment(1, 8) + ".partial", segment(1, 12), segment(2, 9), segment(2, 13)}, ""},
+	} {
+		later, err := After("00000002.history", test.stored, nil)
+		require.NoError(t, err)
+		require.Equal(t, test.want, later, what)
+	}
+}
+
 func FuzzAfter(f *testing.F) {
 	f.Add(segment(2, 12), "1\t0/C000000\treason\n")
 	f.Fuzz(func(t *testing.T, name, history string) {

@@ -281,6 +281,27 @@ func TestAGapInTheWALIsNotItsEnd(t *testing.T) {
 	})
 }
 
+func TestAnErasedHistoryFileDoesNotHideItsTimeline(t *testing.T) {
+	withArchive(t, func(t *testing.T, a archive) {
+		fetch := func(name string) error {
+			return a.Client("").WriteWAL(t.Context(), new(bytes.Buffer), source, name, client.ReadOptions{})
+		}
+		erase := func(saved *client.BackupResult) {
+			_, err := a.Client("").Erase(t.Context(), saved.ID)
+			require.NoError(t, err)
+		}
+		before := a.mustSave("", "000000010000000000000003", segment(1), once)
+		history := a.mustSave("", "00000002.history", []byte("1\t0/4000000\tno recovery target specified\n"), once)
+		a.mustSave("", "000000020000000000000004", segment(2), once)
+		erase(history)
+		require.ErrorIs(t, fetch("00000002.history"), client.Damaged)
+		require.ErrorIs(t, fetch("00000001.history"), client.NotFound)
+		require.ErrorIs(t, fetch("00000003.history"), client.NotFound)
+		erase(before)
+		require.ErrorIs(t, fetch("00000002.history"), client.NotFound, "no recovery can come from the earlier timeline")
+	})
+}
+
 func TestASourceWithoutWALIsNoArchiveThatHasEnded(t *testing.T) {
 	withArchive(t, func(t *testing.T, a archive) {
 		a.mustSave("", "base.tar", segment(1), once)
