@@ -17,8 +17,18 @@ Fixed. A policy keeps what it would keep of each set of paths alone.
 | Count together all names that have come once | The first backups of three weekly jobs displace each other. |
 | Leave out only the run's own date, and lock in a series only from its second backup | Chosen. A name that it does not understand costs space, and neither data nor a lock. |
 
-**A further find (W1a).** Any four digits after the date passed for a time of day. So `db-2027-01-08-5432.sql` and `db-2027-01-08-5433.sql` were one series, and the only backup of the second expired. They must now be a time that a clock can show, with no digit after it. A number such as 1002 cannot be told from one, and the manual says so.
+**A further find (W1a).** Any four digits after the date passed for a time of day. So `db-2027-01-08-5432.sql` and `db-2027-01-08-5433.sql` were one series, and the only backup of the second expired. They must now be a time that a clock can show, with no digit after it.
+
+**Another (W1b).** That left `db_20270108_1002` and `db_20270108_1003` as one series. Digits now count as a time only on evidence: a `T`, a colon, or that they name the run's own start, to within 10 seconds. The manifest gained the client's zone for that.
+
+| Option | Verdict |
+| --- | --- |
+| Only a `T` or a colon | An hourly `date +%Y%m%d_%H%M` would be 24 series, each with locks of its own. |
+| The start, in any zone | It needs no field, but one number in fifteen would pass. |
+| Any time in the hours before the start | It suits a dump that is written to a file first, but 1002 and 1003 collide in every run at noon. |
+
+Two backups whose numbers each equal their own starting time still count as one series. No rule can part them, since a single job that puts the time in its name sends the very same requests.
 
 **Cost.** One HMAC and one regular expression for each backup, and six bytes in its record. A source that spans the upgrade gets one more lock in each tier, for the first tagged backup. A series that ends keeps its last backups, as a retired source does.
 
-**Tests.** `TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves` in `changes`, and two in `policy`.
+**Tests.** `TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves` in `changes`, and three in `policy`.

@@ -159,7 +159,8 @@ type run struct {
 }
 
 func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
-	manifest := &api.Manifest{Labels: job.Labels, ScanStarted: time.Now().UnixNano()}
+	_, zoneOffset := time.Now().Zone()
+	manifest := &api.Manifest{Labels: job.Labels, ScanStarted: time.Now().UnixNano(), ZoneOffset: int32(zoneOffset)}
 	for _, path := range job.Paths {
 		manifest.Paths = append(manifest.Paths, []byte(path))
 	}

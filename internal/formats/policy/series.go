@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -14,15 +15,37 @@ import (
 // dateSlack is how far from its commit a date in a backup's path may be, and still be that run's own.
 const dateSlack = 3 * day
 
-// timeOfDay matches 23:30 or 233059, but no other number, such as the port 5432. Its group is the byte after it.
-const timeOfDay = `[-_.T ]?(?:[01]\d|2[0-3])[-:.]?[0-5]\d(?:[-:.]?[0-5]\d)?(\D|$)`
+// startSlack is how long before a run's start a shell may have read the clock to make its name.
+const startSlack = 10 * time.Second
+
+// timeOfDay matches what may be a time, such as _23:30 or T233059. Its groups are that, and the byte after it.
+const timeOfDay = `([-_.T ]?(?:[01]\d|2[0-3])[-:.]?[0-5]\d(?:[-:.]?[0-5]\d)?)(\D|$)`
 
 // dateInName matches 2027-01-08 or 20270108, with any time of day that follows.
 var dateInName = regexp.MustCompile(`(2\d{3})[-_.]?(\d\d)[-_.]?(\d\d)(?:` + timeOfDay + `)?`)
 
+var notDigits = regexp.MustCompile(`\D`)
+
+// isTime reports whether the digits after a date are shown to be a time of day, and no ward's number or port.
+// They are if they are written as one, with a T or a colon, or if they are the run's own start.
+func isTime(date time.Time, written string, started time.Time) bool {
+	if strings.ContainsAny(written, "T:") {
+		return true
+	}
+	named := date.Format("20060102") + notDigits.ReplaceAllString(written, "")
+	for _, clock := range []time.Time{started, started.UTC()} {
+		earliest, latest := clock.Add(-startSlack).Format("20060102150405"), clock.Format("20060102150405")
+		if earliest[:len(named)] <= named && named <= latest[:len(named)] {
+			return true
+		}
+	}
+	return false
+}
+
 // SeriesName returns bytes that are equal for the backups of one series.
 // It leaves out the run's own date, so that "db-2027-01-08.sql" continues "db-2027-01-07.sql".
-func SeriesName(paths [][]byte, now time.Time) (name []byte) {
+// now is the servers' time. started is when the run began, by the client's clock and in its zone.
+func SeriesName(paths [][]byte, now, started time.Time) (name []byte) {
 	undated := make([][]byte, len(paths))
 	for i, path := range paths {
 		undated[i] = dateInName.ReplaceAllFunc(path, func(found []byte) []byte {
@@ -31,7 +54,11 @@ func SeriesName(paths [][]byte, now time.Time) (name []byte) {
 			if err != nil || now.Sub(date).Abs() > dateSlack {
 				return found
 			}
-			return append([]byte{0}, groups[4]...) // no path has a zero
+			digits, after := groups[4], groups[5]
+			if isTime(date, string(digits), started) {
+				digits = nil
+			}
+			return slices.Concat([]byte{0}, digits, after) // no path has a zero
 		})
 	}
 	slices.SortFunc(undated, bytes.Compare)

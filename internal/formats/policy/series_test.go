@@ -14,7 +14,7 @@ func TestR17_OnlyARunsOwnDateIsLeftOutOfItsSeries(t *testing.T) {
 		for _, path := range paths {
 			raw = append(raw, []byte(path))
 		}
-		return SeriesName(raw, now)
+		return SeriesName(raw, now, now)
 	}
 	require.Equal(t, name(tonight, "/etc", "/home"), name(tonight, "/home", "/etc"))
 	require.NotEqual(t, name(tonight, "/etc", "/home"), name(tonight, "/etc/home"))
@@ -30,11 +30,26 @@ func TestR17_OnlyARunsOwnDateIsLeftOutOfItsSeries(t *testing.T) {
 		{"db1-2027-01-08.sql", "db2-2027-01-08.sql"},
 		{"2027-01-08-1.sql", "2027-01-08-2.sql"},
 		{"db-2027-01-08-5432.sql", "db-2027-01-08-5433.sql"},
+		{"db_20270108_1002", "db_20270108_1003"},
+		{"db_20270108_100201", "db_20270108_100202"},
+		{"db_20270108_2330", "db_20270108_2331"},
 		{"ward-20270108-10021.sql", "ward-20270108-10031.sql"},
 		{"/archive/2026-03-01", "/archive/2026-03-02"},
 		{"patient-20270199", "patient-20270198"},
 	} {
 		require.NotEqual(t, name(tonight, pair[0]), name(tonight, pair[1]), pair)
+	}
+}
+
+func TestR17_BareDigitsAreATimeOnlyIfTheyAreTheRunsStart(t *testing.T) {
+	started := time.Date(2027, 1, 9, 0, 0, 3, 0, time.FixedZone("", 3600))
+	undated := SeriesName([][]byte{[]byte("db_20270108.sql")}, started, started)
+	for stamp, isStart := range map[string]bool{
+		"20270109_0000": true, "20270109000003": true, "2027-01-08_23-59-58": true, "20270108-2359": true, "20270108_2300": true,
+		"20270109_0001": false, "20270109_000004": false, "20270108_235950": false, "20270108_0000": false,
+	} {
+		name := SeriesName([][]byte{[]byte("db_" + stamp + ".sql")}, started, started)
+		require.Equal(t, isStart, string(name) == string(undated), stamp)
 	}
 }
 

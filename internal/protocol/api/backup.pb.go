@@ -402,6 +402,8 @@ type Manifest struct {
 	ScanStarted int64 `protobuf:"varint,4,opt,name=scan_started,json=scanStarted,proto3" json:"scan_started,omitempty"`
 	// When it had read all, by the same clock. Clients up to 0.4.0 leave it out.
 	ScanEnded int64 `protobuf:"varint,200,opt,name=scan_ended,json=scanEnded,proto3" json:"scan_ended,omitempty"`
+	// How many seconds that clock's zone was ahead of UTC at the start. Clients up to 0.5.0 leave it out.
+	ZoneOffset int32 `protobuf:"zigzag32,400,opt,name=zone_offset,json=zoneOffset,proto3" json:"zone_offset,omitempty"`
 	// Absent unless the backup is of paths, and was made by a program that records this.
 	Coverage      *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -469,6 +471,13 @@ func (x *Manifest) GetScanStarted() int64 {
 func (x *Manifest) GetScanEnded() int64 {
 	if x != nil {
 		return x.ScanEnded
+	}
+	return 0
+}
+
+func (x *Manifest) GetZoneOffset() int32 {
+	if x != nil {
+		return x.ZoneOffset
 	}
 	return 0
 }
@@ -1068,14 +1077,16 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
-	"\asources\x18\x05 \x01(\tR\asources\"\xa4\x02\n" +
+	"\asources\x18\x05 \x01(\tR\asources\"\xc6\x02\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +
 	"\x06labels\x18\x03 \x03(\v2#.lockvault.api.Manifest.LabelsEntryR\x06labels\x12!\n" +
 	"\fscan_started\x18\x04 \x01(\x03R\vscanStarted\x12\x1e\n" +
 	"\n" +
-	"scan_ended\x18\xc8\x01 \x01(\x03R\tscanEnded\x123\n" +
+	"scan_ended\x18\xc8\x01 \x01(\x03R\tscanEnded\x12 \n" +
+	"\vzone_offset\x18\x90\x03 \x01(\x11R\n" +
+	"zoneOffset\x123\n" +
 	"\bcoverage\x18\n" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +

@@ -128,6 +128,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r := new(Manifest)
 	r.ScanStarted = m.ScanStarted
 	r.ScanEnded = m.ScanEnded
+	r.ZoneOffset = m.ZoneOffset
 	r.Coverage = m.Coverage.CloneVT()
 	if rhs := m.Root; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -733,6 +734,13 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ZoneOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.ZoneOffset)<<1)^uint32((m.ZoneOffset>>31))))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ScanEnded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScanEnded))
@@ -1481,6 +1489,9 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.ScanEnded != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScanEnded))
+	}
+	if m.ZoneOffset != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ZoneOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2792,6 +2803,27 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneOffset", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.ZoneOffset = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5205,6 +5237,27 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneOffset", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.ZoneOffset = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

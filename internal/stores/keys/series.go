@@ -14,6 +14,7 @@ import (
 func (s *Service) Series(source string, manifest *api.Manifest, now time.Time) uint32 {
 	mac := hmac.New(sha256.New, s.Master[:])
 	mac.Write([]byte("series\x00" + source + "\x00"))
-	mac.Write(policy.SeriesName(manifest.Paths, now))
+	started := time.Unix(0, manifest.ScanStarted).In(time.FixedZone("", int(manifest.ZoneOffset)))
+	mac.Write(policy.SeriesName(manifest.Paths, now, started))
 	return max(binary.BigEndian.Uint32(mac.Sum(nil)), 1)
 }

@@ -27,6 +27,10 @@ func TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves(t *testing.T
 		only := dump("b.dump")
 		dump("c-" + today.Format(time.DateOnly))
 		dated := dump("c-" + today.AddDate(0, 0, 1).Format(time.DateOnly))
+		ward, otherWard := dump(today.Format("d_20060102_")+"1002"), dump(today.Format("d_20060102_")+"1003")
+		dump(time.Now().Format("e_20060102_150405"))
+		time.Sleep(time.Minute)
+		timed := dump(time.Now().Format("e_20060102_150405"))
 		newest := dump("a.dump")
 		folder := save(client.FromFS(fleet.New(1, 0.0001, fleet.Laptops).Machines[0]))
 
@@ -37,6 +41,6 @@ func TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves(t *testing.T
 		for _, listing := range nodetest.Collect(t, admin.List(ctx, "db")) {
 			left = append(left, listing.ID)
 		}
-		require.Equal(t, []client.BackupID{only, dated, newest, folder}, left)
+		require.Equal(t, []client.BackupID{only, dated, ward, otherWard, timed, newest, folder}, left)
 	})
 }
