@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,19 +79,6 @@ func (m *recentMax) at(now time.Time) time.Duration {
 		*m = recentMax{since: m.since.Add(lagMemory), older: m.newer}
 	}
 	return max(m.older, m.newer)
-}
-
-// mateCaller reaches a cellmate, and times the calls that should be prompt.
-type mateCaller struct {
-	*wire.Remote
-	timed func() (done func())
-}
-
-func (c *mateCaller) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
-	if method.Is(wire.Prompt) {
-		defer c.timed()()
-	}
-	return c.Remote.Call(ctx, method, request, reply)
 }
 
 // WatchDisk times a write to this node's log. A node that serves all of its cell's clients

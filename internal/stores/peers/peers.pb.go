@@ -199,6 +199,144 @@ func (x *SlowVote) GetCarried() bool {
 	return false
 }
 
+// Relayed is a call that reaches a cellmate by way of a third node of the cell.
+type Relayed struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	To      uint32                 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	Method  string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
+	Request []byte                 `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// The caller, as the third node knows it from its certificate. That node fills these in.
+	From          uint32 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	Name          string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	Serial        string `protobuf:"bytes,6,opt,name=serial,proto3" json:"serial,omitempty"`
+	Incarnation   uint32 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relayed) Reset() {
+	*x = Relayed{}
+	mi := &file_internal_stores_peers_peers_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relayed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relayed) ProtoMessage() {}
+
+func (x *Relayed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_peers_peers_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
+func (*Relayed) Descriptor() ([]byte, []int) {
+	return file_internal_stores_peers_peers_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Relayed) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Relayed) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Relayed) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Relayed) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Relayed) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Relayed) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *Relayed) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type RelayedReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reply         []byte                 `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedReply) Reset() {
+	*x = RelayedReply{}
+	mi := &file_internal_stores_peers_peers_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedReply) ProtoMessage() {}
+
+func (x *RelayedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_peers_peers_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
+func (*RelayedReply) Descriptor() ([]byte, []int) {
+	return file_internal_stores_peers_peers_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RelayedReply) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 var File_internal_stores_peers_peers_proto protoreflect.FileDescriptor
 
 const file_internal_stores_peers_peers_proto_rawDesc = "" +
@@ -212,7 +350,17 @@ const file_internal_stores_peers_peers_proto_rawDesc = "" +
 	"\x04late\x18\x01 \x01(\x03R\x04late\"8\n" +
 	"\bSlowVote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
-	"\acarried\x18\x02 \x01(\bR\acarriedB6Z4github.com/lockvault/lockvault/internal/stores/peersb\x06proto3"
+	"\acarried\x18\x02 \x01(\bR\acarried\"\xad\x01\n" +
+	"\aRelayed\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\rR\x02to\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\rR\x04from\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x16\n" +
+	"\x06serial\x18\x06 \x01(\tR\x06serial\x12 \n" +
+	"\vincarnation\x18\a \x01(\rR\vincarnation\"$\n" +
+	"\fRelayedReply\x12\x14\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05replyB6Z4github.com/lockvault/lockvault/internal/stores/peersb\x06proto3"
 
 var (
 	file_internal_stores_peers_peers_proto_rawDescOnce sync.Once
@@ -226,12 +374,14 @@ func file_internal_stores_peers_peers_proto_rawDescGZIP() []byte {
 	return file_internal_stores_peers_peers_proto_rawDescData
 }
 
-var file_internal_stores_peers_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_stores_peers_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_stores_peers_peers_proto_goTypes = []any{
-	(*Ping)(nil),       // 0: lockvault.peers.Ping
-	(*Probe)(nil),      // 1: lockvault.peers.Probe
-	(*ProbeReply)(nil), // 2: lockvault.peers.ProbeReply
-	(*SlowVote)(nil),   // 3: lockvault.peers.SlowVote
+	(*Ping)(nil),         // 0: lockvault.peers.Ping
+	(*Probe)(nil),        // 1: lockvault.peers.Probe
+	(*ProbeReply)(nil),   // 2: lockvault.peers.ProbeReply
+	(*SlowVote)(nil),     // 3: lockvault.peers.SlowVote
+	(*Relayed)(nil),      // 4: lockvault.peers.Relayed
+	(*RelayedReply)(nil), // 5: lockvault.peers.RelayedReply
 }
 var file_internal_stores_peers_peers_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -252,7 +402,7 @@ func file_internal_stores_peers_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_peers_peers_proto_rawDesc), len(file_internal_stores_peers_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,7 @@ func (p *Peers) askOthersToProbe(id vault.NodeID) {
 
 func (p *Peers) serveJoinProbing(_ context.Context, _ *vault.Identity, request *SlowVote) (*Ping, error) {
 	if id := vault.NodeID(request.Node); id != p.identity.Node {
-		if n := p.node(id); n != nil && n.mate {
+		if n := p.node(id); n != nil && n.mate != nil {
 			go p.watchSlowness(id, func() {})
 		}
 	}
@@ -97,7 +97,7 @@ func (p *Peers) askForProbe() {
 }
 
 func (p *Peers) serveProbeRequest(_ context.Context, from *vault.Identity, _ *Ping) (*Ping, error) {
-	if n := p.node(from.Node); n != nil && n.mate && p.slowVotes.fewAsk(from.Node) {
+	if n := p.node(from.Node); n != nil && n.mate != nil && p.slowVotes.fewAsk(from.Node) {
 		go func() {
 			if !n.probing.Load() && p.lateAlone(n.caller, p.local) {
 				p.watchSlowness(from.Node, func() {})

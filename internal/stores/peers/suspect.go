@@ -17,6 +17,9 @@ const suspectGap = 2 * time.Second
 
 // spreadSuspicion acts on a silence or a refusal that this node has seen itself.
 func (p *Peers) spreadSuspicion(id vault.NodeID) {
+	if mate := p.mate(id); mate != nil {
+		mate.startSearch()
+	}
 	p.suspect(&api.SuspectRequest{Node: uint32(id), Silence: int64(wire.SuspectAfter), Spread: api.SuspectRequest_CELLS}, false)
 }
 

@@ -235,11 +235,14 @@ type conn struct {
 func Split(some, others []*Machine) {
 	for _, a := range some {
 		for _, b := range others {
-			a.Process.apart.Store(b.Config.Self().Address, true)
-			b.Process.apart.Store(a.Config.Self().Address, true)
+			Block(a, b)
+			Block(b, a)
 		}
 	}
 }
+
+// Block loses all traffic of the connections that one machine makes to another, as a firewall's rule would.
+func Block(from, to *Machine) { from.Process.apart.Store(to.Config.Self().Address, true) }
 
 // Join undoes a split.
 func Join(some, others []*Machine) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,11 +156,22 @@ func TestTwoNodesThatAreCutOffFailNoChange(t *testing.T) {
 	}
 }
 
+// between reports whether a call is from one of two machines to the other. Losing such calls leaves them no detour.
+func between(h *nodetest.HeldCall, one, other *nodetest.Machine) bool {
+	return h.From == one && h.Node == other.Config.ID || h.From == other && h.Node == one.Config.ID
+}
+
 func TestCleanupEndsThoughAFollowerIsCutFromItsLeader(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		id, leader := s.Save("east", "db"), eastsLeader(s)
 		follower := s.Site(0)[(slices.Index(s.Site(0), leader)+1)%len(s.Site(0))]
 		nodetest.Split([]*nodetest.Machine{leader}, []*nodetest.Machine{follower})
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if between(h, leader, follower) {
+				return vault.Errorf(vault.Unavailable, "lost")
+			}
+			return h.Send()
+		})
 		time.Sleep(8 * time.Second)
 		_, err := s.Client("west").Erase(t.Context(), id)
 		require.NoError(t, err)
@@ -189,14 +201,22 @@ func loseTheCellMidway(t *testing.T, lasts time.Duration) {
 		network := &nodetest.NarrowNetwork{Network: &s.Network}
 		network.Only.Store(&follower.Config.Self().Address)
 		var once sync.Once
+		var parted atomic.Bool
 		s.Steer(func(h *nodetest.HeldCall) error {
+			if parted.Load() && between(h, leader, follower) {
+				return vault.Errorf(vault.Unavailable, "lost")
+			}
 			if h.From != follower || h.Method != "twin.clock" {
 				return h.Send()
 			}
 			once.Do(func() {
 				network.Only.Store(nil)
 				nodetest.Split([]*nodetest.Machine{leader}, []*nodetest.Machine{follower})
-				time.AfterFunc(lasts, func() { nodetest.Join([]*nodetest.Machine{leader}, []*nodetest.Machine{follower}) })
+				parted.Store(true)
+				time.AfterFunc(lasts, func() {
+					nodetest.Join([]*nodetest.Machine{leader}, []*nodetest.Machine{follower})
+					parted.Store(false)
+				})
 			})
 			return vault.Errorf(vault.Unavailable, "lost")
 		})
