@@ -57,11 +57,16 @@ func New(cfg *Config, options Options) (*Client, error) {
 		c.cache = cache.ForUser()
 	}
 	sessions := cfg.Trust.NewSessions(cfg.Credential, cfg.Map.GetCredentials().GetDate(), c.cache, c.siteOf)
-	c.pool = wire.NewPool(wire.PoolConfig{Network: options.Network, Sessions: sessions, Identify: pki.Identify})
+	network := &remote.TimedNetwork{Network: options.Network}
+	if options.Network == nil {
+		network.Network = wire.TCP{}
+	}
+	c.pool = wire.NewPool(wire.PoolConfig{Network: network, Sessions: sessions, Identify: pki.Identify})
 	var err error
 	if c.cluster, err = remote.New(c.pool, cfg.Map, c.cache, options.Site); err != nil {
 		return nil, err
 	}
+	c.cluster.PreferNearer(network)
 	return c, nil
 }
 

@@ -31,6 +31,7 @@ type Cluster struct {
 	vouched atomic.Bool               // since the last CatchUp, a node has said that the map will do
 	served  atomic.Pointer[site.Node] // the last that a route found to work
 	health  site.Health
+	near    nearness
 	mu      sync.Mutex // guards changes of current
 }
 
@@ -58,7 +59,7 @@ func (c *Cluster) Close() { c.closed.Store(true) }
 func (c *Cluster) Map() *site.Map { return c.current.Load() }
 
 // Sites returns the sites that the client may talk to, the most promising first.
-func (c *Cluster) Sites() []vault.Site { return c.rank(c.sites) }
+func (c *Cluster) Sites() []vault.Site { return c.rank(c.nearerFirst(c.sites)) }
 
 // Anywhere returns a route to a cell at any site that the client may talk to.
 func (c *Cluster) Anywhere(cell vault.CellID) Route {

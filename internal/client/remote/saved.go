@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -27,10 +26,6 @@ func (c *Cluster) savedKeys(cell vault.CellID, source string) [][32]byte {
 	return keys
 }
 
-func noteChecksum(key [32]byte, note []byte) [sha256.Size]byte {
-	return sha256.Sum256(slices.Concat(key[:], note))
-}
-
 // NoteSaved keeps in the cache that a source's backup has been acknowledged.
 func (c *Cluster) NoteSaved(source string, b *api.Backup) {
 	id, err := vault.ID16[vault.BackupID](b.GetId())
@@ -39,8 +34,7 @@ func (c *Cluster) NoteSaved(source string, b *api.Backup) {
 	}
 	note, _ := (&api.Saved{Backup: id[:], Created: b.Created}).MarshalVT() // it has no field that could fail
 	for _, key := range c.savedKeys(id.Cell(), source) {
-		sum := noteChecksum(key, note)
-		c.cache.Put(key, append(sum[:], note...))
+		c.putNote(key, note)
 	}
 }
 
@@ -52,11 +46,8 @@ func (c *Cluster) SavedSince(source string, cell vault.CellID, date int64) bool 
 // lastSaved returns the notes that bear on a cell's answer about a source, or about any if that is "".
 func (c *Cluster) lastSaved(cell vault.CellID, source string) (notes []*api.Saved) {
 	for _, key := range c.savedKeys(cell, source) {
-		kept, note := c.cache.Get(key), new(api.Saved)
-		if len(kept) <= sha256.Size || [sha256.Size]byte(kept) != noteChecksum(key, kept[sha256.Size:]) {
-			continue
-		}
-		if note.UnmarshalVT(kept[sha256.Size:]) == nil {
+		kept, note := c.getNote(key), new(api.Saved)
+		if kept != nil && note.UnmarshalVT(kept) == nil {
 			notes = append(notes, note)
 		}
 	}
