@@ -233,7 +233,7 @@ func (n *node) openStorage() (err error) {
 	}
 	n.repair = repair.New(repair.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Packs: n.packs, Index: n.index, Compared: n.rebuild.Compared,
-		Reached: n.rebuild.Reached,
+		Reached: n.rebuild.Reached, ProbeTwin: n.peers.ProbeTwin,
 	})
 	n.closers = append(n.closers, n.packs.Close, n.repair.Close)
 	n.index.SetTables(n.packs.Table)

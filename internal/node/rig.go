@@ -32,6 +32,7 @@ type Peers interface {
 	site.Peers
 	Afresh(vault.NodeID) (to wire.Caller, done func())
 	Demoted() bool
+	ProbeTwin(context.Context) error
 	WatchDisk() (done func())
 	SetMap(*site.Map)
 	SetLinkRTT(time.Duration)

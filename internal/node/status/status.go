@@ -203,7 +203,8 @@ func (s *Service) otherSide(ctx context.Context, first *api.CellStatus, members 
 func unanswered(members []*site.Node) *api.CellStatus {
 	cell := new(api.CellStatus)
 	for _, member := range members {
-		cell.Nodes = append(cell.Nodes, &api.NodeStatus{Name: member.Name, Address: member.Address, Rack: member.Rack})
+		host := slices.IndexFunc(members, func(n *site.Node) bool { return n.Host() == member.Host() })
+		cell.Nodes = append(cell.Nodes, &api.NodeStatus{Name: member.Name, Address: member.Address, Rack: member.Rack, Host: uint32(host)})
 	}
 	return cell
 }

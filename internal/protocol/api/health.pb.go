@@ -308,9 +308,11 @@ type NodeStatus struct {
 	// A cellmate says that it has been demoted as slow.
 	Slow bool `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`
 	// Where to find a node that did not answer. disk is its data folder, if a cellmate has heard that.
-	Address       string `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
-	Rack          string `protobuf:"bytes,12,opt,name=rack,proto3" json:"rack,omitempty"`
-	Disk          string `protobuf:"bytes,13,opt,name=disk,proto3" json:"disk,omitempty"`
+	Address string `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
+	Rack    string `protobuf:"bytes,12,opt,name=rack,proto3" json:"rack,omitempty"`
+	Disk    string `protobuf:"bytes,13,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The nodes of a cell that share a host have the same number.
+	Host          uint32 `protobuf:"varint,360,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *NodeStatus) GetDisk() string {
 	return ""
 }
 
+func (x *NodeStatus) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
 // Disks has the data folders of a cell's nodes, as far as the sender has heard them.
 type Disks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -454,7 +463,7 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	"\x06unused\x18x \x01(\bR\x06unused\x12\x1d\n" +
 	"\tunreached\x18\xdc\x01 \x03(\rR\tunreached\"\x1d\n" +
 	"\x05Reach\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\rR\x05cells\"\xa9\x01\n" +
+	"\x05cells\x18\x01 \x03(\rR\x05cells\"\xbe\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
@@ -463,7 +472,8 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	" \x01(\bR\x04slow\x12\x18\n" +
 	"\aaddress\x18\v \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\f \x01(\tR\x04rack\x12\x12\n" +
-	"\x04disk\x18\r \x01(\tR\x04disk\"}\n" +
+	"\x04disk\x18\r \x01(\tR\x04disk\x12\x13\n" +
+	"\x04host\x18\xe8\x02 \x01(\rR\x04host\"}\n" +
 	"\x05Disks\x129\n" +
 	"\aby_node\x18\x01 \x03(\v2 .lockvault.api.Disks.ByNodeEntryR\x06byNode\x1a9\n" +
 	"\vByNodeEntry\x12\x10\n" +

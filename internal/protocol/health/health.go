@@ -147,6 +147,7 @@ func (v *view) judge() *Cluster {
 	j.explain(now)
 	j.explainUnreached(reply)
 	j.warnOfMissedRehearsals(reply)
+	j.Warnings = append(j.Warnings, roomWarnings(reply)...)
 	j.Warnings = append(j.Warnings, nodeWarnings(reply)...)
 	j.Warnings = append(j.Warnings, quotaWarnings(reply)...)
 	j.Healthy = len(j.Problems) == 0

@@ -42,6 +42,8 @@ type Config struct {
 	Compared func() bool
 	// Reached returns those of some refs of this cell that backups reach. After an error there may be more.
 	Reached func(context.Context, refset.Set) (refset.Set, error)
+	// ProbeTwin fails if no node of the twin cell answers. Without it, the twin is taken to be there.
+	ProbeTwin func(context.Context) error
 }
 
 // Service is one node's part in the upkeep of packs.
