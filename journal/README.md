@@ -67,6 +67,9 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Old and empty disks](old-disks.md) | Every start assumes an old disk. Cells have seven voters, and nodes keep high-water marks. | |
 | [Catching up from the twin](rebuild.md) | A cell that was wholly down compares itself with its twin before it answers. | |
 | [Choosing a node](client-failover.md) | The client races connections after a delay, and never sends one call to two nodes at once. | |
+| [The nearer site](nearer-site.md) | The connection that a client makes anyway measures one site, and its cache answers for the other. | |
+| [One broken link](broken-links.md) | Calls between two cellmates take a detour through a third. | |
+| [Room for repair](room-for-repair.md) | Taking over a dead node's shards leaves a tenth of each disk to backups. | |
 | [A node killed or paused at the peak](failover.md) | Stale index entries cost more than the election. A paused entry node missed its aim in one run of three. | |
 | [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |
 | [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | |

@@ -1,0 +1,42 @@
+# One broken link
+
+**The problem.** A stress run dropped the packets between a cell's leader and one follower for 40 s, under twelve clients. A dead node stalls backups
+for 2 s at most. This stalled 16 of 187 for over 5 s, the slowest for 30.0 s. The recorded check had seen a backup of 38 s under the same fault.
+
+The follower gave up on its leader. The other voters still heard the leader, so they rightly refused to elect another, and the follower stayed without one.
+It refused calls only if most voters were silent, so it went on taking backups, each of which waited for a leader again and again.
+
+## Options
+
+The first three were judged by reading the code, and not built.
+
+| Option | Why not, or why |
+| --- | --- |
+| A node without a leader refuses calls at once | It cannot tell this from an ordinary election, in which refusing sends every client round the cell. Calls that it has already taken still wait. It falls behind the log, and both ends still take each other for dead, so shards and keys are rebuilt for nothing after 10 s. |
+| Hand the leadership to a node that all can reach | The leader cannot tell a broken link from a dead follower without asking a third node. A second broken link can leave no such node. The two ends still take each other for dead. |
+| Relay only Raft's messages | Some twenty other calls go to the leader or to one particular cellmate. Each would need its own way round. |
+| Relay every call, below all the services | Chosen. `Peers.Node` hides it, so Raft and the services did not change, and "alive" means the same at every node. |
+
+A detour is used only while the direct connection counts as down, where calls would have failed at once. So it cannot make a busy cell any slower, apart from the pings of a search.
+The search starts at the first suspicion, 0.4 s into a silence, and its ping tells the far end to doubt the link too. Without that, the two directions would each wait their second in turn.
+
+The third node names the caller as its certificate did, and the last node runs all its usual checks on that name. A node can thus speak for a cellmate. It already holds the secrets that any cellmate holds.
+
+## Figures
+
+| | Before | After |
+| --- | --- | --- |
+| Real processes, 40 s: backups made | 187 | 1,466 |
+| The slowest | 30.0 s | 1.1 s |
+| Simulated time, slowest backup: a leader and a follower, both ways and each way | 30 to 38 s | 1.17 s at most |
+| Two followers | 1.0 s | 1.17 s at most |
+| A node and one of the twin, in three pairings | not run | 1.17 s at most |
+
+The real runs are one each, on four cores. `TestABrokenLinkStallsBackupsTwoSecondsAtMost` has the simulated ones. Links between the sites needed no change, since a call to a cell already fails over among its nodes.
+
+**A wrong guess.** The first erasure in a test of the cut follower took 3.8 s, and we blamed the detour. With no fault it took 5.0 s: it was the cluster's first five seconds. The test now starts later.
+
+**Tests that changed.** `TestCleanupEndsThoughAFollowerIsCutFromItsLeader` and `TestANodeThatLosesItsCellMidwayRefusesNothingForIt` cut one link to leave a follower without a leader.
+The detour closes that way in, so they now also lose every call between the two above the detour. Their assertions are the same.
+
+**Limits.** A node that is cut from all of its cell, and not from its clients, has no detour. It refuses new calls, but one that it had already taken waits for a leader first. The recorded check saw 8.3 s for that.

@@ -1,0 +1,38 @@
+# Room for repair, and room for backups
+
+**The problem.** A healthy cell of eight was 77% full, under the 85% of the disk alert. A host of two nodes went down. The other six took over its shards until they were
+full, and 41 of 52 small backups in the next minute were refused. By arithmetic this begins at 75%. The outage of one host, which the cell is built to outlast, stopped the night.
+
+Repair was even allowed half of the headroom, which backups may not use. An earlier fix, [S43](bugs/README.md), had mended only what follows the host's return.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Stop repair where backups stop, at the headroom | The disks are then exactly full, and backups are still refused. |
+| Begin no repair unless all of it fits | It leaves packs with no parity, although there is room for the shards that matter most. |
+| Let a backup evict shards that were taken over | Space comes back only by compaction, so backups would wait for it. Redundancy would fall when the cell is busiest. |
+| Size the reserve by the last night's intake | It is a guess from history, which a new cluster lacks and a first backup breaks. |
+| Keep a tenth of each disk from takeovers | Chosen. Every node can judge it alone. As cleanup frees room, repair goes on, and backups always have that tenth to work in. |
+
+**Which shards get the room.** With two nodes of eight down, 15 packs in 28 have lost two shards and 12 have lost one. Both successors of the first kind used to count
+their job as urgent. Now only the first does, so 15 of the 42 lost shards give every pack a spare one. An audit also used to list the first 65,536 jobs and then sort them,
+so on a real disk the urgent ones were not first. It now lists that many of each urgency.
+
+**Where the reserve gives way.** A replaced node's successor must be able to grow as full as its predecessor was, or `node replace` would never end. So the reserve holds only while
+a node that stays in the cell is down. That includes a successor which has yet to start. And if the twin has been silent for ten minutes, no backup can use the reserve, while a pack with no parity left is one disk from being lost. Such packs then get it.
+
+A twin that answers but is itself still being refilled counts as present. That case is not handled.
+
+**The warning.** `status` works out, for the worst host of each cell, whether the other nodes could take its shards outside their reserves. It warns while a twentieth of their space would still be left.
+
+## Figures
+
+| | Before | After |
+| --- | --- | --- |
+| Real processes, 77% full, a host down for a minute: backups saved | 11 of 52 | 54 of 54 |
+
+Each is one run. The price is that repair stops sooner: a host of two in a cell of eight is wholly repaired up to 67% full, where it was up to 75%.
+The four tests in `shapes/reserve_test.go` fail without the change.
