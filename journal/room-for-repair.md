@@ -36,3 +36,6 @@ A twin that answers but is itself still being refilled counts as present. That c
 
 Each is one run. The price is that repair stops sooner: a host of two in a cell of eight is wholly repaired up to 67% full, where it was up to 75%.
 The four tests in `shapes/reserve_test.go` fail without the change.
+
+**A failed run.** The test of the silent twin passed once and then failed. A pack's first successor was full, and the second, stepping in, still counted its job as the less urgent one, which the reserve holds back.
+A node that steps in now counts all the lost shards. The tests also filled their disks with about forty packs, so that chance decided whether a node had room. They now fill them to the same level with eight times as many.

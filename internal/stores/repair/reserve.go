@@ -23,10 +23,12 @@ type reserve struct {
 	*Service
 	applies     bool      // a node that stays in the cell is down
 	silentSince time.Time // when the twin was first found silent, or zero
+	twinGone    bool
 }
 
-// refresh takes up the roster of an audit. It asks after the twin only while takeovers wait for room.
-func (r *reserve) refresh(ctx context.Context, members *roster, waiting bool) {
+// refresh takes up the roster of an audit, and reports whether the twin has just gone or come back.
+// It asks after the twin only while takeovers wait for room.
+func (r *reserve) refresh(ctx context.Context, members *roster, waiting bool) (changed bool) {
 	r.applies = slices.ContainsFunc(r.config.Peers.Members(), func(n *site.Node) bool { return !n.Leaving && !members.keeping[n.Id] })
 	switch {
 	case !r.applies || r.config.ProbeTwin == nil || !waiting && r.silentSince.IsZero():
@@ -36,13 +38,15 @@ func (r *reserve) refresh(ctx context.Context, members *roster, waiting bool) {
 	case r.silentSince.IsZero():
 		r.silentSince = time.Now()
 	}
+	wasGone := r.twinGone
+	r.twinGone = !r.silentSince.IsZero() && time.Since(r.silentSince) >= twinGrace
+	return r.twinGone != wasGone
 }
 
 // binds reports whether a job must leave the reserve alone.
 func (r *reserve) binds(j job) bool {
-	twinGone := !r.silentSince.IsZero() && time.Since(r.silentSince) >= twinGrace
 	takeover := j.pack.Stripe.Nodes[j.index] != r.self.Id
-	return r.applies && takeover && (!twinGone || j.gone < vault.PackParityShards)
+	return r.applies && takeover && (!r.twinGone || j.gone < vault.PackParityShards)
 }
 
 // fitting returns the jobs for which there is room now, if they are done in order.

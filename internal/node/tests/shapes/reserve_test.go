@@ -3,6 +3,7 @@
 package shapes_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,11 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
-
-// Each backup takes 1.85% of the space for shards at east, so these fill 78% of it.
-const backupsOfACrowdedCell = 42
 
 func (c *crowded) eastsStatus() (site client.SiteStatus, warnings string) {
 	status, err := c.Client("east").Status(c.T.Context())
@@ -22,9 +21,30 @@ func (c *crowded) eastsStatus() (site client.SiteStatus, warnings string) {
 	return status.Sites[0], strings.Join(status.Warnings, "\n")
 }
 
+// fillUntil makes backups that are small, so that they and their repair spread as evenly as a real disk's do.
+func (c *crowded) fillUntil(enough func(east client.SiteStatus, warnings string) bool) {
+	via := c.Client("west")
+	for !enough(c.eastsStatus()) {
+		for range 4 {
+			c.seed++
+			_, err := via.Backup(c.T.Context(), nodetest.Noise(c.seed, 48<<10), client.BackupOptions{Source: fmt.Sprint("db-", c.seed)})
+			require.NoError(c.T, err)
+		}
+	}
+}
+
+func percentFull(site client.SiteStatus) uint64 {
+	shards := site.ChunkBytes * vault.PackShards / vault.PackDataShards // DiskBytes has the logs too
+	return 100 * shards / (shards + site.FreeBytes)
+}
+
+func (c *crowded) fillTo(percent uint64) {
+	c.fillUntil(func(east client.SiteStatus, _ string) bool { return percentFull(east) >= percent })
+}
+
 func TestRepairLeavesRoomForBackups(t *testing.T) {
 	withCrowded(t, func(c *crowded) {
-		require.Equal(c.T, backupsOfACrowdedCell, c.fill(backupsOfACrowdedCell))
+		c.fillTo(78)
 		host := c.east[4:6]
 		c.Halt(host)
 		time.Sleep(5 * time.Second)
@@ -43,10 +63,10 @@ func TestRepairLeavesRoomForBackups(t *testing.T) {
 	})
 }
 
-// There is room for about half of the lost shards. That is enough to give each pack one spare shard again.
+// There is room for most, and not all, of the lost shards. That is enough to give each pack one spare shard again.
 func TestRepairSpendsScarceRoomOnPacksWithNoParityLeft(t *testing.T) {
 	withCrowded(t, func(c *crowded) {
-		require.Equal(c.T, 38, c.fill(38))
+		c.fillTo(71)
 		c.Halt(c.east[4:6])
 		time.Sleep(2 * time.Minute)
 		east, _ := c.eastsStatus()
@@ -57,7 +77,7 @@ func TestRepairSpendsScarceRoomOnPacksWithNoParityLeft(t *testing.T) {
 
 func TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups(t *testing.T) {
 	withCrowded(t, func(c *crowded) {
-		require.Equal(c.T, 46, c.fill(46))
+		c.fillTo(84)
 		c.Halt(c.west)
 		c.Halt(c.east[4:6])
 		time.Sleep(5 * time.Minute)
@@ -72,21 +92,18 @@ func TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups(t *testing.T) {
 // Here each node has a host of its own.
 func TestStatusWarnsWhileThereIsStillRoomToRepairAHost(t *testing.T) {
 	withCrowded(t, func(c *crowded) {
-		warnings := ""
-		for !strings.Contains(warnings, "too full to repair") {
-			require.Equal(c.T, 1, c.fill(1))
-			_, warnings = c.eastsStatus()
-		}
-		require.Greater(c.T, len(c.saved), 30, "a cell that is half empty gets no warning")
+		c.fillUntil(func(_ client.SiteStatus, warnings string) bool { return strings.Contains(warnings, "too full to repair") })
+		east, warnings := c.eastsStatus()
+		require.Greater(c.T, percentFull(east), uint64(65), "it counts the logs too, which are large beside these disks")
 		require.Contains(c.T, warnings, "east will soon be too full to repair the loss of a host, in cell 0")
 
 		c.Halt(c.east[4:5])
 		time.Sleep(2 * time.Minute)
-		east, _ := c.eastsStatus()
+		east, _ = c.eastsStatus()
 		require.Zero(c.T, east.DegradedPacks)
 
 		c.BootAndSettle(c.east[4:5])
-		c.fill(6)
+		c.fillTo(81)
 		time.Sleep(nodetest.SettleTime)
 		_, warnings = c.eastsStatus()
 		require.Contains(c.T, warnings, "east is too full to repair the loss of a host")
