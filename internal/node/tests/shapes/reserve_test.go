@@ -92,7 +92,9 @@ func TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups(t *testing.T) {
 // Here each node has a host of its own.
 func TestStatusWarnsWhileThereIsStillRoomToRepairAHost(t *testing.T) {
 	withCrowded(t, func(c *crowded) {
-		c.fillUntil(func(_ client.SiteStatus, warnings string) bool { return strings.Contains(warnings, "too full to repair") })
+		c.fillUntil(func(_ client.SiteStatus, warnings string) bool {
+			return strings.Contains(warnings, "too full to repair")
+		})
 		east, warnings := c.eastsStatus()
 		require.Greater(c.T, percentFull(east), uint64(65), "it counts the logs too, which are large beside these disks")
 		require.Contains(c.T, warnings, "east will soon be too full to repair the loss of a host, in cell 0")
