@@ -140,8 +140,8 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 // LeastMade returns what a credential that is made from the secrets file must have as its Made, so
 // that the revocations of its name so far leave it in force. It is 0 for a name that was never revoked.
 func (c *Client) LeastMade(ctx context.Context, name string) (int64, error) {
-	m, err := c.cluster.RefreshFrom(ctx, c.cluster.Anywhere(0).With(remote.BestEffort))
-	return m.GetCredentials().LeastMade(name), err
+	reply, err := api.LeastMade.Call(ctx, c.cluster.Anywhere(0).With(remote.BestEffort), &api.LeastMadeRequest{Name: name})
+	return reply.GetMade(), vault.NoEffect(err)
 }
 
 // Register has the cluster record this client's credential, which it may not know if it was made from the secrets file.

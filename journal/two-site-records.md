@@ -94,3 +94,23 @@ Neither was tuned. The same run upgraded the cluster from 0.5.0, whose client we
 **A wrong guess: that the map's code would go with each user.** Its log entries must replay as they did, and some of them merge two maps. So each part's merge stays, in `legacy.go`,
 for as long as a log of 0.5.0 can be opened. Each kind also needs code to convert, and to show itself to old clients. The deposits and the voiding serve the cluster's shape, the cases and
 the issue of credentials too, and can go only with the last of those. So this step adds more lines than it removes.
+
+## Revocations, the second user
+
+They came before policies and holds on sources, because they are what one site must soon accept alone, and the largest thing in the map that every client fetches: 20,000 are about 0.7 MB.
+A node goes by the map's and the records' together, which needs no moment of switching, since a revocation only ever grows.
+
+The price is one upgrade step. `credential issue --secrets` of 0.5.0 reads a name's revocations from the map. Showing them to old clients would have meant sending them to all clients, as before.
+
+Tests that had used a quota as "any change to the map" kept passing once it was none. All but one did so silently. Each now changes a policy too.
+
+## What the other users need
+
+| User | What stands in the way |
+| --- | --- |
+| Holds on sources | Each catalog cell logs a copy under one revision number, which intents, the twin's readings and clients compare. Once one site may add a hold alone, two copies need not be in any order, so those must compare vectors. |
+| Policies | What one policy lets expire depends on the others, so they must be one record, of up to 2 MB against a limit of 64 KiB. Or they are one record each, with one more that every change writes, to show that histories have parted. |
+| Cases, and the issue of credentials | Not tried. They are the last users of the deposits, beside the cluster's shape. |
+
+Changes are made one at a time, in about 0.2 s each at 20 ms between the sites. What machines report every night, such as an agent's progress, does not belong here.
+A removed record leaves about 60 bytes and its key for good. If a kind is to come and go by the million, that needs a rule for forgetting.

@@ -149,6 +149,16 @@ func (n *node) quotas() quota.Limits {
 	return func() rsm.Reader { return n.oldQuotas.Over(n.replica.State()) }
 }
 
+func (n *node) revocations() enrol.Revocations {
+	return enrol.Revocations{Map: n.peers.Map, Records: n.replica.State}
+}
+
+func (n *node) moveOutOfMap(move settings.Move) {
+	if self := n.peers.Self(); self.SiteID() == records.Home && self.Cell == 0 {
+		n.rebuild.Opened().Lead(n.settings.MoveOut(move))
+	}
+}
+
 func (n *node) openRecords() error {
 	n.records = recordstore.New(recordstore.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, Logger: n.logger, Replica: n.replica, Trail: trailOf{n},
@@ -160,9 +170,7 @@ func (n *node) openRecords() error {
 	}
 	quotas := &quota.Admin{Store: n.records, Old: &n.oldQuotas, Spread: n.settings.Spread}
 	quotas.Register(twinChecked{n})
-	if self := n.peers.Self(); self.SiteID() == records.Home && self.Cell == 0 {
-		n.rebuild.Opened().Lead(quotas.EmptyMap)
-	}
+	n.moveOutOfMap(quotas.Move())
 	return nil
 }
 
@@ -268,6 +276,7 @@ func (n *node) openCatalog() (err error) {
 		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
 		LockOwed:    func(ctx context.Context, source string) error { return keeper.LockOwed(ctx, source) },
 		QuotaOf:     n.quotas().Of,
+		Admit:       n.revocations().Admit,
 	}); err != nil {
 		return err
 	}
@@ -313,10 +322,11 @@ func (n *node) openEnrolment() error {
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
-		SpreadMap: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
+		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
+		n.moveOutOfMap(n.enrol.Move())
 	}
 	return err
 }

@@ -22,10 +22,12 @@ type Kind uint8
 const (
 	// Quota has a pattern of sources as its key, and a number of bytes (8, big-endian) as its value.
 	Quota Kind = 1
+	// Revocation has a serial or a site.NameKey as its key, and a site.Revocation as its value.
+	Revocation Kind = 2
 )
 
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.
-func (k Kind) OnNodes() bool { return k == Quota }
+func (k Kind) OnNodes() bool { return k == Quota || k == Revocation }
 
 // AnyKind accepts every kind.
 func AnyKind(Kind) bool { return true }

@@ -2,11 +2,11 @@ package enrol
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -53,13 +53,18 @@ func (s *Service) keepDate(ctx context.Context, _ uint64) {
 			continue
 		}
 		_, err := s.config.UpdateMap(ctx, nil, func(m *site.Map) error {
-			state := m.Credentials
-			state.Date = max(state.Date, date)
-			state.Revoked = slices.DeleteFunc(state.Revoked, func(r *site.Revocation) bool { return r.Before == 0 && lapsed(r, state.Date) })
+			m.Credentials.Date = max(m.Credentials.Date, date)
 			return nil
 		})
-		if s.date.noteNewMap(); err != nil {
-			s.config.Logger.Warn("cannot move the date by which credentials expire", "error", err)
+		s.date.noteNewMap()
+		if err == nil {
+			err = s.config.Records.Change(ctx, nil, func(tx *records.Tx) error {
+				s.config.Revocations.dropLapsed(tx, false)
+				return nil
+			})
+		}
+		if err != nil {
+			s.config.Logger.Warn("cannot move the date by which credentials and revocations expire", "error", err)
 		}
 	}
 }

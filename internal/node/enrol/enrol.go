@@ -23,6 +23,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
 )
 
 // The registry is in cell 0 of each site.
@@ -49,9 +50,12 @@ type Config struct {
 
 	Issuer      *pki.Authority
 	DedupSecret [32]byte
-	// SpreadMap returns once this node's map is in force in every cell.
-	SpreadMap func(context.Context) error
-	// UpdateMap changes the map at both sites.
+	// Records keeps the revocations, and Revocations reads this node's copy.
+	Records     *recordstore.Store
+	Revocations Revocations
+	// Spread returns once this node's records are in force in every catalog cell.
+	Spread func(context.Context) error
+	// UpdateMap changes the map, which has the cluster's date, at both sites.
 	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
 	// Audit adds a credential's act to the audit trail.
 	Audit func(context.Context, *vault.Identity, *catalog.Event) error
@@ -86,6 +90,7 @@ func New(config Config) (*Service, error) {
 	api.Enrol.Handle(config.Server, bounded(s.enrol))
 	api.RenewCredential.Handle(config.Server, bounded(s.renew))
 	api.RevokeCredential.Handle(config.Server, bounded(s.revoke))
+	api.LeastMade.Handle(config.Server, s.serveLeastMade)
 	api.ListCredentials.Handle(config.Server, bounded(s.list))
 	if self := config.Peers.Self(); self.CellID() == registryCell {
 		logRecords.Handle(config.Server, s.logHere)
@@ -187,8 +192,8 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 	state := s.config.Peers.Map().GetCredentials()
 	otherLife := sync.OnceValue(func() uint64 { return s.otherLifeIfKnown(ctx) })
 	for _, r := range found.GetCredentials() {
-		// The map decides, and a revocation may have been interrupted before it marked the records.
-		r.Revoked = r.Revoked || state.Revokes(r.Name, r.Serial, r.Made)
+		// The revocations decide, and a revocation may have been interrupted before it marked the records.
+		r.Revoked = r.Revoked || s.config.Revocations.revokes(r.Name, r.Serial, r.Made)
 		if r.Expires != 0 {
 			r.Expired = r.Expires < state.GetDate()
 		} else if r.TokenExpires != 0 && len(r.PublicKey) == 0 && r.Recovery == nil {

@@ -16,7 +16,9 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -24,6 +26,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/escrow"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
@@ -49,6 +52,18 @@ type peers struct {
 
 func (p peers) Map() *site.Map { return p.f.current.Load() }
 
+// idle is a log whose leader runs no job, since these tests let years pass.
+type idle struct{ rsm.Log }
+
+func (idle) Lead(func(context.Context, uint64)) {}
+
+func (f *fixture) records() rsm.Reader {
+	state, _ := f.net.Nodes[0].Log.Snapshot() // a copy in memory, which needs no release
+	return state
+}
+
+func (f *fixture) revocations() Revocations { return f.services[0].config.Revocations }
+
 // uncopied is a trail that stays at its site.
 type uncopied struct{}
 
@@ -70,7 +85,7 @@ func newFixture(t *testing.T) *fixture { return newFixtureFor(t.Context(), t) }
 
 // newFixtureFor has leaders whose reigns end with ctx.
 func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
-	f := &fixture{T: t, net: testnet.New(ctx, 2, 1, map[rsm.Machine]rsm.Apply{rsm.Enrol: Apply, rsm.Escrow: escrow.Apply})}
+	f := &fixture{T: t, net: testnet.New(ctx, 2, 1, map[rsm.Machine]rsm.Apply{rsm.Enrol: Apply, rsm.Escrow: escrow.Apply, rsm.Records: records.Apply})}
 	f.net.Map.Credentials = &site.Credentials{Date: time.Now().Unix()}
 	f.current.Store(f.net.Map)
 	trust, err := pki.NewTrust(nil, [32]byte{1}, [32]byte{2})
@@ -79,14 +94,21 @@ func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
 	require.NoError(t, err)
 	for _, node := range f.net.Nodes {
 		escrow.Register(node, node, node.Log, slog.Default())
+		replica, err := recordstore.OpenReplica(recordstore.ReplicaConfig{Server: node, Log: node.Log})
+		require.NoError(t, err)
+		store := recordstore.New(recordstore.Config{
+			Peers: node, Server: node, Log: idle{node.Log}, Replica: replica, Trail: uncopied{},
+			Open: func() bool { return true }, Mark: func(context.Context) error { return nil },
+		})
 		service, err := New(Config{
+			Records: store, Revocations: Revocations{Map: f.current.Load, Records: f.records},
 			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer, Trail: uncopied{},
 			Life: func() uint64 { return 1 }, Tick: node.Log.Barrier,
 			Audit: func(_ context.Context, _ *vault.Identity, event *catalog.Event) error {
 				f.audited.Store(event)
 				return nil
 			},
-			SpreadMap: func(context.Context) error { return nil }, // all share one map
+			Spread: func(context.Context) error { return nil }, // all read one log
 			UpdateMap: func(_ context.Context, _ *requests.Request, change func(*site.Map) error) (*site.Map, error) {
 				f.updating.Lock()
 				defer f.updating.Unlock()
@@ -177,7 +199,7 @@ func TestNoClientCredentialNamesANode(t *testing.T) {
 func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		s := f.services[2]
+		s := f.services[1]
 		first, token, other := f.issue("laptop", 0), f.issue("laptop", day), f.issue("other", 0)
 		time.Sleep(200 * day)
 		desk := f.issue("desk", 0)
@@ -194,33 +216,41 @@ func TestRevocationCoversRenewalsAndTokensUntilTheyHaveExpired(t *testing.T) {
 		require.NoError(t, s.Admit(other, wire.Spec{}))
 		_, err = s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: desk.Serial})
 		require.NoError(t, err)
-		filled := func() *site.Map {
-			m := f.current.Load().CloneVT()
-			for i := range maxRevoked - len(m.Credentials.Revoked) {
-				m.Credentials.Revoked = append(m.Credentials.Revoked, &site.Revocation{Serial: fmt.Sprintf("z%05d", i)})
+		// revokeWhenFull returns the change that revokes one more serial, once others have taken all the room.
+		revokeWhenFull := func() (*records.Change, error) {
+			state, others := f.records().(*rsm.Mem), new(record.Delta)
+			for i := range maxRevoked - len(slices.Collect(records.List(state, record.Revocation, nil))) {
+				value, _ := (&site.Revocation{Serial: fmt.Sprintf("z%05d", i)}).MarshalVT()
+				others.Records = append(others.Records, record.Replace(nil, value, &record.Dot{Kind: uint32(record.Revocation)}, value))
 			}
-			return m
+			records.Merge(state, others)
+			full, tx := Revocations{Map: f.current.Load, Records: func() rsm.Reader { return state }}, records.Begin(state)
+			err := full.add(tx, &site.Revocation{Serial: pki.NewSerial()}, true)
+			return tx.Change(), err
 		}
 		for range 700 {
 			for _, id := range []*vault.Identity{first, renewed, token, desk} {
 				require.ErrorIs(t, s.Admit(id, wire.Spec{}), vault.Denied)
 			}
 			if left := time.Until(time.Unix(renewed.Expires, 0)); left > 0 && left <= day {
-				require.ErrorIs(t, addRevocation(filled(), &site.Revocation{Serial: pki.NewSerial()}, true), vault.Full, "each keeps its room to the last day")
+				_, err := revokeWhenFull()
+				require.ErrorIs(t, err, vault.Full, "each keeps its room to the last day")
 			}
 			time.Sleep(day)
 		}
-		require.Len(t, f.current.Load().Credentials.Revoked, 1, "only the name is left")
-		full := filled()
-		require.NoError(t, addRevocation(full, &site.Revocation{Serial: pki.NewSerial()}, true), "it has given up its room")
-		require.Nil(t, full.Credentials.RevocationOf(site.NameKey("laptop")))
+		require.Len(t, slices.Collect(records.List(f.records(), record.Revocation, nil)), 1, "only the name is left")
+		change, err := revokeWhenFull()
+		require.NoError(t, err, "it has given up its room")
+		require.True(t, slices.ContainsFunc(change.Writes, func(w *records.Write) bool {
+			return string(w.Key) == site.NameKey("laptop") && len(w.Value) == 0
+		}))
 		require.ErrorContains(t, s.Admit(other, wire.Spec{}), "expired")
 	})
 }
 
 func TestRevokingANameEndsWhatARepeatedRequestGotFromAClockThatWasAhead(t *testing.T) {
 	f := newFixture(t)
-	s, asked := f.services[2], &api.Credential{Serial: pki.NewSerial(), Name: "bob", Roles: uint32(vault.RoleRestore), PublicKey: newKey().PublicKey}
+	s, asked := f.services[1], &api.Credential{Serial: pki.NewSerial(), Name: "bob", Roles: uint32(vault.RoleRestore), PublicKey: newKey().PublicKey}
 	var issued []*vault.Identity
 	for _, offset := range []time.Duration{0, site.Year / 2, 0} {
 		f.clock.SetOffset(offset)
@@ -241,21 +271,21 @@ func TestR18_ALateCopyOfAnIssueEscapesNoRevocation(t *testing.T) {
 	issue := &api.IssueRequest{Ticket: testnet.Ticket(), Credentials: []*api.Credential{asked}}
 	reply, err := s.issue(t.Context(), admin, issue)
 	require.NoError(t, err)
-	// A revocation has changed the map, and has yet to mark the record.
-	revoked, err := s.config.UpdateMap(t.Context(), nil, func(m *site.Map) error {
-		return addRevocation(m, &site.Revocation{Serial: site.NameKey("bob"), Before: f.identify(reply.Certificates[0]).Made}, false)
+	// A revocation is made, and has yet to mark the record.
+	revoke := &api.RevokeRequest{Ticket: testnet.Ticket(), Match: "bob"}
+	request, err := requests.For(admin, revoke)
+	require.NoError(t, err)
+	err = f.services[0].config.Records.Change(t.Context(), request, func(tx *records.Tx) error {
+		return f.revocations().add(tx, &site.Revocation{Serial: site.NameKey("bob"), Before: f.identify(reply.Certificates[0]).Made}, false)
 	})
 	require.NoError(t, err)
 	_, err = s.issue(t.Context(), admin, issue)
 	require.ErrorIs(t, err, vault.Denied)
 
-	// A node that lacked that map has let a copy through, before the record was marked.
-	asked.Made, asked.PublicKey, asked.Revoked = revoked.Credentials.LeastMade("bob"), nil, true
+	// A node that lacked it has let a copy through, before the record was marked.
+	asked.Made, asked.PublicKey, asked.Revoked = f.revocations().leastMade("bob"), nil, true
 	require.NoError(t, s.log(t.Context(), nil, bothSites, asked))
-	s.config.UpdateMap = func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error) {
-		return revoked, nil
-	}
-	repeated, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: "bob"})
+	repeated, err := f.services[0].revoke(t.Context(), admin, revoke)
 	require.NoError(t, err)
 	require.Len(t, repeated.Credentials, 1, "the client would say that no such credential is on record")
 }
@@ -265,11 +295,11 @@ func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
 			f.clock.SetOffset(offset)
-			s := f.services[2]
+			s := f.services[1]
 			made := func(name string, made int64) *vault.Identity {
 				return &vault.Identity{Name: name, Serial: pki.NewSerial(), Roles: vault.RoleSource, Source: name, Made: made}
 			}
-			fromSecrets := func(name string) *vault.Identity { return made(name, f.current.Load().Credentials.LeastMade(name)) }
+			fromSecrets := func(name string) *vault.Identity { return made(name, f.revocations().leastMade(name)) }
 			revoke := func(name string) error {
 				list, err := s.revoke(t.Context(), admin, &api.RevokeRequest{Ticket: testnet.Ticket(), Match: name})
 				if err == nil && len(list.Credentials) == 0 {
@@ -300,7 +330,7 @@ func TestRevokingANameEndsAllThatWasMadeBeforeAndNothingAfter(t *testing.T) {
 				require.ErrorIs(t, revoke("eve"), vault.NotFound, "it may be a slip of the keyboard")
 				require.ErrorIs(t, s.Admit(unknown, wire.Spec{}), vault.Denied)
 			}
-			require.Zero(t, f.current.Load().Credentials.RevocationOf(site.NameKey("eve")).Until, "nobody knows when they expire")
+			require.Zero(t, f.revocations().of(site.NameKey("eve")).Until, "nobody knows when they expire")
 		})
 	}
 }
@@ -471,7 +501,7 @@ func TestACredentialIsListedAsExpiredOnceItsLastCertificateOrItsTokenHas(t *test
 func TestARevocationEndsWhatWasMadeFromTheSecretsFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		s, likeASerial := f.services[2], pki.NewSerial()
+		s, likeASerial := f.services[1], pki.NewSerial()
 		f.issue("laptop", 0)
 		bySerial := f.issue("desk", 0)
 		for _, match := range []string{"laptop", likeASerial, bySerial.Serial} {
@@ -483,6 +513,6 @@ func TestARevocationEndsWhatWasMadeFromTheSecretsFile(t *testing.T) {
 			underFastClock := &vault.Identity{Name: name, Serial: pki.NewSerial(), Roles: vault.RoleSource, Source: name, Expires: time.Now().Add(3000 * day).Unix()}
 			require.ErrorIs(t, s.Admit(underFastClock, wire.Spec{}), vault.Denied, name)
 		}
-		require.Nil(t, f.current.Load().Credentials.RevocationOf(bySerial.Serial), "that of a serial has lapsed")
+		require.Nil(t, f.revocations().of(bySerial.Serial), "that of a serial has lapsed")
 	})
 }

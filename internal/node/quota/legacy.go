@@ -3,9 +3,7 @@ package quota
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
-	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -16,9 +14,6 @@ import (
 
 // Releases up to 0.5.0 kept the quotas in the map. A node goes by those until any quota is a record.
 // The first site then makes records of them all, in one change, and takes them out of the map.
-
-// convertEvery is how often its leader looks whether the map has any.
-const convertEvery = 5 * time.Second
 
 // Old reads the quotas that a map still has.
 type Old struct {
@@ -78,15 +73,11 @@ func (o *Old) convert(ctx context.Context, store *recordstore.Store) error {
 	})
 }
 
-// EmptyMap is a job for the leader of the first site's cell 0. Each step is tried again at the next look.
-func (a *Admin) EmptyMap(ctx context.Context, _ uint64) {
-	for pace.Sleep(ctx, convertEvery) {
-		if len(a.Old.Settings.Map().Quotas) == 0 || a.Old.convert(ctx, a.Store) != nil || a.Spread(ctx) != nil {
-			continue
-		}
-		_, _ = a.Old.Settings.Update(ctx, nil, func(m *site.Map) error {
-			m.Quotas = nil
-			return nil
-		})
+// Move takes the quotas out of the map.
+func (a *Admin) Move() settings.Move {
+	return settings.Move{
+		Due:     func(m *site.Map) bool { return len(m.Quotas) > 0 },
+		Convert: func(ctx context.Context) error { return a.Old.convert(ctx, a.Store) },
+		Remove:  func(m *site.Map) { m.Quotas = nil },
 	}
 }

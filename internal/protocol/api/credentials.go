@@ -18,6 +18,7 @@ var (
 	// RegisterCredential has the cluster record its caller, if it has not.
 	RegisterCredential = wire.NewMethod[Empty, Empty]("credential.register", vault.AnyUser, wire.Ordinary)
 	ListCredentials    = wire.NewMethod[ListCredentialsRequest, CredentialList]("credential.list", vault.RoleAdmin|vault.RoleAuditor, wire.Ordinary)
+	LeastMade          = wire.NewMethod[LeastMadeRequest, LeastMadeReply]("credential.least-made", vault.AnyUser, wire.Ordinary)
 	RevokeCredential   = wire.NewMethod[RevokeRequest, CredentialList]("credential.revoke", vault.RoleAdmin, wire.Ordinary)
 )
 

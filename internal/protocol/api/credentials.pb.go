@@ -666,6 +666,95 @@ func (x *RevokeRequest) GetTicket() *Ticket {
 	return nil
 }
 
+type LeastMadeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeastMadeRequest) Reset() {
+	*x = LeastMadeRequest{}
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeastMadeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeastMadeRequest) ProtoMessage() {}
+
+func (x *LeastMadeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeastMadeRequest.ProtoReflect.Descriptor instead.
+func (*LeastMadeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LeastMadeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type LeastMadeReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest `made` that the name's revocations leave in force. It is 0 if there is none.
+	Made          int64 `protobuf:"varint,1,opt,name=made,proto3" json:"made,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeastMadeReply) Reset() {
+	*x = LeastMadeReply{}
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeastMadeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeastMadeReply) ProtoMessage() {}
+
+func (x *LeastMadeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeastMadeReply.ProtoReflect.Descriptor instead.
+func (*LeastMadeReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LeastMadeReply) GetMade() int64 {
+	if x != nil {
+		return x.Made
+	}
+	return 0
+}
+
 var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
@@ -722,7 +811,11 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\bR\brecovery\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x03\x10\x04B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x03\x10\x04\"&\n" +
+	"\x10LeastMadeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
+	"\x0eLeastMadeReply\x12\x12\n" +
+	"\x04made\x18\x01 \x01(\x03R\x04madeB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_credentials_proto_rawDescOnce sync.Once
@@ -736,7 +829,7 @@ func file_internal_protocol_api_credentials_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_credentials_proto_rawDescData
 }
 
-var file_internal_protocol_api_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_protocol_api_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_api_credentials_proto_goTypes = []any{
 	(*Credential)(nil),             // 0: lockvault.api.Credential
 	(*Recovery)(nil),               // 1: lockvault.api.Recovery
@@ -747,16 +840,18 @@ var file_internal_protocol_api_credentials_proto_goTypes = []any{
 	(*CertifyReply)(nil),           // 6: lockvault.api.CertifyReply
 	(*ListCredentialsRequest)(nil), // 7: lockvault.api.ListCredentialsRequest
 	(*RevokeRequest)(nil),          // 8: lockvault.api.RevokeRequest
-	(*Ticket)(nil),                 // 9: lockvault.api.Ticket
-	(*site.Map)(nil),               // 10: lockvault.site.Map
+	(*LeastMadeRequest)(nil),       // 9: lockvault.api.LeastMadeRequest
+	(*LeastMadeReply)(nil),         // 10: lockvault.api.LeastMadeReply
+	(*Ticket)(nil),                 // 11: lockvault.api.Ticket
+	(*site.Map)(nil),               // 12: lockvault.site.Map
 }
 var file_internal_protocol_api_credentials_proto_depIdxs = []int32{
 	1,  // 0: lockvault.api.Credential.recovery:type_name -> lockvault.api.Recovery
 	0,  // 1: lockvault.api.CredentialList.credentials:type_name -> lockvault.api.Credential
 	0,  // 2: lockvault.api.IssueRequest.credentials:type_name -> lockvault.api.Credential
-	9,  // 3: lockvault.api.IssueRequest.ticket:type_name -> lockvault.api.Ticket
-	10, // 4: lockvault.api.CertifyReply.map:type_name -> lockvault.site.Map
-	9,  // 5: lockvault.api.RevokeRequest.ticket:type_name -> lockvault.api.Ticket
+	11, // 3: lockvault.api.IssueRequest.ticket:type_name -> lockvault.api.Ticket
+	12, // 4: lockvault.api.CertifyReply.map:type_name -> lockvault.site.Map
+	11, // 5: lockvault.api.RevokeRequest.ticket:type_name -> lockvault.api.Ticket
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -776,7 +871,7 @@ func file_internal_protocol_api_credentials_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_credentials_proto_rawDesc), len(file_internal_protocol_api_credentials_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -696,7 +696,7 @@ type Credentials struct {
 	// The cluster's date in Unix seconds, by which certificates expire. It moves only
 	// while the cluster runs, and never in a jump, so wrong clocks lock nobody out.
 	Date int64 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
-	// In order of serial.
+	// Only as 0.5.0 left them, in order of serial, until they have become records.
 	Revoked       []*Revocation `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

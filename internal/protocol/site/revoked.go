@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"slices"
@@ -13,23 +14,23 @@ func NameKey(name string) string {
 	return "n" + base64.RawStdEncoding.EncodeToString(sum[:12])
 }
 
-// Find returns the place of a serial or a NameKey among the revocations, and whether it is there.
-func (c *Credentials) Find(key string) (int, bool) {
-	return slices.BinarySearchFunc(c.GetRevoked(), key, func(r *Revocation, key string) int { return strings.Compare(r.Serial, key) })
-}
-
-// RevocationOf returns that of a serial or a NameKey, or nil.
+// RevocationOf returns that of a serial or a NameKey which a map of 0.5.0 holds, or nil.
 func (c *Credentials) RevocationOf(key string) *Revocation {
-	if at, found := c.Find(key); found {
-		return c.Revoked[at]
+	at, found := slices.BinarySearchFunc(c.GetRevoked(), key, func(r *Revocation, key string) int { return strings.Compare(r.Serial, key) })
+	if !found {
+		return nil
 	}
-	return nil
+	return c.Revoked[at]
 }
 
-// LeastMade returns the lowest Identity.Made that the revocations of a name so far leave in force.
-func (c *Credentials) LeastMade(name string) int64 {
-	if named := c.RevocationOf(NameKey(name)); named != nil {
-		return named.Before + 1
+// With returns a revocation that covers all that two do, for as long as either. Both may be nil.
+func (r *Revocation) With(other *Revocation) *Revocation {
+	if r == nil || other == nil {
+		return cmp.Or(r, other)
 	}
-	return 0
+	both := &Revocation{Serial: r.Serial, Before: max(r.Before, other.Before)}
+	if r.Until != 0 && other.Until != 0 {
+		both.Until = max(r.Until, other.Until)
+	}
+	return both
 }

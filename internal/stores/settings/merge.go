@@ -197,20 +197,3 @@ func (p parted) policies() *policy.Set {
 	}
 	return set
 }
-
-func uniteCredentials(a, b *site.Credentials) *site.Credentials {
-	if a == nil || b == nil {
-		return cmp.Or(a, b)
-	}
-	all := &site.Credentials{Date: max(a.Date, b.Date)}
-	for _, both := range pairs(a.Revoked, b.Revoked, (*site.Revocation).GetSerial) {
-		r := cmp.Or(both.a, both.b)
-		if other := cmp.Or(both.b, both.a); r.Until == 0 || other.Until == 0 {
-			r.Before, r.Until = max(r.Before, other.Before), 0
-		} else {
-			r.Before, r.Until = max(r.Before, other.Before), max(r.Until, other.Until)
-		}
-		all.Revoked = append(all.Revoked, r)
-	}
-	return all
-}

@@ -15,7 +15,7 @@ func (r request) prepareErasure(ctx context.Context, in *catalog.Intent, b *cata
 	}
 	m := r.config.Peers.Map()
 	if r.Caller != nil {
-		if err := m.Credentials.Admit(r.Caller.Identity()); err != nil {
+		if err := r.config.Admit(r.Caller.Identity()); err != nil {
 			return false, r.refuse(ctx, in, catalog.Refused(vault.KindOf(err), "%v", err))
 		}
 	}

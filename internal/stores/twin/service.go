@@ -66,6 +66,8 @@ type Config struct {
 	Resupply func(context.Context, *catalog.Backup) (*catalog.Wrap, error)
 	// QuotaOf returns a source's quota, or 0.
 	QuotaOf func(source string) uint64
+	// Admit refuses a credential that is revoked or expired, by all that ConfirmMap has brought.
+	Admit func(*vault.Identity) error
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
 	// LockOwed sets the locks that the policies owe this home's backups of a source, or with no source of all.

@@ -38,7 +38,7 @@ func TestR18_ALateCopyOfAnIssueThatOvertakesARevocationIsRevokedWithIt(t *testin
 		var dated, lost atomic.Bool
 		copied, answer := make(chan struct{}), make(chan error, 1)
 		s.Steer(func(h *nodetest.HeldCall) error {
-			if h.Method == "escrow.take" && !dated.Swap(true) {
+			if h.Method == "records.change" && !dated.Swap(true) {
 				return h.Until(copied)
 			}
 			if command, ok := h.Request.(*enrol.Command); ok && command.Credentials[0].Revoked && !lost.Swap(true) {

@@ -274,3 +274,65 @@ func TestTheMapsQuotasHoldUntilTheyAreRecordsAndOldClientsListThem(t *testing.T)
 		}
 	})
 }
+
+func TestTheMapsRevocationsHoldBeforeAndAfterTheyAreRecords(t *testing.T) {
+	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+		ctx, id := t.Context(), s.Save("east", "ward")
+		revoked := []*site.Revocation{{Serial: site.NameKey("leaver"), Before: 1000}}
+		for i := range 19_000 {
+			revoked = append(revoked, &site.Revocation{Serial: fmt.Sprintf("z%023d", i), Until: 1 << 40})
+		}
+		s.Halt(s.Machines)
+		for _, m := range s.Machines { // as 0.5.0 leaves them
+			old, err := settings.Cached(m.Disk, "/data/settings", m.Config.Map)
+			require.NoError(t, err)
+			old = old.CloneVT()
+			old.Version, old.Credentials.Revoked = 9, revoked
+			require.NoError(t, settings.Cache(m.Disk, "/data/settings", old))
+		}
+		requireRevoked := func(at string) {
+			for made, want := range map[int64]error{1000: client.Denied, 1001: nil} {
+				cfg, err := s.Secrets.Client(vault.Identity{Name: "leaver", Roles: vault.RoleRestore, Made: made})
+				require.NoError(t, err)
+				c, err := client.New(cfg, client.Options{Site: at, Cache: client.NoCache{}, Network: &s.Network})
+				require.NoError(t, err)
+				_, err = c.Describe(ctx, id)
+				c.Close()
+				require.ErrorIs(t, err, want, "made at %d, at %s", made, at)
+			}
+			made, err := s.Client(at).LeastMade(ctx, "leaver")
+			require.NoError(t, err)
+			require.EqualValues(t, 1001, made)
+		}
+		s.BootAndSettle(s.Site(1))
+		requireRevoked("west")
+		s.Boot(s.Site(0))
+		s.Healthy()
+		time.Sleep(time.Minute)
+		for _, m := range s.Machines {
+			kept, err := settings.Cached(m.Disk, "/data/settings", m.Config.Map)
+			require.NoError(t, err)
+			require.Empty(t, kept.Credentials.Revoked)
+		}
+		requireRevoked("west")
+		s.PutBack(s.Site(0), empty(s.Site(0)))
+		s.Boot(s.Site(0))
+		s.Healthy()
+		s.Halt(s.Site(1))
+		requireRevoked("east")
+	})
+}
+
+func TestR16_AClientRefusesOldImagesThatLackOnlyARevocation(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, id := t.Context(), s.Save("east", "ward")
+		_, err := s.Client("").Issue(ctx, []client.Grant{{Name: "leaver", Roles: client.RoleRestore}})
+		require.NoError(t, err)
+		nodetest.RestartCutOff(s, func() {
+			_, err := s.Client("").Revoke(ctx, "leaver")
+			require.NoError(t, err)
+		})
+		_, err = s.Client("east").Describe(ctx, id)
+		require.ErrorIs(t, err, client.Unavailable)
+	})
+}
