@@ -95,6 +95,10 @@ Neither was tuned. The same run upgraded the cluster from 0.5.0, whose client we
 for as long as a log of 0.5.0 can be opened. Each kind also needs code to convert, and to show itself to old clients. The deposits and the voiding serve the cluster's shape, the cases and
 the issue of credentials too, and can go only with the last of those. So this step adds more lines than it removes.
 
+**A fault that the model could not see.** The first conversion counted as done once any quota record had been written. But a cancellation is a write: if the first site restarted in mid-conversion,
+its removals passed for the result, and the map was then emptied, with every quota lost. It was found by reading, before any release. The conversion now writes a record that says so, and
+`TestAConversionThatIsCancelledLosesNothingOfTheMaps` fails without it.
+
 ## Revocations, the second user
 
 They came before policies and holds on sources, because they are what one site must soon accept alone, and the largest thing in the map that every client fetches: 20,000 are about 0.7 MB.

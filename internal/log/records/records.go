@@ -122,9 +122,6 @@ func List(r rsm.Reader, kind record.Kind, after []byte) iter.Seq[*record.Record]
 // VectorOf returns the writes that a copy is sure to have. It may have some records that are further on.
 func VectorOf(r rsm.Reader) *record.Vector { return decode[record.Vector](r.Get(keyIn(vectorTable))) }
 
-// Written reports whether any record of a kind has ever been written.
-func Written(r rsm.Reader, kind record.Kind) bool { return len(VectorOf(r).Of(kind).Dots) > 0 }
-
 // Merge takes a delta into a copy, and reports whether that has changed.
 func Merge(w rsm.Writer, delta *record.Delta) (changed bool) {
 	set := func(key, value []byte) {

@@ -34,15 +34,6 @@ func (tx *Tx) List(kind record.Kind) iter.Seq[*record.Record] {
 	return List(tx.state, kind, nil)
 }
 
-// Untouched reports whether no record of a kind has ever been written.
-func (tx *Tx) Untouched(kind record.Kind) bool {
-	if Written(tx.state, kind) {
-		return false // for good, so it needs no check
-	}
-	tx.read(kind, nil)
-	return true
-}
-
 // Put writes a record. An empty value removes it. Of two writes to a key, the later counts.
 func (tx *Tx) Put(kind record.Kind, key, value []byte) {
 	tx.read(kind, key)

@@ -58,6 +58,7 @@ func (a *Admin) set(ctx context.Context, from *vault.Identity, change *api.Quota
 		}
 		request.Events = []*catalog.Event{{Action: "quota", By: from.Name, Detail: detail}}
 		tx.Put(record.Quota, key, valueOf(change.Bytes))
+		markConverted(tx)
 		return nil
 	})
 	if err != nil {

@@ -12,8 +12,24 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/settings"
 )
 
-// Releases up to 0.5.0 kept the quotas in the map. A node goes by those until any quota is a record.
-// The first site then makes records of them all, in one change, and takes them out of the map.
+// Releases up to 0.5.0 kept the quotas in the map. A node goes by those until one change has made records of them all.
+// The first site then takes them out of the map.
+
+// convertedKey has a record once the map's quotas no longer count. It is not UTF-8, and so no pattern.
+// That some record of the kind has been written proves nothing: a cancelled change writes too.
+var convertedKey = []byte{0xff}
+
+func converted(marker *record.Record) bool {
+	values := marker.Values()
+	return len(values) == 1 && len(values[0]) > 0
+}
+
+// markConverted belongs in every change that writes a quota, or an old map that turned up later would undo it.
+func markConverted(tx *records.Tx) {
+	if !converted(tx.Get(record.Quota, convertedKey)) {
+		tx.Put(record.Quota, convertedKey, []byte{1})
+	}
+}
 
 // Old reads the quotas that a map still has.
 type Old struct {
@@ -26,10 +42,10 @@ type asRecords struct {
 	state rsm.Reader
 }
 
-// Over returns a state, or the map's quotas as records if it has yet to have any.
+// Over returns a state, or the map's quotas as records if they have yet to be converted.
 func (o *Old) Over(state rsm.Reader) rsm.Reader {
 	m := o.Settings.Map()
-	if len(m.Quotas) == 0 || records.Written(state, record.Quota) {
+	if len(m.Quotas) == 0 || converted(records.Get(state, record.Quota, convertedKey)) {
 		return state
 	}
 	if last := o.last.Load(); last != nil && last.of == m {
@@ -64,11 +80,13 @@ func (o *Old) convert(ctx context.Context, store *recordstore.Store) error {
 		return err
 	}
 	return store.Change(ctx, nil, func(tx *records.Tx) error {
-		if tx.Untouched(record.Quota) {
-			for _, q := range o.Settings.Map().Quotas {
-				tx.Put(record.Quota, []byte(q.Sources), valueOf(q.Bytes))
-			}
+		if converted(tx.Get(record.Quota, convertedKey)) {
+			return nil
 		}
+		for _, q := range o.Settings.Map().Quotas {
+			tx.Put(record.Quota, []byte(q.Sources), valueOf(q.Bytes))
+		}
+		markConverted(tx)
 		return nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -232,18 +233,72 @@ func TestManyQuotasAreSetAtOnce(t *testing.T) {
 	})
 }
 
+// storeMaps stops the cluster, and leaves its maps as 0.5.0 would have.
+func storeMaps(s *nodetest.Steered, edit func(*site.Map)) {
+	s.Halt(s.Machines)
+	for _, m := range s.Machines {
+		old, err := settings.Cached(m.Disk, "/data/settings", m.Config.Map)
+		require.NoError(s.T, err)
+		old = old.CloneVT()
+		old.Version = 9
+		edit(old)
+		require.NoError(s.T, settings.Cache(m.Disk, "/data/settings", old))
+	}
+}
+
+func TestAConversionThatIsCancelledLosesNothingOfTheMaps(t *testing.T) {
+	quota := client.Quota{Sources: "ward*", Bytes: 20 << 10}
+	for name, edit := range map[string]func(*site.Map){
+		"quotas": func(m *site.Map) { m.Quotas = []*site.Quota{{Sources: quota.Sources, Bytes: quota.Bytes}} },
+		"revocations": func(m *site.Map) {
+			m.Credentials.Revoked = []*site.Revocation{{Serial: site.NameKey("leaver"), Before: 1}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				storeMaps(s, edit)
+				var intended, cancelled atomic.Bool
+				s.Steer(func(h *nodetest.HeldCall) error {
+					decide, ok := h.Request.(*records.Decide)
+					if ok && decide.Intent.Undo != nil {
+						cancelled.Store(true)
+					} else if ok && !cancelled.Load() {
+						intended.Store(true)
+						return vault.Unavailable
+					}
+					return h.Send()
+				})
+				s.Boot(s.Machines)
+				s.Await("the conversion has its intent", intended.Load)
+				s.Halt(s.Site(0))
+				s.Boot(s.Site(0))
+				s.Await("it is cancelled", cancelled.Load)
+				s.Healthy()
+				for range 10 {
+					if name == "quotas" {
+						requireQuotas(s, quota)
+					} else {
+						made, err := s.Client("").LeastMade(t.Context(), "leaver")
+						require.NoError(t, err)
+						require.EqualValues(t, 2, made)
+					}
+					time.Sleep(3 * time.Second)
+				}
+				kept, err := settings.Cached(s.Machines[0].Disk, "/data/settings", s.Machines[0].Config.Map)
+				require.NoError(t, err)
+				require.Zero(t, len(kept.Quotas)+len(kept.Credentials.Revoked), "a later conversion is made")
+			})
+		})
+	}
+}
+
 func TestTheMapsQuotasHoldUntilTheyAreRecordsAndOldClientsListThem(t *testing.T) {
 	stored, removed := client.Quota{Sources: "ward*", Bytes: 20 << 10}, client.Quota{Sources: "removed", Bytes: 1}
 	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
 		ctx := t.Context()
-		s.Halt(s.Machines)
-		for _, m := range s.Machines { // as 0.5.0 leaves them
-			old, err := settings.Cached(m.Disk, "/data/settings", m.Config.Map)
-			require.NoError(t, err)
-			old = old.CloneVT()
-			old.Version, old.Quotas = 9, []*site.Quota{{Sources: removed.Sources, Bytes: 1}, {Sources: stored.Sources, Bytes: stored.Bytes}}
-			require.NoError(t, settings.Cache(m.Disk, "/data/settings", old))
-		}
+		storeMaps(s, func(m *site.Map) {
+			m.Quotas = []*site.Quota{{Sources: removed.Sources, Bytes: 1}, {Sources: stored.Sources, Bytes: stored.Bytes}}
+		})
 		s.BootAndSettle(s.Site(1))
 		listed, err := s.Client("west").Quotas(ctx)
 		require.NoError(t, err)
@@ -282,14 +337,7 @@ func TestTheMapsRevocationsHoldBeforeAndAfterTheyAreRecords(t *testing.T) {
 		for i := range 19_000 {
 			revoked = append(revoked, &site.Revocation{Serial: fmt.Sprintf("z%023d", i), Until: 1 << 40})
 		}
-		s.Halt(s.Machines)
-		for _, m := range s.Machines { // as 0.5.0 leaves them
-			old, err := settings.Cached(m.Disk, "/data/settings", m.Config.Map)
-			require.NoError(t, err)
-			old = old.CloneVT()
-			old.Version, old.Credentials.Revoked = 9, revoked
-			require.NoError(t, settings.Cache(m.Disk, "/data/settings", old))
-		}
+		storeMaps(s, func(m *site.Map) { m.Credentials.Revoked = revoked })
 		requireRevoked := func(at string) {
 			for made, want := range map[int64]error{1000: client.Denied, 1001: nil} {
 				cfg, err := s.Secrets.Client(vault.Identity{Name: "leaver", Roles: vault.RoleRestore, Made: made})
