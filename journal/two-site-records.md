@@ -93,7 +93,8 @@ Neither was tuned. The same run upgraded the cluster from 0.5.0, whose client we
 
 **A wrong guess: that the map's code would go with each user.** Its log entries must replay as they did, and some of them merge two maps. So each part's merge stays, in `legacy.go`,
 for as long as a log of 0.5.0 can be opened. Each kind also needs code to convert, and to show itself to old clients. The deposits and the voiding serve the cluster's shape, the cases and
-the issue of credentials too, and can go only with the last of those. So this step adds more lines than it removes.
+the issue of credentials too, and can go only with the last of those. So this step adds more lines than it removes:
+without tests and generated code, the records and quotas added about 2,300 and removed 200, and the revocations added 320 and removed 156.
 
 **A fault that the model could not see.** The first conversion counted as done once any quota record had been written. But a cancellation is a write: if the first site restarted in mid-conversion,
 its removals passed for the result, and the map was then emptied, with every quota lost. It was found by reading, before any release. The conversion now writes a record that says so, and
@@ -106,7 +107,7 @@ A node goes by the map's and the records' together, which needs no moment of swi
 
 The price is one upgrade step. `credential issue --secrets` of 0.5.0 reads a name's revocations from the map. Showing them to old clients would have meant sending them to all clients, as before.
 
-Tests that had used a quota as "any change to the map" kept passing once it was none. All but one did so silently. Each now changes a policy too.
+Tests that had used a quota as "any change to the map" no longer made one. Two failed, and the others went on passing without testing it. Each now changes a policy, as the last section lists.
 
 ## What the other users need
 
@@ -118,3 +119,13 @@ Tests that had used a quota as "any change to the map" kept passing once it was 
 
 Changes are made one at a time, in about 0.2 s each at 20 ms between the sites. What machines report every night, such as an agent's progress, does not belong here.
 A removed record leaves about 60 bytes and its key for good. If a kind is to come and go by the million, that needs a rule for forgetting.
+
+## Tests that changed with the move
+
+| Test | Change |
+| --- | --- |
+| `TestR16_AcceptOldReachesACellThatTheClientsConfigLacks`, `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged`, `TestR16_ALoneSiteListsPoliciesWhateverAConfigHasKeptOfTheLineage` | A policy takes the place of the quota as their change to the map. The last was named for quotas. |
+| `TestR16_AReturningMapLiftsNoAcknowledgedHold`, `TestR20_AClientListsWhatCell0ConfirmsThoughItHasSeenAHigherVersion`, `TestR20_ANodeThatIsCutOffHidesNoChangeOfTheMap` | They change or list a policy as well. |
+| `TestR18_ALateCopyUndoesNoLaterChange`, `TestR18_AnUnknownOutcomeIsSettledOnceItsTicketHasPerished`, `TestR18_AChangeThatWasLostWithItsDisksNeverActs`, `TestR18_ALateCopyOfAnIssueThatOvertakesARevocationIsRevokedWithIt` | They hold up the records' calls where they held up the map's. |
+| `TestR16_AMergeKeepsWhatOnlyOneHistoryChanged` | It lists the quota's edit itself, as 0.5.0 did. |
+| The unit tests of `quota` and `enrol` | They keep their quotas and revocations as records, and revoke through cell 0. |
