@@ -1,20 +1,20 @@
 # N6: A case closed while backups of a snapshot held its file
 
-Fixed. A backup with another root, in which a path ends as the case's does, keeps the case open until an officer includes it or rules it out.
+Fixed. A backup in which another path ends as the case's does keeps the case open until an officer includes it or rules it out.
 
 **How it showed.** One source had a backup of `/m/srv` and one of its btrfs snapshot `/m/snap`. A case on `/m/srv/patients/4471` redacted the first and closed. The scan still restored from the second. The README advises snapshots, so this was the normal setup.
 
 **Cause.** A case compared absolute paths, and a snapshot has the same files under another. Nothing in the backup says that it is a snapshot.
 
-**Fix.** `cases/lookalikes.go` looks for the ends of the case's paths under each root that does not overlap them. A hit is never redacted on a guess. A ruling is one more sealed name of the case, so it needed no new protocol, and it is dropped at the closing.
+**Fix.** `cases/lookalikes.go` looks for the ends of the case's paths in each backup's whole tree. A hit is never redacted on a guess. A ruling is one more sealed name of the case, so it needed no new protocol, and it is dropped at the closing.
 
 **Options.**
 
 | Option | Result |
 | --- | --- |
-| Read each such backup's whole tree | Not built. A case covers every source by default. At 49,000 machines, 35 backups each and 500,000 files, that is about 10^12 entries for each of the several passes that a case makes. One page of 1,024 large backups would outlast a call, and the case could never close. |
+| Read each such backup's whole tree | Rejected at first, and built in the end with shared work (N6b). A case covers every source by default. At 49,000 machines, 35 backups each and 500,000 files, that is about 10^12 entries for each of the several passes that a case makes. One page of 1,024 large backups would outlast a call, and the case could never close. |
 | Look the ends up directly below each root | A few lookups, but it misses a folder of snapshots such as `.snapshots/12/snapshot`. |
-| That, and the 256 entries nearest to the roots | Chosen. Its cost is bounded, and was not measured at scale. |
+| That, and the 256 entries nearest to the roots | Chosen at first. Its cost is bounded, but it missed snapshots twice (N6a, N6b). |
 | One ruling for a path in all of a source's backups | Built first, in 7042b833. It needs one command for a nightly snapshot at a fixed mount point. But a test in which `latest` led to another patient on another day showed the flaw: to include one backup would redact somebody else's file from the other, and to rule one out would close over the patient's. |
 | One ruling for each backup, with `--all` | Chosen. It names the backup by its source and date, which a redacted copy keeps. |
 
@@ -26,6 +26,14 @@ At first `case show` called a backup a lookalike although a later symlink proved
 
 **Cost.** An officer has to rule on chance matches. A source that saves each home folder as a root has one for each `notes.txt`.
 
-**A further find (N6a).** In a backup of a folder with 100 snapshots, the 256 nearest entries reached 56. The officer included all that were shown, and the case closed over the other 44. A ruling now leads to its siblings: each folder between the root and the shared end is swapped for every other beside it. To read the whole tree of each included backup was weighed, but a nightly snapshot makes that every backup of its source. Test: `TestARulingLeadsToEverySnapshotInTheSameFolder`.
+**A further find (N6a).** In a backup of a folder with 100 snapshots, the 256 nearest entries reached 56. The officer included all that were shown, and the case closed over the other 44. A ruling then led to its siblings: each folder between the root and the shared end was swapped for every other beside it. To read the whole tree of each included backup was weighed, but a nightly snapshot makes that every backup of its source. Test: `TestARulingLeadsToEverySnapshotInTheSameFolder`.
 
-**What is left.** A folder with so many snapshots that the nearest entries reach inside none is missed. A snapshot inside a root that also contains the case's path, and a snapshot of the case's very folder under another name, are still copies under another path. So is the rest of [L5](L5-case-closes-over-a-file.md).
+**Another (N6b).** With 300 snapshots in one folder the nearest entries reached inside none, and a root that contained the case's path was not searched at all. Both cases closed. A search that stops early cannot say that nothing is there, so the budget and the search of siblings are gone, and the whole tree is read.
+
+`tree.Searcher` makes that affordable. It remembers a hash for each subtree in which a query found nothing, so a source's nightly backups cost one tree and their changes, and a later pass costs nothing for a clean backup. Remembering the matches too would need a bound on their bytes, and would keep the person's paths in memory after the closing. A page of a search now also ends after 2 seconds. A search that fails, or finds more than a case can rule on, makes the backup `unreadable`.
+
+The first search still reads each source's tree once at the backup's home, and again if the case learns another name there or the leader changes. The caches take up to about 100 MB on a node. Neither was measured at scale. A restore waits 2 seconds for the search, and then names the case.
+
+Tests: `TestALookalikeIsFoundAmongHundredsOfSnapshots`, `TestASnapshotInsideTheLiveFilesRootKeepsACaseOpen`, and `TestASearchReadsOnlyNewNodesAndThoseThatMatch`.
+
+**What is left.** A snapshot of the case's very folder under another name shares no name with the case's path, and a snapshot of the folder above, kept elsewhere, shares only the last. By their names such backups equal ones of other people's files: `/snaps/12/scan` may be any patient's `scan`. They count as copies under another path. So does the rest of [L5](L5-case-closes-over-a-file.md).

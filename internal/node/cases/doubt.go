@@ -1,6 +1,7 @@
 package cases
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +14,9 @@ import (
 // A backup that may hold a case's files, where the paths do not lead, keeps the case open. Only a person redacts it.
 
 // doubt returns a finding for such a backup, or nil.
-func (in scope) doubt(b *catalog.Backup, manifest *api.Manifest, l api.Layout, held holding, request *api.SearchRequest) (*api.Finding, error) {
+func (s *service) doubt(
+	ctx context.Context, in scope, b *catalog.Backup, manifest *api.Manifest, l api.Layout, held holding, request *api.SearchRequest,
+) (*api.Finding, error) {
 	if len(held.places) > 0 && !request.GetElsewhere() && !request.GetSurvey() {
 		return nil, nil
 	}
@@ -29,7 +32,7 @@ func (in scope) doubt(b *catalog.Backup, manifest *api.Manifest, l api.Layout, h
 	if lost, err := in.cannotPlace(b, manifest, l); err != nil {
 		return nil, err
 	} else if !lost {
-		return in.underAnotherRoot(l, b)
+		return in.lookalikes(ctx, s.searcher, l, b)
 	}
 	return &api.Finding{Unreadable: "an earlier redaction dropped its record of where its files lay, so absolute paths cannot be looked for in it"}, nil
 }

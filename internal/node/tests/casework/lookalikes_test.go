@@ -85,6 +85,26 @@ func TestASnapshotKeepsACaseOpenUntilItIsIncluded(t *testing.T) {
 	}
 }
 
+func TestASnapshotInsideTheLiveFilesRootKeepsACaseOpen(t *testing.T) {
+	for snapshot, root := range map[string]string{
+		".snapshots/1/snapshot/srv/patients/4471": ".",
+		"srv/.snapshots/1/snapshot/patients/4471": "srv",
+		"srv/patients/.zfs/snapshot/monday/4471":  "srv/patients",
+	} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			c := newClinic(o, liveScan, snapshot+"/scan")
+			c.backUp("s", root)
+			o.Opened("DSR", c.at("srv/patients/4471"))
+			require.ErrorIs(o, answer(o, "DSR"), client.Failed, snapshot)
+			finding := undecided(o, "DSR")
+			require.Equal(o, []string{c.at(snapshot)}, finding.Lookalikes)
+			require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", finding))
+			require.NoError(o, answer(o, "DSR"))
+			require.Empty(o, found(o, "scan", "s"))
+		})
+	}
+}
+
 func TestARulingCoversOnePathInOneBackup(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		c := newClinic(o, liveScan, "snap/patients/4471/scan", "snap/4471/invoice", "snap/patients/4472/scan")
@@ -120,7 +140,6 @@ func TestARulingCoversOnePathInOneBackup(t *testing.T) {
 	})
 }
 
-// The patient's folder comes after more entries than a search lists.
 func TestALookalikeIsFoundInALargeSnapshot(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		paths := []string{liveScan, "snap/patients/4471/scan"}
@@ -136,7 +155,21 @@ func TestALookalikeIsFoundInALargeSnapshot(t *testing.T) {
 	})
 }
 
-// The search of the nearest entries reaches only some of the snapshots.
+func TestALookalikeIsFoundAmongHundredsOfSnapshots(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		paths := []string{liveScan, "snaps/299/snapshot/patients/4471/scan"}
+		for i := range 300 {
+			paths = append(paths, fmt.Sprintf("snaps/%d/snapshot/patients/4472/scan", i))
+		}
+		c := newClinic(o, paths...)
+		c.backUp("s", "srv")
+		c.backUp("proxy", "snaps")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		require.Equal(o, []string{c.at("snaps/299/snapshot/patients/4471")}, undecided(o, "DSR").Lookalikes)
+	})
+}
+
 func TestARulingLeadsToEverySnapshotInTheSameFolder(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		paths := []string{liveScan, "snaps/0/snapshot/patients/4472/notes"}
