@@ -36,4 +36,4 @@ The first search still reads each source's tree once at the backup's home, and a
 
 Tests: `TestALookalikeIsFoundAmongHundredsOfSnapshots`, `TestASnapshotInsideTheLiveFilesRootKeepsACaseOpen`, and `TestASearchReadsOnlyNewNodesAndThoseThatMatch`.
 
-**What is left.** A snapshot of the case's very folder under another name shares no name with the case's path, and a snapshot of the folder above, kept elsewhere, shares only the last. By their names such backups equal ones of other people's files: `/snaps/12/scan` may be any patient's `scan`. They count as copies under another path. So does the rest of [L5](L5-case-closes-over-a-file.md).
+**What is left (N6c, open).** A snapshot of the case's very folder under another name shares no name with the case's path, and a snapshot of the folder above, kept elsewhere, shares only the last. By their names such backups equal ones of other people's files: `/snaps/12/scan` may be any patient's `scan`. To tell them apart, a case would have to learn its files' inodes or contents, and search for those. That is not built, and `TestKnownBug_N6c` shows the gap. The rest of [L5](L5-case-closes-over-a-file.md) is of the same kind.

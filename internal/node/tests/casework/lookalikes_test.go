@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -195,4 +196,16 @@ func TestAnotherPatientsFileOfTheSameNameIsNoLookalike(t *testing.T) {
 		o.Opened("DSR", c.at(liveScan))
 		require.NoError(o, answer(o, "DSR"))
 	})
+}
+
+func TestKnownBug_N6c_ASnapshotSharesOnlyThePathsLastName(t *testing.T) {
+	var closing error
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, liveScan, "snaps/12/4471/scan")
+		c.backUp("s", "srv")
+		c.backUp("s", "snaps")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		closing = answer(o, "DSR")
+	})
+	knowntest.Expect(t, closing != nil, "no case closes while a snapshot holds its files")
 }
