@@ -15,7 +15,8 @@ const (
 	KeyShards       = KeyDataShards + KeyParityShards
 )
 
-// The erasure code of packs. No key and no quorum depends on it.
+// The narrowest erasure code of packs, which fits every cell. No key and no quorum depends on it.
+// What concerns one pack goes by that pack's own pack.Geometry.
 const (
 	PackDataShards   = 4
 	PackParityShards = CellFailures

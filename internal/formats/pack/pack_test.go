@@ -18,14 +18,14 @@ import (
 
 var testPack = vault.NewPackID(1, 2, 3)
 
-func split(sizes ...int) ([]Chunk, [vault.PackShards][]byte) {
+func split(sizes ...int) ([]Chunk, [][]byte) {
 	random, chunks := rand.NewChaCha8([32]byte{}), make([]Chunk, len(sizes))
 	for i, size := range sizes {
 		chunks[i].Sealed = make([]byte, size)
 		_, _ = random.Read(chunks[i].Sealed)
 		_, _ = random.Read(chunks[i].ID[:])
 	}
-	return chunks, Split(nil, testPack, firstSlots(len(sizes)), chunks)
+	return chunks, Narrow.Split(nil, testPack, firstSlots(len(sizes)), chunks)
 }
 
 func firstSlots(count int) refset.Slots { return refset.Slots(nil).WithRange(0, count) }
@@ -83,11 +83,11 @@ func TestAnyFourWholeShardsGiveBackThePack(t *testing.T) {
 func TestDroppingSlotsEqualsNeverHavingStoredThem(t *testing.T) {
 	chunks, raws := split(100, 7001, 33, 20000)
 	keep := refset.Slots(nil).With(0).With(3)
-	for index, want := range Split(nil, testPack, keep, []Chunk{chunks[0], chunks[3]}) {
+	for index, want := range Narrow.Split(nil, testPack, keep, []Chunk{chunks[0], chunks[3]}) {
 		got, _, err := Select(nil, section(raws[index]), keep, false)
 		require.NoError(t, err)
 		require.Equal(t, want, got)
-		require.Len(t, want, ShardBytes(keep, []Chunk{chunks[0], chunks[3]}))
+		require.Len(t, want, Narrow.ShardBytes(keep, []Chunk{chunks[0], chunks[3]}))
 	}
 }
 
@@ -137,14 +137,14 @@ func resum(raw []byte) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	_, raws := split(5)
-	raws[0][0] = wipedVersion + 1
+	raws[0][0] = Widest.wipedVersion() + 1
 	resum(raws[0])
 	_, err := Parse(raws[0])
 	require.ErrorContains(t, err, "not known to this release")
 }
 
 func TestFormatDoesNotChange(t *testing.T) {
-	raws := Split(nil, testPack, refset.Slots(nil).With(2), []Chunk{{ID: vault.ChunkID{1, 8: 2, 16: 3, 24: 4}, Sealed: []byte("abcdefg")}})
+	raws := Narrow.Split(nil, testPack, refset.Slots(nil).With(2), []Chunk{{ID: vault.ChunkID{1, 8: 2, 16: 3, 24: 4}, Sealed: []byte("abcdefg")}})
 	require.Equal(t, "010402040000002f000100000000000200000000000000030102000000000715512ec0450000000000000042bdbc4b6999", hex.EncodeToString(raws[4]))
 }
 
@@ -172,12 +172,12 @@ func BenchmarkCoding(b *testing.B) {
 		chunks, raws := split(slices.Repeat([]int{size}, 4<<20/size)...)
 		var whole Shards
 		buffer := NewBuffer()
-		for index := range whole {
+		for index := range raws {
 			whole[index], _ = Parse(raws[index])
 		}
 		degraded := Shards{2: whole[2], 3: whole[3], 4: whole[4], 5: whole[5]}
 		for job, run := range map[string]func(){
-			"split":    func() { buffer.Release(); Split(buffer, testPack, firstSlots(len(chunks)), chunks) },
+			"split":    func() { buffer.Release(); Narrow.Split(buffer, testPack, firstSlots(len(chunks)), chunks) },
 			"join":     func() { whole.Join(func(uint16, Chunk) {}) },
 			"degraded": func() { degraded.Join(func(uint16, Chunk) {}) },
 		} {
@@ -195,7 +195,7 @@ func BenchmarkCoding(b *testing.B) {
 func TestUsedBufferLeavesNoTraceInShards(t *testing.T) {
 	chunks, want := split(1, 2, 3, 4, 5, 1001)
 	dirty := &Buffer{spare: bytes.Repeat([]byte{0xee}, 1<<16)}
-	require.Equal(t, want, Split(dirty, testPack, firstSlots(len(chunks)), chunks))
+	require.Equal(t, want, Narrow.Split(dirty, testPack, firstSlots(len(chunks)), chunks))
 	got, _, err := Select(dirty, section(want[5]), firstSlots(len(chunks)), false)
 	require.NoError(t, err)
 	require.Equal(t, want[5], got)

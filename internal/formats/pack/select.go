@@ -75,7 +75,7 @@ func Select(into *Buffer, from *io.SectionReader, want refset.Slots, idsOnly boo
 		}
 		var bad refset.Slots
 		if !idsOnly {
-			bad = d.rotten(keep)
+			bad = d.rotten(s.Geometry, keep)
 		}
 		if bad == nil {
 			return d.finish(), rotten, nil
@@ -90,7 +90,7 @@ func (s *Shard) copyOut(into *Buffer, w *window, start int, keep refset.Slots, i
 	var runs []run
 	i, at, total := 0, start, 0
 	for slot := range s.Slots.All() {
-		size := entryAt(s.entries, i).pieceBytes()
+		_, size := s.entry(i)
 		if keep.Has(slot) && !idsOnly {
 			if last := len(runs) - 1; last >= 0 && runs[last].at+runs[last].length == at {
 				runs[last].length += size
@@ -104,12 +104,12 @@ func (s *Shard) copyOut(into *Buffer, w *window, start int, keep refset.Slots, i
 	if int64(at) != w.from.Size() {
 		return draft{}, damaged("its length is not what its table says")
 	}
-	d := newDraft(into, s.Pack, s.Index, keep, total)
+	d := s.Geometry.newDraft(into, s.Pack, s.Index, keep, total)
 	entries, pieces := d.entries, d.pieces
 	i = 0
 	for slot := range s.Slots.All() {
 		if keep.Has(slot) {
-			entries = entries[copy(entries, entryAt(s.entries, i)):]
+			entries = entries[copy(entries, s.Geometry.entryAt(s.entries, i)):]
 		}
 		i++
 	}
@@ -129,14 +129,15 @@ func (s *Shard) copyOut(into *Buffer, w *window, start int, keep refset.Slots, i
 	return d, nil
 }
 
-func (d draft) rotten(slots refset.Slots) (bad refset.Slots) {
+func (d draft) rotten(g Geometry, slots refset.Slots) (bad refset.Slots) {
 	i, rest := 0, d.pieces
 	for slot := range slots.All() {
-		e := entryAt(d.entries, i)
-		if !e.vouchesFor(rest[:e.pieceBytes()]) {
+		e := g.entryAt(d.entries, i)
+		size := g.pieceBytes(e.chunkBytes())
+		if !e.vouchesFor(rest[:size]) {
 			bad = bad.With(slot)
 		}
-		i, rest = i+1, rest[e.pieceBytes():]
+		i, rest = i+1, rest[size:]
 	}
 	return bad
 }

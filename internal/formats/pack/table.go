@@ -1,4 +1,5 @@
-// Package pack is the stored form of a pack: six shards, any four of which give back its chunks.
+// Package pack is the stored form of a pack: data shards and two parity shards, any two of which can be spared.
+// Each shard names its Geometry, such as 4+2.
 //
 // Each chunk is erasure-coded on its own, so a piece of a shard, parity included, depends on one
 // chunk alone. A shard with some slots left out is therefore still a shard: that is how slots are
@@ -18,12 +19,13 @@ import (
 const MaxChunkBytes = 10 << 20
 
 const (
-	formatVersion = 1
+	narrowVersion = 1
+	wideVersion   = 3  // of every geometry but Narrow
 	headerBytes   = 24 // version, data shards, parity shards, index, table length, pack ID
-	entryBytes    = 16 // chunk length, piece checksum, piece of the chunk ID
-	idPieceAt     = 8
+	idPieceAt     = 8  // in an entry, after the chunk's length and the piece's checksum
+	maxEntryBytes = idPieceAt + len(vault.ChunkID{})/int(Narrow)
 	sumBytes      = 4
-	maxTableBytes = headerBytes + vault.MaxSlots*(entryBytes+2) + sumBytes
+	maxTableBytes = headerBytes + vault.MaxSlots*(maxEntryBytes+2) + sumBytes
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -47,9 +49,10 @@ func Sum(sum uint32, chunks []Chunk) uint32 {
 
 // Shard is a parsed shard. It borrows the bytes that it was parsed from.
 type Shard struct {
-	Pack  vault.PackID
-	Index int
-	Slots refset.Slots
+	Pack     vault.PackID
+	Geometry Geometry
+	Index    int
+	Slots    refset.Slots
 
 	raw, entries, pieces []byte
 }
@@ -57,27 +60,42 @@ type Shard struct {
 // entry is one slot's line in a table.
 type entry []byte
 
-func entryAt(entries []byte, i int) entry { return entries[i*entryBytes:][:entryBytes] }
+func (g Geometry) idPieceBytes() int { return g.pieceBytes(len(vault.ChunkID{})) }
+func (g Geometry) entryBytes() int   { return idPieceAt + g.idPieceBytes() }
+
+func (g Geometry) entryAt(entries []byte, i int) entry {
+	width := g.entryBytes()
+	return entries[i*width:][:width]
+}
+
+// entry returns the ith line of the table, and the length of its piece.
+func (s *Shard) entry(i int) (e entry, pieceBytes int) {
+	e = s.Geometry.entryAt(s.entries, i)
+	return e, s.Geometry.pieceBytes(e.chunkBytes())
+}
 
 func (e entry) chunkBytes() int { return int(binary.BigEndian.Uint32(e) &^ wipedBit) }
-func (e entry) pieceBytes() int { return pieceBytes(e.chunkBytes()) }
 
 func (e entry) vouchesFor(piece []byte) bool {
 	return binary.BigEndian.Uint32(e[4:]) == Checksum(piece)
 }
 
-func pieceBytes(chunkBytes int) int {
-	return (chunkBytes + vault.PackDataShards - 1) / vault.PackDataShards
+// version returns that of a shard without wiped slots.
+func (g Geometry) version() byte {
+	if g == Narrow {
+		return narrowVersion
+	}
+	return wideVersion
 }
 
 // draft is a shard being filled in. What is not filled in yet holds anything.
 type draft struct{ raw, entries, pieces []byte }
 
-func newDraft(from *Buffer, id vault.PackID, index int, slots refset.Slots, allPieceBytes int) draft {
+func (g Geometry) newDraft(from *Buffer, id vault.PackID, index int, slots refset.Slots, allPieceBytes int) draft {
 	var scratch [64]byte
-	head := append(scratch[:0], formatVersion, vault.PackDataShards, vault.PackParityShards, byte(index), 0, 0, 0, 0)
+	head := append(scratch[:0], g.version(), byte(g.Data()), byte(g.Parity()), byte(index), 0, 0, 0, 0)
 	head = slots.Append(append(head, id[:]...))
-	table := len(head) + slots.Len()*entryBytes + sumBytes
+	table := len(head) + slots.Len()*g.entryBytes() + sumBytes
 	binary.BigEndian.PutUint32(head[4:], uint32(table))
 	raw := from.Take(table + allPieceBytes)
 	copy(raw, head)
@@ -98,7 +116,7 @@ func tableLength(head []byte) (int, error) {
 		return 0, damaged("it is cut short")
 	}
 	length := binary.BigEndian.Uint32(head[4:])
-	if length <= headerBytes+sumBytes || length > maxTableBytes {
+	if length <= headerBytes+sumBytes || length > uint32(maxTableBytes) {
 		return 0, damaged("its table has an impossible length")
 	}
 	return int(length), nil
@@ -114,12 +132,13 @@ func ParseTable(raw []byte) (*Shard, error) {
 	if len(raw) < length || binary.BigEndian.Uint32(raw[end:]) != Checksum(raw[:end]) {
 		return nil, damaged("its table fails its checksum")
 	}
-	if raw[0] != formatVersion && raw[0] != wipedVersion || raw[1] != vault.PackDataShards || raw[2] != vault.PackParityShards {
+	g := GeometryOf(uint32(raw[1]), uint32(raw[2]))
+	if g == 0 || raw[0] != g.version() && raw[0] != g.wipedVersion() {
 		return nil, vault.Errorf(vault.Invalid, "shard format %d, coded %d+%d, is not known to this release", raw[0], raw[1], raw[2])
 	}
-	s := &Shard{Pack: vault.PackID(raw[8:]), Index: int(raw[3]), raw: raw, pieces: raw[length:]}
+	s := &Shard{Pack: vault.PackID(raw[8:]), Geometry: g, Index: int(raw[3]), raw: raw, pieces: raw[length:]}
 	s.Slots, s.entries, err = s.Slots.Read(raw[headerBytes:end])
-	if err != nil || s.Index >= vault.PackShards || len(s.entries) != s.Slots.Len()*entryBytes {
+	if err != nil || s.Index >= g.Shards() || len(s.entries) != s.Slots.Len()*g.entryBytes() {
 		return nil, damaged("its table is malformed")
 	}
 	return s, nil
@@ -132,9 +151,8 @@ func Parse(raw []byte) (*Shard, error) {
 		return nil, err
 	}
 	rest := s.pieces
-	for i := range len(s.entries) / entryBytes {
-		e := entryAt(s.entries, i)
-		size := e.pieceBytes()
+	for i := range s.Slots.Len() {
+		e, size := s.entry(i)
 		if size > len(rest) || !e.wiped() && !e.vouchesFor(rest[:size]) {
 			return nil, damaged("a piece fails its checksum")
 		}

@@ -4,29 +4,28 @@ import (
 	"encoding/binary"
 	"io"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
 // A slot can be wiped where it is stored: its piece becomes zeros, and its entry keeps only the length,
 // which the later pieces' places depend on. Select leaves such slots out, so they never travel.
-const (
-	// wipedVersion is the version of a table that has wiped slots.
-	wipedVersion = 2
-	// wipedBit marks one, in its chunk's length.
-	wipedBit = 1 << 31
-)
+
+// wipedBit marks a wiped slot, in its chunk's length.
+const wipedBit = 1 << 31
+
+// wipedVersion returns the version of a table that has wiped slots.
+func (g Geometry) wipedVersion() byte { return g.version() + 1 }
 
 func (e entry) wiped() bool { return binary.BigEndian.Uint32(e)&wipedBit != 0 }
 
 // unwiped returns the slots that have their pieces.
 func (s *Shard) unwiped() (slots refset.Slots) {
-	if s.raw[0] != wipedVersion {
+	if s.raw[0] != s.Geometry.wipedVersion() {
 		return s.Slots
 	}
 	i := 0
 	for slot := range s.Slots.All() {
-		if !entryAt(s.entries, i).wiped() {
+		if !s.Geometry.entryAt(s.entries, i).wiped() {
 			slots = slots.With(slot)
 		}
 		i++
@@ -49,8 +48,7 @@ func Wipe(from *io.SectionReader, keep refset.Slots) (table []byte, zeros []Rang
 	}
 	i := 0
 	for slot := range s.Slots.All() {
-		e := entryAt(s.entries, i)
-		size := e.pieceBytes()
+		e, size := s.entry(i)
 		switch last := len(zeros) - 1; {
 		case e.wiped():
 		case keep.Has(slot):
@@ -58,7 +56,7 @@ func Wipe(from *io.SectionReader, keep refset.Slots) (table []byte, zeros []Rang
 		default:
 			clear(e)
 			// Rounded up to whole pieces, so that even the length says less.
-			binary.BigEndian.PutUint32(e, wipedBit|uint32(size*vault.PackDataShards))
+			binary.BigEndian.PutUint32(e, wipedBit|uint32(size*s.Geometry.Data()))
 			if last >= 0 && zeros[last].At+zeros[last].Length == at {
 				zeros[last].Length += size
 			} else {
@@ -73,6 +71,6 @@ func Wipe(from *io.SectionReader, keep refset.Slots) (table []byte, zeros []Rang
 	if zeros == nil {
 		return nil, nil, left, nil
 	}
-	s.raw[0] = wipedVersion
+	s.raw[0] = s.Geometry.wipedVersion()
 	return draft{raw: s.raw}.finish(), zeros, left, nil
 }

@@ -2,6 +2,7 @@ package packdir
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
@@ -10,6 +11,16 @@ func NewPack(id vault.PackID, slots int) *Pack {
 	p := &Pack{Id: id[:], Slots: uint32(slots)}
 	p.MayWait = EncodeSlots(p.AllSlots())
 	return p
+}
+
+// NewStripe describes shards that were written to the nodes.
+func NewStripe(geometry pack.Geometry, nodes []uint32, begun uint64) *Stripe {
+	return &Stripe{Nodes: nodes, DataShards: uint32(geometry.Data()), ParityShards: uint32(geometry.Parity()), Begun: begun}
+}
+
+// Geometry returns how the shards are coded. It is zero for a nil Stripe.
+func (s *Stripe) Geometry() pack.Geometry {
+	return pack.GeometryOf(s.GetDataShards(), s.GetParityShards())
 }
 
 // PackID returns the pack's ID.

@@ -53,10 +53,11 @@ func (p *Pending) Wait(ctx context.Context) (vault.Cycles, error) {
 
 // newPack is a pack being filled or flushed.
 type newPack struct {
-	id     vault.PackID
-	chunks []pack.Chunk
-	bytes  int
-	sum    uint32
+	id       vault.PackID
+	geometry pack.Geometry
+	chunks   []pack.Chunk
+	bytes    int
+	sum      uint32
 	// patient gives its storing more time: see window.
 	patient bool
 
@@ -66,7 +67,11 @@ type newPack struct {
 }
 
 func (s *Service) newPack(cell vault.CellID) *newPack {
-	return &newPack{id: vault.NewPackID(cell, s.config.Clock.Now().UnixMilli(), rand.Uint64()), done: make(chan struct{})}
+	return emptyPack(vault.NewPackID(cell, s.config.Clock.Now().UnixMilli(), rand.Uint64()))
+}
+
+func emptyPack(id vault.PackID) *newPack {
+	return &newPack{id: id, geometry: pack.Narrow, done: make(chan struct{})}
 }
 
 func (p *newPack) add(chunks []pack.Chunk, to *Pending) {

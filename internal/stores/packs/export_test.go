@@ -4,6 +4,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 )
 
 const (
@@ -14,3 +17,12 @@ const (
 func (s *Service) Sending() *semaphore.Weighted { return s.sending }
 
 func (s *Service) Sharing() sync.Locker { return &s.shared.mu }
+
+// StoreTwice stores a pack at both sites, as an append does.
+func (s *Service) StoreTwice(g pack.Geometry, chunks []pack.Chunk) (vault.PackID, error) {
+	p := s.newPack(s.self.CellID())
+	p.geometry = g
+	p.add(chunks, new(Pending))
+	_, err := s.storeTwice(p)
+	return p.id, err
+}

@@ -34,7 +34,7 @@ func (s *Service) appendAs(id vault.PackID, chunks []pack.Chunk, flush func(*new
 	if _, err := s.admit(chunks); err != nil {
 		return nil, err
 	}
-	p, pending := &newPack{id: id, done: make(chan struct{})}, new(Pending)
+	p, pending := emptyPack(id), new(Pending)
 	p.add(chunks, pending)
 	go flush(p)
 	return pending, nil

@@ -33,7 +33,10 @@ type StoreRequest struct {
 	// The sender is busy with clients.
 	Rush bool `protobuf:"varint,5,opt,name=rush,proto3" json:"rush,omitempty"`
 	// The sender's packs have been too slow even one at a time, so this one's shards get shard.LongestWrite.
-	Patient       bool `protobuf:"varint,250,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,250,opt,name=patient,proto3" json:"patient,omitempty"`
+	// The geometry, which the sender chooses so that both sites code alike. Zeros stand for 4+2.
+	DataShards    uint32 `protobuf:"varint,410,opt,name=data_shards,json=dataShards,proto3" json:"data_shards,omitempty"`
+	ParityShards  uint32 `protobuf:"varint,411,opt,name=parity_shards,json=parityShards,proto3" json:"parity_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +111,20 @@ func (x *StoreRequest) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *StoreRequest) GetDataShards() uint32 {
+	if x != nil {
+		return x.DataShards
+	}
+	return 0
+}
+
+func (x *StoreRequest) GetParityShards() uint32 {
+	if x != nil {
+		return x.ParityShards
+	}
+	return 0
 }
 
 type StoreReply struct {
@@ -551,14 +568,17 @@ var File_internal_stores_packs_packs_proto protoreflect.FileDescriptor
 
 const file_internal_stores_packs_packs_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/packs/packs.proto\x12\x0flockvault.packs\"\x8d\x01\n" +
+	"!internal/stores/packs/packs.proto\x12\x0flockvault.packs\"\xd5\x01\n" +
 	"\fStoreRequest\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\x12\x16\n" +
 	"\x06sealed\x18\x03 \x03(\fR\x06sealed\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\aR\x03sum\x12\x12\n" +
 	"\x04rush\x18\x05 \x01(\bR\x04rush\x12\x19\n" +
-	"\apatient\x18\xfa\x01 \x01(\bR\apatient\"A\n" +
+	"\apatient\x18\xfa\x01 \x01(\bR\apatient\x12 \n" +
+	"\vdata_shards\x18\x9a\x03 \x01(\rR\n" +
+	"dataShards\x12$\n" +
+	"\rparity_shards\x18\x9b\x03 \x01(\rR\fparityShards\"A\n" +
 	"\n" +
 	"StoreReply\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1d\n" +

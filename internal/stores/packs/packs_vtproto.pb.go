@@ -28,6 +28,8 @@ func (m *StoreRequest) CloneVT() *StoreRequest {
 	r.Sum = m.Sum
 	r.Rush = m.Rush
 	r.Patient = m.Patient
+	r.DataShards = m.DataShards
+	r.ParityShards = m.ParityShards
 	if rhs := m.Pack; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -284,6 +286,20 @@ func (m *StoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ParityShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParityShards))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.DataShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataShards))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Patient {
 		i--
@@ -768,6 +784,12 @@ func (m *StoreRequest) SizeVT() (n int) {
 	if m.Patient {
 		n += 3
 	}
+	if m.DataShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DataShards))
+	}
+	if m.ParityShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParityShards))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1095,6 +1117,44 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Patient = bool(v != 0)
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataShards", wireType)
+			}
+			m.DataShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParityShards", wireType)
+			}
+			m.ParityShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParityShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2154,6 +2214,44 @@ func (m *StoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Patient = bool(v != 0)
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataShards", wireType)
+			}
+			m.DataShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParityShards", wireType)
+			}
+			m.ParityShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParityShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,7 +16,7 @@ import (
 var piecesMethod = wire.NewMethod[PiecesRequest, PiecesReply]("packs.pieces", vault.RoleNode, wire.Ordinary)
 
 // poolPieces is the last resort for a chunk that neither site can read: both code alike, so
-// four different pieces between them are enough. It leaves Sealed nil if there are fewer. The ref names the want's slot.
+// enough different pieces between them give it back. It leaves Sealed nil if there are fewer. The ref names the want's slot.
 func (s *Service) poolPieces(ctx context.Context, w *shard.Want, slot uint16, ref vault.Ref, atHand bool) (chunk pack.Chunk, err error) {
 	if w.Shards.Holding(slot) == 0 {
 		return chunk, nil
@@ -28,7 +28,8 @@ func (s *Service) poolPieces(ctx context.Context, w *shard.Want, slot uint16, re
 	var pooled pack.Shards
 	for _, raw := range reply.Shards {
 		part, _, _ := pack.Select(nil, io.NewSectionReader(bytes.NewReader(raw), 0, int64(len(raw))), refset.Slots(nil).With(ref.Slot), false)
-		if piece, err := pack.Parse(part); err == nil && piece.Pack == ref.Pack && piece.Slots.Has(ref.Slot) {
+		piece, err := pack.Parse(part)
+		if err == nil && piece.Pack == ref.Pack && piece.Geometry == w.Geometry && piece.Slots.Has(ref.Slot) {
 			pooled[piece.Index] = piece
 		}
 	}

@@ -24,7 +24,9 @@ func (s *Service) Pull(ctx context.Context, id vault.PackID) error {
 }
 
 // RoomForCopies returns the bytes of pulled packs' shards for which each of six nodes has room.
-func (s *Service) RoomForCopies(ctx context.Context) (int64, error) { return s.cell.RoomForCopies(ctx) }
+func (s *Service) RoomForCopies(ctx context.Context) (int64, error) {
+	return s.cell.RoomForCopies(ctx, pack.Narrow)
+}
 
 // PullWithin is Pull, but gives Full and sends no shard if each would need more than so much room.
 func (s *Service) PullWithin(ctx context.Context, id vault.PackID, room int64) error {
@@ -41,7 +43,7 @@ func (s *Service) PullWithin(ctx context.Context, id vault.PackID, room int64) e
 // Account makes the directory keep some slots of one of this cell's packs, which a backup reaches. If it has reclaimed
 // any, or has no such pack, it stores the pack again with them. Those that neither site can give are logged as missing.
 func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.Slots) error {
-	ours := s.Record(id)
+	ours := s.describe(id)
 	if ours != nil && (ours.Merged || ours.ReclaimedSlots().And(reached).Empty()) {
 		return nil
 	}
@@ -55,7 +57,7 @@ func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.S
 	case err == nil:
 		slots = slots.Or(model.KeptSlots())
 	default:
-		model = &packdir.Pack{Id: id[:], Slots: vault.MaxSlots}
+		model = &packdir.Pack{Id: id[:], Slots: vault.MaxSlots, Stripe: packdir.NewStripe(pack.Narrow, nil, 0)}
 	}
 	if err = s.copyIn(ctx, model, slots.And(model.AllSlots()), true, math.MaxInt64); vault.KindOf(err) == vault.Damaged {
 		return nil
@@ -64,6 +66,7 @@ func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.S
 }
 
 // copyIn stores and registers some slots of the pack that the model describes, from whichever site can give them.
+// The copy has the model's geometry, so that the two sites can pool their pieces.
 func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.Slots, revive bool, room int64) error {
 	if kept.Empty() {
 		return nil
@@ -83,14 +86,15 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 	if err != nil {
 		return err
 	}
-	if int64(pack.ShardBytes(slots, chunks)) > room {
-		return shard.ErrCellFull
+	g := model.Stripe.Geometry()
+	if err := s.checkRoom(ctx, g, slots, chunks, room); err != nil {
+		return err
 	}
 	missing := slices.Clone(kept).AndNot(slots)
 	record := &packdir.Pack{
 		Id: id[:], Slots: model.Slots, Trimmed: packdir.EncodeSlots(model.AllSlots().AndNot(kept)), Missing: packdir.EncodeSlots(missing),
 	}
-	if _, err := s.place(ctx, &packdir.Register{Pack: record, Revive: revive, Copied: true}, chunks, pack.Sum(0, chunks)); err != nil {
+	if _, err := s.place(ctx, &packdir.Register{Pack: record, Revive: revive, Copied: true}, g, chunks, pack.Sum(0, chunks)); err != nil {
 		return err
 	}
 	if err := s.reindex(ctx, id, slots, chunks); err != nil {
@@ -98,6 +102,25 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 	}
 	if !missing.Empty() {
 		return vault.Errorf(vault.Damaged, "copying pack %s: the other site cannot read %d of its chunks", id, missing.Len())
+	}
+	return nil
+}
+
+// checkRoom fails if a copy's shards would not all fit. The room is as RoomForCopies tells it, which is too
+// hopeful for a pack that needs more than six nodes.
+func (s *Service) checkRoom(ctx context.Context, g pack.Geometry, slots refset.Slots, chunks []pack.Chunk, room int64) error {
+	if g == 0 {
+		return vault.Errorf(vault.Invalid, "the other site's pack has an erasure code that is not known to this release")
+	}
+	if g != pack.Narrow {
+		onMore, err := s.cell.RoomForCopies(ctx, g)
+		if err != nil {
+			return err
+		}
+		room = min(room, onMore)
+	}
+	if int64(g.ShardBytes(slots, chunks)) > room {
+		return shard.CellFull(g)
 	}
 	return nil
 }

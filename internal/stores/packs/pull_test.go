@@ -19,7 +19,7 @@ func TestACopyFromTheTwinUsesHalfOfTheHeadroomAndNoMore(t *testing.T) {
 		store := func(at *packstest.Node, size int) (vault.PackID, error) {
 			count++
 			id, chunks := vault.NewPackID(0, 1, count), packstest.RandomChunks(1, size)
-			_, err := at.StoreHere(t.Context(), id, chunks, pack.Sum(0, chunks))
+			_, err := at.StoreHere(t.Context(), id, pack.Narrow, chunks, pack.Sum(0, chunks))
 			return id, err
 		}
 		var err error
@@ -54,7 +54,7 @@ func TestACopyThatDoesNotFitLeavesNoShard(t *testing.T) {
 		west := c.Nodes[packstest.West]
 		pull := func(count uint64, size int) error {
 			id, chunks := vault.NewPackID(0, 1, count), []pack.Chunk{{Sealed: make([]byte, size)}}
-			_, err := c.Nodes[0].StoreHere(t.Context(), id, chunks, pack.Sum(0, chunks))
+			_, err := c.Nodes[0].StoreHere(t.Context(), id, pack.Narrow, chunks, pack.Sum(0, chunks))
 			require.NoError(t, err)
 			room, err := west.RoomForCopies(t.Context())
 			require.NoError(t, err)

@@ -22,6 +22,17 @@ func (s *Service) Located(id vault.PackID) (p *packdir.Pack) {
 	return p
 }
 
+// describe is Record as a model for a copy, which needs the geometry. So a member of a merged pack gets that one's stripe.
+func (s *Service) describe(id vault.PackID) (p *packdir.Pack) {
+	s.config.Log.View(func(r rsm.Reader) {
+		p = packdir.Get(r, id)
+		if p.GetPlace() != nil {
+			p.Stripe = packdir.Locate(r, p).Stripe
+		}
+	})
+	return p
+}
+
 // RefsOf is packdir.RefsOf on this replica.
 func (s *Service) RefsOf(id vault.PackID, slots refset.Slots) (refs []vault.Ref) {
 	if !slots.Empty() {

@@ -1,6 +1,6 @@
 // Package packs stores chunks at both sites and reads them back from one.
 //
-// A pack is in a site's directory only once all six of its shards are durable there, each on a
+// A pack is in a site's directory only once all of its shards are durable there, each on a
 // node of its own. Package repair looks after it from then on.
 package packs
 

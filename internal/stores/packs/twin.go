@@ -97,7 +97,7 @@ func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (
 	defer cancel()
 	var lacking refset.Slots
 	for slot := range w.Slots.All() {
-		if w.Shards.Holding(slot) < vault.PackDataShards {
+		if !w.Has(slot) {
 			lacking = lacking.With(slot)
 		}
 	}
@@ -122,7 +122,7 @@ func (s *Service) serveDescribe(ctx context.Context, _ *vault.Identity, request 
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if p := s.Record(id); p != nil {
+	if p := s.describe(id); p != nil {
 		return p, nil
 	}
 	return nil, vault.Errorf(vault.NotFound, "pack %s is not at this site", id)

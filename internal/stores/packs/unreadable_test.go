@@ -69,7 +69,7 @@ func TestR19_PiecesAreCountedForEachSlot(t *testing.T) {
 		synctest.Wait()
 		for index, i := range holders {
 			left := s.Only(func(slot int) bool { return slot != index && (slot != 9 || index >= 3) })
-			cut := pack.Split(nil, id, refset.Of(left.Refs...)[id], left.Chunks)[index]
+			cut := pack.Narrow.Split(nil, id, refset.Of(left.Refs...)[id], left.Chunks)[index]
 			require.NoError(t, c.Nodes[i].Disk().Put(t.Context(), cut, c.Nodes[i].Log.Applied(), true))
 		}
 		for range 2 { // the second time from the tables that the nodes remember

@@ -29,7 +29,7 @@ func halfAtWest(c *packstest.Cluster) packstest.Stored {
 	s := c.Store(0, 10, 1000)
 	synctest.Wait() // a node's first audit or scrub would have the chunk fetched from east at once
 	holders := c.Holders(packstest.West, s)
-	shards := pack.Split(nil, s.Refs[0].Pack, c.Nodes[0].Record(s.Refs[0].Pack).AllSlots().AndNot([]uint64{1}), s.Chunks[1:])
+	shards := pack.Narrow.Split(nil, s.Refs[0].Pack, c.Nodes[0].Record(s.Refs[0].Pack).AllSlots().AndNot([]uint64{1}), s.Chunks[1:])
 	for index, node := range holders {
 		disk := c.Nodes[node].Disk()
 		disk.Remove(disk.List())

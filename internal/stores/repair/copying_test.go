@@ -53,7 +53,7 @@ func TestAFullNodeSoonFreesWhatFailedCopiesHaveLeft(t *testing.T) {
 		disk := c.Nodes[0].Disk()
 		leave := func() {
 			for count := uint64(1); disk.Space().Free > 0; count++ {
-				shards := pack.Split(pack.NewBuffer(), vault.NewPackID(0, 1, count), refset.Slots(nil).With(0), packstest.RandomChunks(1, 64<<10))
+				shards := pack.Narrow.Split(pack.NewBuffer(), vault.NewPackID(0, 1, count), refset.Slots(nil).With(0), packstest.RandomChunks(1, 64<<10))
 				require.NoError(t, disk.Put(t.Context(), shards[0], c.Nodes[0].Log.Applied(), true))
 			}
 		}

@@ -19,7 +19,7 @@ import (
 func storeForeign(c *packstest.Cluster, nodes ...int) (id vault.PackID, s packstest.Stored) {
 	id, s.Chunks = vault.NewPackID(0, 1, 1), packstest.RandomChunks(1, 1000)
 	s.Refs = []vault.Ref{{Pack: id}}
-	for _, raw := range pack.Split(nil, id, refset.Slots(nil).With(0), s.Chunks) {
+	for _, raw := range pack.Narrow.Split(nil, id, refset.Slots(nil).With(0), s.Chunks) {
 		for _, i := range nodes {
 			require.NoError(c, c.Nodes[i].Disk().Put(c.Context(), raw, 1<<40, true))
 		}
@@ -35,7 +35,7 @@ func TestAShardOfAnotherHistoryStaysOnceItHasAPlaceAgain(t *testing.T) {
 		time.Sleep(repair.OrphanAge)
 		before, release := c.Nodes[0].Log.Snapshot()
 		defer release()
-		_, err := c.Nodes[0].StoreHere(t.Context(), id, s.Chunks, pack.Sum(0, s.Chunks))
+		_, err := c.Nodes[0].StoreHere(t.Context(), id, pack.Narrow, s.Chunks, pack.Sum(0, s.Chunks))
 		require.NoError(t, err)
 		n := c.Nodes[c.Holders(0, s)[0]]
 		n.Log.Old.Store(&before)

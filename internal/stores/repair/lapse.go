@@ -41,5 +41,5 @@ func fewDoubtful(replies map[uint32]*HealthReply) bool {
 			doubtful++
 		}
 	}
-	return doubtful <= vault.PackParityShards
+	return doubtful <= vault.CellFailures
 }

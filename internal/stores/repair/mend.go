@@ -15,7 +15,7 @@ import (
 
 var mendMethod = wire.NewMethod[MendRequest, Empty]("repair.mend", vault.RoleNode, wire.Ordinary)
 
-// Mend gives all six shards at this site the bytes of whichever site's copy of each chunk opens. A
+// Mend gives all shards at this site the bytes of whichever site's copy of each chunk opens. A
 // chunk that it cannot put right is logged as spoilt, which keeps backups from claiming it. No
 // bytes are given up except for ones that open. It returns the chunks that this site still cannot give,
 // and apart from them the misnamed: slots that hold another chunk than the pointer's key names.
@@ -150,7 +150,7 @@ func (s *Service) patch(ctx context.Context, id vault.PackID, slots refset.Slots
 	if p == nil || slots.Len() != len(chunks) {
 		return vault.Errorf(vault.NotFound, "pack %s is not at this site, or not all of it", id)
 	}
-	patches := pack.Split(nil, stored.PackID(), slots, chunks)
+	patches := stored.Stripe.Geometry().Split(nil, stored.PackID(), slots, chunks)
 	if pack.Sum(0, chunks) != request.Sum {
 		return vault.Errorf(vault.Failed, "mending pack %s: the chunks changed in memory after they were checked", id)
 	}

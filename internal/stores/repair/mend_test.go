@@ -42,7 +42,7 @@ func TestAChunkOfTheWrongLengthIsMendedEvenIfHalfPatched(t *testing.T) {
 			c := packstest.New(t, 1)
 			s := c.Store(0, 5, 1000)
 			ref, via := s.Refs[2], c.Nodes[0]
-			wrong := pack.Split(nil, ref.Pack, refset.Slots(nil).With(ref.Slot), packstest.RandomChunks(1, 10))
+			wrong := pack.Narrow.Split(nil, ref.Pack, refset.Slots(nil).With(ref.Slot), packstest.RandomChunks(1, 10))
 			require.NoError(t, via.Cell().Patch(t.Context(), via.Record(ref.Pack).Stripe.Nodes[:shards], wrong, via.Log.Applied()))
 			bad, _, err := via.Repair.Mend(t.Context(), []vault.Pointer{{Ref: ref}}, func(_ *vault.Pointer, sealed []byte) bool {
 				return bytes.Equal(sealed, s.Chunks[2].Sealed)

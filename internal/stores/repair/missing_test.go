@@ -95,14 +95,14 @@ func TestR21_ACopyThatLacksChunksGetsThemWhenTheTwinHasThemAgain(t *testing.T) {
 		for slot := range uint16(10) {
 			s.Refs = append(s.Refs, vault.Ref{Pack: id, Slot: slot})
 		}
-		_, err := c.Nodes[0].StoreHere(t.Context(), id, s.Chunks, pack.Sum(0, s.Chunks))
+		_, err := c.Nodes[0].StoreHere(t.Context(), id, pack.Narrow, s.Chunks, pack.Sum(0, s.Chunks))
 		require.NoError(t, err)
 		rotChunk(c, 0, s, 4, 0, 1, 2)
 		require.ErrorIs(t, c.Nodes[packstest.West].Pull(t.Context(), id), vault.Damaged)
 		time.Sleep(2 * time.Minute)
 		require.EqualValues(t, 1, c.Report(packstest.West).Cell.LostPacks)
 
-		whole := pack.Split(nil, id, c.Nodes[0].Record(id).AllSlots(), s.Chunks)[0]
+		whole := pack.Narrow.Split(nil, id, c.Nodes[0].Record(id).AllSlots(), s.Chunks)[0]
 		require.NoError(t, c.Nodes[c.Holders(0, s)[0]].Disk().Put(t.Context(), whole, c.Nodes[0].Log.Applied(), true))
 		time.Sleep(time.Minute)
 		c.Net.Cut.Store(true)

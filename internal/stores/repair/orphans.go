@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
@@ -25,7 +26,7 @@ func (s *Service) dropOrphans(ctx context.Context, orphans []shard.Held) (err er
 func (s *Service) handOver(ctx context.Context, h shard.Held) error {
 	begun := s.config.Log.Applied()
 	p := s.packs.Record(h.Pack)
-	if p.GetStripe() == nil || p.MissingSlots().Empty() || int(h.Index) >= len(p.Stripe.Nodes) {
+	if p.GetStripe() == nil || p.MissingSlots().Empty() {
 		return nil
 	}
 	reader := s.store.NewReader()
@@ -34,8 +35,12 @@ func (s *Service) handOver(ctx context.Context, h shard.Held) error {
 	if err != nil || raw == nil {
 		return err
 	}
-	if held, err := pack.Parse(raw); err != nil || held.Slots.Empty() {
+	held, err := pack.Parse(raw)
+	if err != nil || held.Slots.Empty() {
 		return err
+	}
+	if g := p.Stripe.Geometry(); held.Geometry != g {
+		return vault.Errorf(vault.Failed, "%s has pieces of missing chunks, but is coded %s and its pack %s", h.Key, held.Geometry, g)
 	}
 	return s.packs.Cell().Give(ctx, p.Stripe.Nodes[h.Index], raw, begun)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -11,11 +12,12 @@ import (
 // maxReportReads bounds the packs that a report reads. A node that is slow to report counts as down.
 const maxReportReads = 1 << 16
 
-// placements counts the packs that are on each set of nodes. A cell of sixteen has 8,008 such sets, however many packs.
-type placements map[[vault.PackShards]uint32]uint64
+// placements counts the packs that are on each set of nodes. A cell of sixteen has 8,008 sets of six, and under 65,536
+// of all sizes, however many packs.
+type placements map[[pack.MaxShards]uint32]uint64
 
 func (counts placements) add(p *packdir.Pack) {
-	var nodes [vault.PackShards]uint32
+	var nodes [pack.MaxShards]uint32
 	slices.Sort(nodes[:copy(nodes[:], p.Stripe.Nodes)])
 	counts[nodes]++
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
-// A pack needs six nodes with room. So a node that is low on space offers its shards to cellmates that have far more,
-// in rounds, and frees their space after each. Its copies go as any others do that have lost their place.
+// A pack needs a node with room for each shard. So a node that is low on space offers its shards to cellmates that have
+// far more, in rounds, and frees their space after each. Its copies go as any others do that have lost their place.
 
 const (
 	// reliefTick is how often a node looks whether it is crowded.
@@ -203,6 +203,6 @@ func mayMove(m *site.Map, p *packdir.Pack, from, to uint32, pressed bool) bool {
 			counts[rack(id)]++
 		}
 	}
-	there := counts[rack(to)]
-	return there < max(counts[rack(from)], 1) || pressed && (there < vault.PackParityShards || slices.Max(slices.Collect(maps.Values(counts))) > vault.PackParityShards)
+	there, spare := counts[rack(to)], p.Stripe.Geometry().Parity()
+	return there < max(counts[rack(from)], 1) || pressed && (there < spare || slices.Max(slices.Collect(maps.Values(counts))) > spare)
 }

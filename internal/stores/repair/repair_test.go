@@ -52,11 +52,11 @@ func TestAPackThatReachesTheTwinLateIsRepairedFromIt(t *testing.T) {
 		c := packstest.New(t, 1)
 		id, chunks := vault.NewPackID(0, 1, 1), packstest.RandomChunks(1, 100)
 		s := packstest.Stored{Chunks: chunks, Refs: []vault.Ref{{Pack: id}}}
-		_, err := c.Nodes[0].StoreHere(t.Context(), id, chunks, pack.Sum(0, chunks))
+		_, err := c.Nodes[0].StoreHere(t.Context(), id, pack.Narrow, chunks, pack.Sum(0, chunks))
 		require.NoError(t, err)
 		c.Wipe(c.Holders(0, s)[:3]...)
 		neverLost(c, 0, 5*time.Second)
-		_, err = c.Nodes[packstest.West].StoreHere(t.Context(), id, chunks, pack.Sum(0, chunks))
+		_, err = c.Nodes[packstest.West].StoreHere(t.Context(), id, pack.Narrow, chunks, pack.Sum(0, chunks))
 		require.NoError(t, err)
 		neverLost(c, 0, 15*time.Second)
 		c.MustBeWhole(0, s)
@@ -68,7 +68,7 @@ func TestR8_AChunkThatANewTwinCouldNotCopyIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := packstest.New(t, 1)
 		id, chunks := vault.NewPackID(0, 1, 1), packstest.RandomChunks(50, 1000)
-		_, err := c.Nodes[0].StoreHere(t.Context(), id, chunks, pack.Sum(0, chunks))
+		_, err := c.Nodes[0].StoreHere(t.Context(), id, pack.Narrow, chunks, pack.Sum(0, chunks))
 		require.NoError(t, err)
 		c.Rot(c.Holders(0, packstest.Stored{Refs: []vault.Ref{{Pack: id}}})[:3]...)
 		require.ErrorIs(t, c.Nodes[packstest.West].Pull(t.Context(), id), vault.Damaged)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -46,7 +45,7 @@ func (r *reserve) refresh(ctx context.Context, members *roster, waiting bool) (c
 // binds reports whether a job must leave the reserve alone.
 func (r *reserve) binds(j job) bool {
 	takeover := j.pack.Stripe.Nodes[j.index] != r.self.Id
-	return r.applies && takeover && (!r.twinGone || j.gone < vault.PackParityShards)
+	return r.applies && takeover && (!r.twinGone || j.gone < j.pack.Stripe.Geometry().Parity())
 }
 
 // fitting returns the jobs for which there is room now, if they are done in order.
@@ -54,7 +53,7 @@ func (r *reserve) fitting(jobs []job) (fit []job) {
 	space := r.store.Space()
 	room := site.SpareRoom(space.Used, space.Free)
 	for _, j := range jobs {
-		bytes := int64(j.pack.Bytes / vault.PackDataShards)
+		bytes := int64(j.pack.Bytes) / int64(j.pack.Stripe.DataShards)
 		if bytes < room || !r.binds(j) {
 			fit, room = append(fit, j), room-bytes
 		}

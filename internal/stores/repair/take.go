@@ -12,7 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
-// leastGap is the least difference in free bytes that is worth a move: two shards of a full pack.
+// leastGap is the least difference in free bytes that is worth a move: two of the largest shards.
 const leastGap = 2 * packs.FullBytes / vault.PackDataShards
 
 var (

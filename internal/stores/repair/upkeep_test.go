@@ -282,7 +282,7 @@ func TestOrphansGoOnlyOnceTheyCanNeverBeRegistered(t *testing.T) {
 		c := packstest.New(t, 1)
 		id, begun := vault.NewPackID(0, 1, 1), c.Nodes[0].Peer.Log.Applied()
 		chunks := packstest.RandomChunks(1, 100)
-		nodes, err := c.Nodes[0].Cell().Write(t.Context(), id, refset.Slots{1}, chunks, pack.Sum(0, chunks), begun)
+		nodes, err := c.Nodes[0].Cell().Write(t.Context(), id, pack.Narrow, refset.Slots{1}, chunks, pack.Sum(0, chunks), begun)
 		require.NoError(t, err)
 		compacted := make(chan error)
 		go func() { compacted <- c.Nodes[0].Repair.Compact(t.Context()) }()
@@ -323,7 +323,7 @@ func TestR8_PullCopiesAPackWithoutItsReclaimedSlots(t *testing.T) {
 		id, chunks := vault.NewPackID(0, 1, 1), packstest.RandomChunks(3, 100)
 		twin := c.Nodes[packstest.West]
 		require.ErrorIs(t, twin.Pull(t.Context(), id), vault.NotFound)
-		_, err := c.Nodes[0].StoreHere(t.Context(), id, chunks, pack.Sum(0, chunks))
+		_, err := c.Nodes[0].StoreHere(t.Context(), id, pack.Narrow, chunks, pack.Sum(0, chunks))
 		require.NoError(t, err)
 		s := packstest.Stored{Chunks: chunks[1:], Refs: []vault.Ref{{Pack: id, Slot: 1}, {Pack: id, Slot: 2}}}
 		c.Reclaim(s.Refs...)
@@ -393,7 +393,7 @@ func TestALaggingNodeLeavesWholeAPackThatWasStoredAgain(t *testing.T) {
 		// The late call, and the same nodes draw the same shards.
 		record := &packdir.Pack{Id: id[:], Slots: 20, Stripe: packdir.Get(halfTrimmed, id).Stripe}
 		record.Stripe.Begun = c.Nodes[0].Log.Applied()
-		for index, raw := range pack.Split(nil, id, record.AllSlots(), s.Chunks) {
+		for index, raw := range pack.Narrow.Split(nil, id, record.AllSlots(), s.Chunks) {
 			require.NoError(t, c.Nodes[record.Stripe.Nodes[index]-1].Disk().Put(t.Context(), raw, record.Stripe.Begun, false))
 		}
 		_, err := (&packdir.Command{Register: &packdir.Register{Pack: record}}).Propose(t.Context(), &c.Nodes[0].Log)

@@ -24,7 +24,7 @@ const (
 var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("repair.verify", vault.RoleNode, wire.Ordinary)
 
 // Verify returns the refs that this site cannot give back. It reads the packs' tables, and with
-// readData every piece of the refs on all six shards; nodes repair the damage that this finds.
+// readData every piece of the refs on all shards; nodes repair the damage that this finds.
 // It also returns the refs that only Mend can put right: their bytes are known to be wrong, or their pieces disagree.
 func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (lost, suspect refset.Set, err error) {
 	var mu sync.Mutex

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -13,14 +13,14 @@ const mostOwed = 1 << 30
 
 // dataFirst orders a pack's nodes so that the data shards, which reads prefer, go to those that this writer has given the
 // fewest. A node that was passed over as slow for a while then still serves its share of a restore.
-func (c *Cell) dataFirst(nodes []*site.Node, shardBytes int) {
+func (c *Cell) dataFirst(nodes []*site.Node, g pack.Geometry, shardBytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, node := range nodes {
 		c.dataGiven[node.NodeID()] = max(c.dataGiven[node.NodeID()], c.mostData-mostOwed)
 	}
 	slices.SortStableFunc(nodes, func(a, b *site.Node) int { return cmp.Compare(c.dataGiven[a.NodeID()], c.dataGiven[b.NodeID()]) })
-	for _, node := range nodes[:vault.PackDataShards] {
+	for _, node := range nodes[:g.Data()] {
 		c.dataGiven[node.NodeID()] += int64(shardBytes)
 		c.mostData = max(c.mostData, c.dataGiven[node.NodeID()])
 	}

@@ -60,41 +60,46 @@ type putOutcome struct {
 // spread is one pack's write in progress.
 type spread struct {
 	cell     *Cell
-	shards   *[vault.PackShards][]byte
+	geometry pack.Geometry
+	shards   [][]byte
 	begun    uint64
 	copied   bool
 	spares   []*site.Node
 	outcomes chan putOutcome
-	latest   [vault.PackShards]vault.NodeID
-	running  [vault.PackShards]int
+	latest   [pack.MaxShards]vault.NodeID
+	running  [pack.MaxShards]int
 	sent     int
 }
 
-// Write codes the chunks, one for each slot, makes the shards durable on six different nodes, and returns which. A node that fails or
-// lags is replaced by a spare; a copy that loses the race is an orphan. sum is
+// Write codes the chunks, one for each slot, makes the shards durable on different nodes, and returns which.
+// A node that fails or lags is replaced by a spare; a copy that loses the race is an orphan. sum is
 // pack.Sum of the chunks, from when they were known to be right.
-func (c *Cell) Write(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64) ([]uint32, error) {
-	return c.write(ctx, &spread{begun: begun}, id, slots, chunks, sum)
+func (c *Cell) Write(
+	ctx context.Context, id vault.PackID, g pack.Geometry, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64,
+) ([]uint32, error) {
+	return c.write(ctx, &spread{geometry: g, begun: begun}, id, slots, chunks, sum)
 }
 
 // WriteCopy is Write for a pack that the site has lost. As a repair, it may use some of the headroom.
-func (c *Cell) WriteCopy(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64) ([]uint32, error) {
-	return c.write(ctx, &spread{begun: begun, copied: true}, id, slots, chunks, sum)
+func (c *Cell) WriteCopy(
+	ctx context.Context, id vault.PackID, g pack.Geometry, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64,
+) ([]uint32, error) {
+	return c.write(ctx, &spread{geometry: g, begun: begun, copied: true}, id, slots, chunks, sum)
 }
 
 func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32) ([]uint32, error) {
 	buffer := pack.NewBuffer()
-	shards := pack.Split(buffer, id, slots, chunks)
+	shards := w.geometry.Split(buffer, id, slots, chunks)
 	if pack.Sum(0, chunks) != sum {
 		return nil, vault.Errorf(vault.Failed, "the chunks of pack %s changed in memory after they were checked, and were not stored", id)
 	}
-	w.cell, w.shards, w.spares = c, &shards, site.Placement(c.peers, c.freeOn)
+	w.cell, w.shards, w.spares = c, shards, site.Placement(c.peers, c.freeOn)
 	if len(w.spares) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout(ctx))
 	defer cancel()
-	c.dataFirst(w.spares[:len(shards)], len(shards[0]))
+	c.dataFirst(w.spares[:len(shards)], w.geometry, len(shards[0]))
 	w.outcomes = make(chan putOutcome, len(w.spares))
 	for index := range shards {
 		w.send(ctx, index)
@@ -117,11 +122,11 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 			case o.err == nil:
 				holders[o.index] = o.node.Id
 				// Lagging means slower than its fellows: when all are slow, spares only add load.
-				if done++; done == vault.PackDataShards {
+				if done++; done == w.geometry.Data() {
 					hedge = time.After(writeHedge + time.Since(start))
 				}
 			case !w.send(ctx, o.index) && w.running[o.index] == 0:
-				return nil, writeError(o.err, full)
+				return nil, w.failure(o.err, full)
 			}
 		}
 	}
@@ -132,14 +137,14 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 	return holders, nil
 }
 
-func writeError(last error, full bool) error {
+func (w *spread) failure(last error, full bool) error {
 	if full {
-		return ErrCellFull
+		return CellFull(w.geometry)
 	}
 	if vault.KindOf(last) == vault.Busy {
 		return last
 	}
-	return vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards: %v", vault.PackShards, last)
+	return vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards: %v", w.geometry.Shards(), last)
 }
 
 func (w *spread) replaceLaggards(ctx context.Context, holders []uint32) {

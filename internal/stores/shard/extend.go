@@ -39,7 +39,10 @@ func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, beg
 	}
 	slots := parsed.Slots.Len()
 	if earlier != nil {
-		raw, slots = earlier.With(parsed), slots+earlier.Slots.Len()
+		if raw, err = earlier.With(parsed); err != nil {
+			return err
+		}
+		slots += earlier.Slots.Len()
 	}
 	return s.append(ctx, put{key, begun, uint16(slots), raw, nil}, why)
 }

@@ -20,8 +20,9 @@ var holdsMethod = wire.NewMethod[HoldsRequest, HoldsReply]("shard.holds", vault.
 
 // Needed is some slots of a pack that has shards of its own.
 type Needed struct {
-	Pack  vault.PackID
-	Nodes []uint32
+	Pack     vault.PackID
+	Nodes    []uint32
+	Geometry pack.Geometry
 	// These are as in Holding.
 	PackSlots, Untrimmed uint32
 	Registered           uint64
@@ -29,17 +30,18 @@ type Needed struct {
 	Slots refset.Slots
 
 	// pieces[n] holds the slots of which more than n pieces are there.
-	pieces [vault.PackDataShards]refset.Slots
+	pieces [pack.Widest]refset.Slots
 }
 
 // count takes one shard's answer.
 func (n *Needed) count(lacking refset.Slots) {
 	held := slices.Clone(n.Slots).AndNot(lacking)
-	for i := len(n.pieces) - 1; i > 0; i-- {
+	last := n.Geometry.Data() - 1
+	for i := last; i > 0; i-- {
 		n.pieces[i] = n.pieces[i].Or(slices.Clone(n.pieces[i-1]).And(held))
 	}
 	n.pieces[0] = n.pieces[0].Or(held)
-	n.Slots = n.Slots.AndNot(n.pieces[len(n.pieces)-1])
+	n.Slots = n.Slots.AndNot(n.pieces[last])
 }
 
 // Poll asks the nodes what they hold, and takes out of each Slots those that can be read now. A node that does
@@ -56,7 +58,7 @@ func (c *Cell) Poll(ctx context.Context, needs []*Needed) {
 	var all []*asked
 	open, latest := 0, map[uint32]*asked{}
 	for _, n := range needs {
-		if n.Slots.Empty() {
+		if n.Slots.Empty() || n.Geometry == 0 {
 			continue
 		}
 		open++

@@ -29,7 +29,7 @@ func (c *Cell) Fetch(ctx context.Context, wants []*Want, depth Depth) error {
 		// Each want's slots must be one run of those that are read, so a member that is wanted again is read again.
 		whole := merged[w.In.PackID()]
 		if whole == nil || merged[w.Pack] == whole {
-			whole = &Want{Pack: w.In.PackID(), Nodes: w.Nodes}
+			whole = &Want{Pack: w.In.PackID(), Nodes: w.Nodes, Geometry: w.Geometry}
 			stored = append(stored, whole)
 		}
 		if merged == nil {

@@ -14,7 +14,7 @@ import (
 var patchMethod = wire.NewMethod[PutRequest, PutReply]("shard.patch", vault.RoleNode, wire.Ordinary)
 
 // Patch has each of a pack's nodes put its patch's pieces in place of those that it holds.
-func (c *Cell) Patch(ctx context.Context, nodes []uint32, patches [vault.PackShards][]byte, begun uint64) error {
+func (c *Cell) Patch(ctx context.Context, nodes []uint32, patches [][]byte, begun uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	var all errgroup.Group
@@ -52,5 +52,9 @@ func (s *Store) servePatch(ctx context.Context, _ *vault.Identity, request *PutR
 	if err != nil || !s.Has(key) {
 		return nil, vault.Errorf(vault.Unavailable, "patching %s: it has yet to be repaired", key)
 	}
-	return &PutReply{}, s.Put(ctx, held.Patched(patch), request.Begun, true)
+	patched, err := held.Patched(patch)
+	if err != nil {
+		return nil, err
+	}
+	return &PutReply{}, s.Put(ctx, patched, request.Begun, true)
 }

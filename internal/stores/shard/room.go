@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -13,11 +14,14 @@ import (
 // roomMethod has the traits of a put, so that a node answers it only while it takes shards.
 var roomMethod = wire.NewMethod[RoomRequest, RoomReply]("shard.room", putMethod.Roles, putMethod.Traits)
 
-// ErrCellFull says that a pack does not fit.
-var ErrCellFull = vault.Errorf(vault.Full, "the cell is full: fewer than %d of its nodes have room", vault.PackShards)
+// CellFull says that a pack does not fit.
+func CellFull(g pack.Geometry) error {
+	return vault.Errorf(vault.Full, "the cell is full: fewer than %d of its nodes have room", g.Shards())
+}
 
-// RoomForCopies returns the bytes of shards that each of six nodes says it would take from WriteCopy. It may be below zero.
-func (c *Cell) RoomForCopies(ctx context.Context) (int64, error) {
+// RoomForCopies returns the bytes of shards that enough nodes for a pack each say they would take from WriteCopy.
+// It may be below zero.
+func (c *Cell) RoomForCopies(ctx context.Context, g pack.Geometry) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	nodes := site.Placement(c.peers, nil)
@@ -42,23 +46,23 @@ func (c *Cell) RoomForCopies(ctx context.Context) (int64, error) {
 				rooms = append(rooms, reply.ForCopies)
 			}
 			// A node that has more room than these may be slow to say so.
-			if enough == nil && len(rooms) >= vault.PackShards && sixthLargest(rooms) >= ampleRoom {
+			if enough == nil && len(rooms) >= g.Shards() && nthLargest(rooms, g.Shards()) >= ampleRoom {
 				enough = time.After(writeHedge)
 			}
 		}
 	}
-	if len(rooms) < vault.PackShards {
-		return 0, vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards", vault.PackShards)
+	if len(rooms) < g.Shards() {
+		return 0, vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards", g.Shards())
 	}
-	return sixthLargest(rooms), nil
+	return nthLargest(rooms, g.Shards()), nil
 }
 
 // ampleRoom holds a shard of any pack.
 const ampleRoom = 4 << 20
 
-func sixthLargest(rooms []int64) int64 {
+func nthLargest(rooms []int64, n int) int64 {
 	slices.Sort(rooms)
-	return rooms[len(rooms)-vault.PackShards]
+	return rooms[len(rooms)-n]
 }
 
 func (s *Store) serveRoom(context.Context, *vault.Identity, *RoomRequest) (*RoomReply, error) {

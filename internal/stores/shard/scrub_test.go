@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -55,7 +56,7 @@ func TestDataShardsSpreadEvenlyThoughANodeIsOftenPassedOver(t *testing.T) {
 				nodes = append(nodes, &site.Node{Id: uint32(id)})
 			}
 		}
-		c.dataFirst(nodes[:vault.PackShards], 1<<20)
+		c.dataFirst(nodes[:vault.PackShards], pack.Narrow, 1<<20)
 		for _, node := range nodes[:vault.PackDataShards] {
 			given[node.Id]++
 		}

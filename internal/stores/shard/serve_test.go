@@ -22,7 +22,7 @@ import (
 func seekingCell(t *testing.T, seek func(node int) time.Duration) (fetch func(context.Context) time.Duration, reads *[vault.PackShards]atomic.Int64) {
 	net, id, reads := testnet.New(t.Context(), 1, 8, nil), vault.NewPackID(0, 1, 1), new([vault.PackShards]atomic.Int64)
 	var nodes []uint32
-	for i, raw := range pack.Split(nil, id, firstSlot, []pack.Chunk{{Sealed: make([]byte, 100)}}) {
+	for i, raw := range pack.Narrow.Split(nil, id, firstSlot, []pack.Chunk{{Sealed: make([]byte, 100)}}) {
 		arm := make(chan struct{}, 1)
 		s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt {
@@ -40,7 +40,7 @@ func seekingCell(t *testing.T, seek func(node int) time.Duration) (fetch func(co
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // a read of parity may outlast its fetch
 	cell := NewCell(net.Nodes[7])
 	return func(ctx context.Context) time.Duration {
-		began, w := time.Now(), &Want{Pack: id, Nodes: nodes, Slots: firstSlot}
+		began, w := time.Now(), &Want{Pack: id, Nodes: nodes, Geometry: pack.Narrow, Slots: firstSlot}
 		assert.NoError(t, cell.Fetch(ctx, []*Want{w}, Enough))
 		assert.True(t, w.Complete())
 		return time.Since(began)

@@ -90,7 +90,7 @@ func TestTakingOverShardsLeavesRoomForRedactionsAndForRot(t *testing.T) {
 
 		redact := func(number uint64) error {
 			tree := []pack.Chunk{{Sealed: make([]byte, 80<<10)}}
-			return s.Put(t.Context(), pack.Split(nil, vault.NewPackID(0, 2, number).Urgent(), firstSlot, tree)[0], 1, false)
+			return s.Put(t.Context(), pack.Narrow.Split(nil, vault.NewPackID(0, 2, number).Urgent(), firstSlot, tree)[0], 1, false)
 		}
 		require.NoError(t, redact(0))
 		for number := uint64(1); redact(number) == nil; number++ {

@@ -38,7 +38,7 @@ func open(tb testing.TB, fs vfs.FS, dir string) *Store {
 func testShard(number, size int) (Key, []byte) {
 	id, data := vault.NewPackID(0, 1, uint64(number)), make([]byte, 4*size)
 	_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(data)
-	return Key{id, 1}, pack.Split(nil, id, refset.Slots{3}, []pack.Chunk{{Sealed: data[:2*size]}, {Sealed: data[2*size:]}})[1]
+	return Key{id, 1}, pack.Narrow.Split(nil, id, refset.Slots{3}, []pack.Chunk{{Sealed: data[:2*size]}, {Sealed: data[2*size:]}})[1]
 }
 
 func mustPut(t *testing.T, s *Store, number, size int) (Key, []byte) {

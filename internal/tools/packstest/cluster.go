@@ -125,7 +125,13 @@ func (f *fakeIndex) Drop(_ context.Context, ids []vault.ChunkID, refs []vault.Re
 // New starts a cluster, which ends with the test.
 func New(tb testing.TB, cells int, options ...func(*Node)) *Cluster {
 	tb.Helper()
-	c := &Cluster{TB: tb, Net: testnet.New(tb.Context(), cells, CellNodes, map[rsm.Machine]rsm.Apply{rsm.Packdir: packdir.Apply})}
+	return NewSized(tb, cells, CellNodes, options...)
+}
+
+// NewSized is New with cells of another size. East, West and what uses them do not apply to it.
+func NewSized(tb testing.TB, cells, cellNodes int, options ...func(*Node)) *Cluster {
+	tb.Helper()
+	c := &Cluster{TB: tb, Net: testnet.New(tb.Context(), cells, cellNodes, map[rsm.Machine]rsm.Apply{rsm.Packdir: packdir.Apply})}
 	for _, peer := range c.Net.Nodes {
 		n := &Node{Peer: peer, Log: laggingLog{Log: peer.Log}, FS: disktest.New(), Dir: "/data/shards"}
 		for _, option := range options {

@@ -101,7 +101,7 @@ func (c *Cluster) Report(via int) *api.NodeReport {
 	return report
 }
 
-// MustBeWhole checks the report, and then that it is true: all six shards have every chunk.
+// MustBeWhole checks the report, and then that it is true: all shards have every chunk.
 func (c *Cluster) MustBeWhole(via int, all ...Stored) {
 	c.Helper()
 	report := c.Report(via)
@@ -113,7 +113,7 @@ func (c *Cluster) MustBeWhole(via int, all ...Stored) {
 			wants := []*shard.Want{{Pack: id, Slots: slots}}
 			require.NoError(c, c.Nodes[via].Gather(c.Context(), wants, shard.Everything))
 			for slot := range slots.All() {
-				require.Equal(c, vault.PackShards, wants[0].Shards.Holding(slot))
+				require.Equal(c, len(wants[0].Nodes), wants[0].Shards.Holding(slot))
 			}
 		}
 	}

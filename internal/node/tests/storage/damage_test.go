@@ -58,7 +58,7 @@ func falsify(c *nodetest.Cluster, s, slot int, indexes ...int) {
 			for i := range victim {
 				victim[i] ^= byte(i) | 1
 			}
-			wrong := pack.Split(nil, id, shards[0].Slots, chunks)
+			wrong := pack.Narrow.Split(nil, id, shards[0].Slots, chunks)
 			for _, index := range indexes {
 				require.NoError(c.T, homes[shard.Key{Pack: id, Index: uint8(index)}].Put(c.T.Context(), wrong[index], 0, false))
 			}
