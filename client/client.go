@@ -9,6 +9,7 @@ import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/browse"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
@@ -35,6 +36,7 @@ type Client struct {
 	cluster *remote.Cluster
 	codec   *chunk.Codec
 	cache   Cache
+	browsed *browse.Cache // shared by all that OpenFS returns
 	// life ends with Close.
 	life context.Context
 	end  context.CancelCauseFunc
@@ -51,7 +53,7 @@ func Open(configPath string, options Options) (*Client, error) {
 
 // New makes a client from a config, which many clients may share and none may change.
 func New(cfg *Config, options Options) (*Client, error) {
-	c := &Client{config: cfg, codec: chunk.NewCodec(cfg.DedupSecret), cache: options.Cache}
+	c := &Client{config: cfg, codec: chunk.NewCodec(cfg.DedupSecret), cache: options.Cache, browsed: new(browse.Cache)}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	if c.cache == nil {
 		c.cache = cache.ForUser()

@@ -10,8 +10,11 @@ import (
 
 // Output returns a writer that passes bytes on to w only while a lease runs. If w is a pipe, a socket or a terminal,
 // it waits for room first and checks the lease afterwards, so no write is left waiting while an erasure is acknowledged.
-func (s *Snapshot) Output(w io.Writer) io.Writer {
-	out := &output{snapshot: s, to: w}
+func (s *Snapshot) Output(w io.Writer) io.Writer { return NewOutput(w, s.EnsureLease) }
+
+// NewOutput is Output with any check of the lease.
+func NewOutput(w io.Writer, ensureLease func() error) io.Writer {
+	out := &output{ensureLease: ensureLease, to: w}
 	if file, ok := w.(*os.File); ok && waitsForReader(file) {
 		out.file = file
 	}
@@ -31,16 +34,16 @@ func waitsForReader(file *os.File) (waits bool) {
 }
 
 type output struct {
-	snapshot *Snapshot
-	to       io.Writer
-	file     *os.File // the same, if a write to it may wait for a reader
+	ensureLease func() error
+	to          io.Writer
+	file        *os.File // the same, if a write to it may wait for a reader
 }
 
 func (o *output) Write(data []byte) (int, error) {
 	if o.file != nil {
-		return writeWithoutWaiting(o.file, data, o.snapshot.EnsureLease)
+		return writeWithoutWaiting(o.file, data, o.ensureLease)
 	}
-	if err := o.snapshot.EnsureLease(); err != nil {
+	if err := o.ensureLease(); err != nil {
 		return 0, err
 	}
 	return o.to.Write(data)
