@@ -16,6 +16,8 @@ func (a *app) commands() []commandGroup {
 			a.diffCommand(),
 			a.findCommand(),
 			a.lsCommand(),
+			a.mountCommand(),
+			a.nbdCommand(),
 			a.walFetchCommand(),
 		}},
 		{"Keeping and erasing:", []*cobra.Command{

@@ -1,0 +1,20 @@
+// Package fusefs serves backups as a read-only file system on Linux: SOURCE/ID/..., and a symbolic link SOURCE/latest.
+//
+// The kernel answers nothing from its own memory for longer than the lease that it was read under (R15).
+// So files are opened for direct I/O, and every read comes here. Names and attributes are kept for
+// at most a second of the lease, by the kernel's own clock, which runs while this process is paused.
+package fusefs
+
+import "github.com/lockvault/lockvault/client"
+
+// Options say what a mount shows.
+type Options struct {
+	// Source, if set, is the only one.
+	Source string
+	// Read applies to each backup.
+	Read client.ReadOptions
+	// Mounted is called once the folder can be used.
+	Mounted func()
+	// Failed is given the cause of each failed request, since the program that made it sees only an errno.
+	Failed func(error)
+}
