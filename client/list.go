@@ -31,8 +31,10 @@ type Listing struct {
 	Incomplete, Damaged             bool
 	Created, LockedUntil, KeepUntil time.Time
 	Holds                           []Hold
-	// ShrunkFrom, if not 0, is the size of the source's last backup that had not shrunk. This one is under half of it.
+	// ShrunkFrom, if not 0, is the size of its series' last backup that had not shrunk. This one is under half of it.
 	ShrunkFrom uint64
+	// Series is equal for a source's backups of the same paths. It is 0 for those of releases up to 0.5.0.
+	Series uint32
 	// Took is how long the source was read, if its program said. DatedEarly is set if the sites' clocks were over a day apart,
 	// so that the earlier gave Created, while the source's agreed with the later. Both rest on the source's clock.
 	Took, DatedEarly time.Duration
@@ -74,7 +76,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Incomplete: b.Incomplete, Damaged: b.Damaged, Copying: b.Copying, ShrunkFrom: b.ShrunkFrom,
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
-		SourceSince: dateOf(b.Timing.GetSourceSince()),
+		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series,
 	}
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))

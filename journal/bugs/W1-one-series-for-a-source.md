@@ -29,6 +29,8 @@ Fixed. A policy keeps what it would keep of each set of paths alone.
 
 Two backups whose numbers each equal their own starting time still count as one series. No rule can part them, since a single job that puts the time in its name sends the very same requests.
 
+**The mark `shrunk` (W1c).** A backup was compared with its source's last, so the smaller of two series was marked every night, and a real cut in it could not be told from that. It is now compared with the last of its own series. That is found by reading the source's records backward, 1,024 at most; an index would have changed the catalog's state for a mark. A source with one series reads nothing more than before. Listings gained the series, so that the report does not let a whole backup of one hide a shrunk one of another. Tests: `TestR17_ABackupHasShrunkOnlyAgainstItsOwnSeries` and `TestAnotherSeriesDoesNotHideAShrunkBackup`.
+
 **Cost.** One HMAC and one regular expression for each backup, and six bytes in its record. A source that spans the upgrade gets one more lock in each tier, for the first tagged backup. A series that ends keeps its last backups, as a retired source does.
 
 **Tests.** `TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves` in `changes`, and three in `policy`.

@@ -49,7 +49,7 @@ type Report struct {
 	Incomplete []Source `json:"incomplete"`
 	Damaged    []Source `json:"damaged"`
 	Retired    []Source `json:"retired"`
-	// Shrunk are the sources whose newest backup is under half the size of the last that had not shrunk.
+	// Shrunk are the sources whose newest backup, or a series' newest since the window began, has shrunk.
 	Shrunk []Source `json:"shrunk"`
 	// Growers are the sources that grew most in the window.
 	Growers  []Source  `json:"growers"`
@@ -60,6 +60,8 @@ type Report struct {
 	// Rehearsal is nil if there has been none. Restores are under way.
 	Rehearsal *health.Rehearsal `json:"rehearsal"`
 	Restores  uint64            `json:"restores"`
+	// HeldBack counts the backups that only one site keeps, until they are reinstated. No other figure includes them.
+	HeldBack uint64 `json:"held_back"`
 
 	Catalogue *Catalogue `json:"-"`
 }
@@ -168,6 +170,7 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	t.Catalogue, t.Rehearsal = catalogue, status.Rehearsal
 	for _, site := range status.Sites {
 		t.Restores += site.Restores
+		t.HeldBack += site.HeldBack
 	}
 	t.expect(credentials)
 	if err := EachBackup(ctx, cluster, "", t.Made, t.add); err != nil {

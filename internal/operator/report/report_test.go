@@ -119,6 +119,31 @@ func TestEverySourceIsJudgedByItsBackupsInTheWindow(t *testing.T) {
 	require.ErrorIs(t, err, vault.Unavailable, "half a listing would call sources missed")
 }
 
+func TestHeldBackBackupsAreInEveryForm(t *testing.T) {
+	f := &fake{status: client.Status{Time: now, Sites: []client.SiteStatus{{HeldBack: 2}, {HeldBack: 1}}}}
+	r, err := Make(t.Context(), f, LastDay, time.UTC)
+	require.NoError(t, err)
+	var out strings.Builder
+	r.WriteText(&out, 20)
+	require.NoError(t, r.WriteCSV(&out))
+	require.Contains(t, out.String(), "Held back at one site, and not counted above: 3 backups")
+	require.Contains(t, out.String(), "held-back,,,,3,")
+}
+
+func TestAnotherSeriesDoesNotHideAShrunkBackup(t *testing.T) {
+	night := now.Add(-9 * time.Hour)
+	f := &fake{status: client.Status{Time: now}, listings: []*client.Listing{
+		{Source: "cut", Series: 1, Created: night, LogicalBytes: 10, ShrunkFrom: 100},
+		{Source: "retried", Series: 1, Created: night, LogicalBytes: 10, ShrunkFrom: 100},
+		{Source: "cut", Series: 2, Created: night.Add(time.Hour), LogicalBytes: 5},
+		{Source: "retried", Series: 1, Created: night.Add(time.Hour), LogicalBytes: 100},
+	}}
+	r, err := Make(t.Context(), f, LastDay, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, []string{"cut"}, names(r.Shrunk))
+	require.EqualValues(t, -90, r.Shrunk[0].GrowthBytes)
+}
+
 func TestADaytimeBackupNeitherStretchesTheNightNorHidesAMiss(t *testing.T) {
 	at := func(hour int) time.Time { return time.Date(2031, 5, 4, hour, 0, 0, 0, time.UTC) }
 	f := &fake{

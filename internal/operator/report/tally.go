@@ -27,9 +27,10 @@ type tally struct {
 type history struct {
 	name                    string
 	backups                 int
-	since                   time.Time       // when it first had a backup or a credential, if that is known
-	newest, before, damaged *client.Listing // before is the newest that is older than the window
-	inWindow                *client.Listing // the newest of the window
+	since                   time.Time         // when it first had a backup or a credential, if that is known
+	newest, before, damaged *client.Listing   // before is the newest that is older than the window
+	inWindow                *client.Listing   // the newest of the window
+	shrunk                  []*client.Listing // since the window began, each the newest of its series so far
 	complete                bool
 	credited, revoked       bool // it has a credential that works; one that was revoked
 }
@@ -90,6 +91,17 @@ func (h *history) saw(date time.Time) {
 	}
 }
 
+// lastShrunk returns the source's newest backup if that has shrunk, or else a recent one that is the newest of its series.
+func (h *history) lastShrunk() *client.Listing {
+	switch {
+	case h.newest != nil && h.newest.ShrunkFrom > 0:
+		return h.newest
+	case len(h.shrunk) > 0:
+		return h.shrunk[len(h.shrunk)-1]
+	}
+	return nil
+}
+
 func later(kept, l *client.Listing) *client.Listing {
 	if kept != nil && kept.Created.After(l.Created) {
 		return kept
@@ -129,6 +141,10 @@ func (t *tally) add(b Backup) {
 	if l.Created.Before(t.Window.From) {
 		h.before = later(h.before, l)
 		return
+	}
+	h.shrunk = slices.DeleteFunc(h.shrunk, func(earlier *client.Listing) bool { return earlier.Series == l.Series })
+	if l.ShrunkFrom > 0 {
+		h.shrunk = append(h.shrunk, l)
 	}
 	if l.Created.Add(-l.Took).After(t.closed) {
 		t.Window.Later++
@@ -205,9 +221,9 @@ func (t *tally) finish() *Report {
 			r.Growers = append(r.Growers, s)
 		}
 		state := t.judge(&r, h, &s)
-		if state != "retired" && h.newest != nil && h.newest.ShrunkFrom > 0 {
-			shrunk := s
-			shrunk.GrowthBytes = int64(s.LogicalBytes - h.newest.ShrunkFrom)
+		if l := h.lastShrunk(); state != "retired" && l != nil {
+			shrunk := describe(name, l)
+			shrunk.GrowthBytes, shrunk.CaughtUp = int64(l.LogicalBytes-l.ShrunkFrom), s.CaughtUp
 			if r.Shrunk = append(r.Shrunk, shrunk); state == "ok" || state == "new" {
 				state = "shrunk"
 			}

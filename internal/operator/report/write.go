@@ -33,6 +33,10 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		{"Restores running", comma(int(r.Restores))},
 		{"Last rehearsal", rehearsal},
 	})
+	if r.HeldBack > 0 {
+		human.Printf(w, "\nHeld back at one site, and not counted above: %s. Run \"lockvault status\" to see what to reinstate.\n",
+			human.Count(r.HeldBack, "backup"))
+	}
 	var rows [][]string
 	for _, e := range r.Erasures {
 		state := e.State
@@ -123,6 +127,9 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	rows = append(rows, []string{"chunks", "", "", "", "", fmt.Sprint(r.Space.ChunkBytes), ""})
 	total("locked", stamp(r.Locks.LastEnds), r.Locks.Locked, "")
 	total("held", "", r.Locks.Held, "")
+	if r.HeldBack > 0 {
+		total("held-back", "", int(r.HeldBack), "")
+	}
 	if last := r.Rehearsal; last != nil {
 		kind := map[bool]string{true: "rehearsal-met", false: "rehearsal-missed"}[last.Met]
 		rows = append(rows, []string{kind, cell(last.Plan), stamp(last.Finished), "", fmt.Sprint(last.Sources), fmt.Sprint(last.Bytes), ""})

@@ -113,9 +113,11 @@ type Backup struct {
 	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It is saved, and this site has yet to copy its key or its packs.
 	Copying bool `protobuf:"varint,110,opt,name=copying,proto3" json:"copying,omitempty"`
-	// If not 0, it has shrunk: this was the size of the source's last backup that had not (R17).
-	ShrunkFrom    uint64  `protobuf:"varint,40,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
-	Timing        *Timing `protobuf:"bytes,200,opt,name=timing,proto3" json:"timing,omitempty"`
+	// If not 0, it has shrunk: this was the size of the last backup that had not (R17).
+	ShrunkFrom uint64  `protobuf:"varint,40,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
+	Timing     *Timing `protobuf:"bytes,200,opt,name=timing,proto3" json:"timing,omitempty"`
+	// Equal for a source's backups of the same paths, or 0 if that is not known.
+	Series        uint32 `protobuf:"fixed32,400,opt,name=series,proto3" json:"series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *Backup) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *Backup) GetSeries() uint32 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
 }
 
 // Timing is what a report knows of a backup beyond its date, in milliseconds. It rests on the client's clock, so nothing is decided by it.
@@ -1046,7 +1055,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x17\n" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
-	"monthNanos\"\xb9\x03\n" +
+	"monthNanos\"\xd2\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1066,7 +1075,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\acopying\x18n \x01(\bR\acopying\x12\x1f\n" +
 	"\vshrunk_from\x18( \x01(\x04R\n" +
 	"shrunkFrom\x12.\n" +
-	"\x06timing\x18\xc8\x01 \x01(\v2\x15.lockvault.api.TimingR\x06timing\"a\n" +
+	"\x06timing\x18\xc8\x01 \x01(\v2\x15.lockvault.api.TimingR\x06timing\x12\x17\n" +
+	"\x06series\x18\x90\x03 \x01(\aR\x06series\"a\n" +
 	"\x06Timing\x12\x12\n" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +

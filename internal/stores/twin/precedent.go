@@ -19,8 +19,12 @@ var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.pre
 
 // Judge compares a new backup's record with its source's earlier ones: see catalog.Precedent.Judge.
 // It calls other cells only for a source's first backup in this one, if the source may have had another cell or the backup is empty.
-func (s *Service) Judge(ctx context.Context, b *catalog.Backup, stream, allowEmpty bool) error {
-	p := view(s, func(r rsm.Reader) *catalog.Precedent { return catalog.PrecedentOf(r, b.Source) })
+func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error {
+	stream, allowEmpty, series := c.Stream, c.AllowEmpty, c.Series
+	if c.Once != nil { // its name is new, so a search for its series would be in vain
+		series = 0
+	}
+	p := view(s, func(r rsm.Reader) *catalog.Precedent { return catalog.PrecedentIn(r, b.Source, series) })
 	if p == nil {
 		m, suspect := s.config.Peers.Map(), b.Empty(stream) && !allowEmpty
 		cells := m.MayHaveHeld(b.Source)

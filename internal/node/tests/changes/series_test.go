@@ -44,3 +44,26 @@ func TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves(t *testing.T
 		require.Equal(t, []client.BackupID{only, dated, ward, otherWard, timed, newest, folder}, left)
 	})
 }
+
+func TestR17_ABackupHasShrunkOnlyAgainstItsOwnSeries(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		for i, step := range []struct {
+			name       string
+			size, from int
+		}{
+			{"large", 9000, 0},
+			{"small", 100, 9000}, // a first one has only the source to be compared with
+			{"large", 9000, 0}, {"small", 100, 0},
+			{"large", 4000, 9000}, {"small", 100, 0},
+			{"large", 4000, 9000}, {"small", 10, 100},
+		} {
+			input := client.Stream(step.name, bytes.NewReader(make([]byte, step.size)))
+			made, err := s.Client("").Backup(t.Context(), input, client.BackupOptions{Source: "db"})
+			require.NoError(t, err)
+			require.EqualValues(t, step.from, made.ShrunkFrom, "step %d", i)
+			if i == 3 {
+				time.Sleep(61 * time.Minute) // past the first stretch that is searched
+			}
+		}
+	})
+}
