@@ -22,4 +22,6 @@ A review now counts held-back backups before its pass and not after. By reading,
 
 **Cost.** A case may be reopened although the backup lacks its files. After an expiry, `reinstate` reads the cell's audit trail for the date.
 
-**What is left.** A backup that only one of two parted histories made comes back without `reinstate` when they meet. A case that closed in the other history has not searched it, and is not reopened. This is by reading, and has no test.
+**What is left (N10a, open).** A backup that only one of two parted histories made comes back without `reinstate` when they meet. A case that closed in the other history has not searched it, and is not reopened. `TestKnownBug_N10a` shows it.
+
+Such a backup is adopted from the twin just as in any catching up. To reopen cases at each adoption would reopen all of them whenever a site returns on old disks, and their paths are gone. A fix needs each closing to record which of each home's commits it searched, in a form that tells parted histories apart. That is not built.

@@ -1,6 +1,7 @@
 // Package knowntest marks a test as expected to fail, because it shows a bug that is still open. Only tests import it.
 //
 // Such a test is named TestKnownBug, an underscore and the bug's ID, and docs/known-issues.md lists it.
+// A limit that has no fix is in docs/promises.md instead.
 package knowntest
 
 import "testing"

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -74,4 +75,28 @@ func TestReinstatingABackupReopensTheCasesThatClosedWithoutIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBug_N10a_ABackupOfAPartedHistoryReturnsUnderAClosedCase(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, admin := t.Context(), s.Client("")
+		s.Save("east", "ward")
+		var saved *client.BackupResult
+		partHistories(s, func() {
+			var err error
+			saved, err = admin.Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
+			require.NoError(t, err)
+		}, func() {
+			open, err := admin.OpenCaseAllowing(ctx, client.AnyMayBeAbsent, "DSR", []string{"notes"}, []string{"ward"}, time.Time{})
+			require.NoError(t, err)
+			require.NoError(t, admin.CloseCase(ctx, open))
+		})
+		time.Sleep(3 * time.Minute) // the other site's leader reads its twin's records every two
+		s.Healthy()
+		require.NoError(t, admin.WriteFile(ctx, t.Output(), saved.ID, "notes", client.ReadOptions{}))
+		c, err := admin.Case(ctx, "DSR")
+		require.NoError(t, err)
+		knowntest.Expect(t, c.Closed.IsZero(), "no case is closed while an earlier backup holds its paths")
+	})
 }
