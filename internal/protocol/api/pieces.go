@@ -10,7 +10,7 @@ import (
 // ServeRead is Read as a node answers it.
 var ServeRead = wire.NewMethod[ReadRequest, Chunks](Read.Name, Read.Roles, Read.Traits)
 
-// Chunks encodes as a ReadReply. It saves joining the chunks before they are copied to the connection.
+// Chunks encodes as a ReadReply. It saves joining the chunks before they are sent.
 type Chunks struct {
 	Sealed [][]byte
 	// Release gives up their memory.
@@ -28,6 +28,12 @@ func (c *Chunks) head() (head []byte, sealedBytes int) {
 	}
 	head, _ = reply.MarshalVT() // it cannot fail
 	return protowire.AppendVarint(protowire.AppendTag(head, sealedField, protowire.BytesType), uint64(sealedBytes)), sealedBytes
+}
+
+// Lend implements wire.Lender.
+func (c *Chunks) Lend() (rest wire.Message, parts [][]byte) {
+	head, _ := c.head()
+	return &ReadReply{}, append([][]byte{head}, c.Sealed...)
 }
 
 // SizeVT implements wire.Message.

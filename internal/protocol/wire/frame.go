@@ -67,14 +67,15 @@ func parseHeader(raw *[headerBytes]byte) (header, error) {
 // frame is an encoded frame, which owns its buffer.
 type frame struct {
 	*buf.Buffer
-	lent []byte // follows Bytes, and is the caller's
-	gone func() // if set, runs once the frame is written or dropped
+	lent      [][]byte // follow Bytes, and belong to a Lender
+	lentBytes int
+	gone      func() // if set, runs once the frame is written or dropped
 }
 
 // emptyFrames saves an allocation for each message. They hold no bytes.
 var emptyFrames = sync.Pool{New: func() any { return new(frame) }}
 
-func (f *frame) size() int { return len(f.Bytes) + len(f.lent) }
+func (f *frame) size() int { return len(f.Bytes) + f.lentBytes }
 
 func (f *frame) release() {
 	if f.gone != nil {

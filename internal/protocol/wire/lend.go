@@ -4,41 +4,83 @@ import (
 	"context"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lockvault/lockvault/internal/base/buf"
 )
 
-// Lender is a request with a large bytes field, which is written from where it lies
-// instead of being copied. A call is finished with those bytes when it returns,
-// unless its ctx has ended: they may then still be read, and must not be reused.
+// leastPartBytes is the mean size of parts below which a TLS record for each costs more than one copy of all.
+const leastPartBytes = 4 << 10
+
+// Lender is a message with large bytes fields, which are written from where they lie instead of being copied.
+//
+// A call is finished with its request's bytes when it returns, unless its ctx has ended: they may then still be
+// read, and must not be reused. A reply's bytes must stay as they are until it is spent (see Spender), or for good.
 type Lender interface {
-	// Lend returns the request without the field, the field's number and its bytes.
-	Lend() (rest Message, field int32, bytes []byte)
+	// Lend returns the message without those fields, and the fields as they are encoded. See LendField.
+	// The fields of a message may come in any order, so these go last.
+	Lend() (rest Message, parts [][]byte)
+}
+
+// LendField implements Lend for a bytes field, which may be a repeated one.
+func LendField(message proto.Message, name protoreflect.Name) (rest Message, parts [][]byte) {
+	whole := message.ProtoReflect()
+	others := whole.New()
+	others.SetUnknown(whole.GetUnknown())
+	for field, value := range whole.Range {
+		switch {
+		case field.Name() != name:
+			others.Set(field, value)
+		case field.IsList():
+			for i := range value.List().Len() {
+				parts = appendField(parts, field.Number(), value.List().Get(i).Bytes())
+			}
+		default:
+			parts = appendField(parts, field.Number(), value.Bytes())
+		}
+	}
+	return others.Interface().(Message), parts
+}
+
+func appendField(parts [][]byte, number protowire.Number, value []byte) [][]byte {
+	tag := protowire.AppendTag(nil, number, protowire.BytesType)
+	return append(parts, protowire.AppendVarint(tag, uint64(len(value))), value)
+}
+
+// lendingFrame is messageFrame for a frame that may refer to the message's bytes until it is gone.
+func lendingFrame(typ frameType, call uint32, method string, message Message) (*frame, error) {
+	lender, ok := message.(Lender)
+	if !ok || message.SizeVT() < bulkBytes {
+		return messageFrame(typ, call, method, message)
+	}
+	rest, parts := lender.Lend()
+	lentBytes := 0
+	for _, part := range parts {
+		lentBytes += len(part)
+	}
+	if len(parts) == 0 || lentBytes < len(parts)*leastPartBytes {
+		return messageFrame(typ, call, method, message)
+	}
+	size := rest.SizeVT() + lentBytes
+	if err := checkSize(method, size); err != nil {
+		return nil, err
+	}
+	f, err := messageFrame(typ, call, method, rest)
+	if err != nil {
+		return nil, err
+	}
+	f.lent, f.lentBytes = parts, lentBytes
+	f.setSize(size)
+	return f, nil
 }
 
 // callFrame encodes a call. The caller runs settle when the call is over.
 func callFrame(method string, request Message) (f *frame, settle func(context.Context), err error) {
-	lender, ok := request.(Lender)
-	if !ok || request.SizeVT() < bulkBytes {
-		f, err = messageFrame(frameCall, 0, method, request)
+	f, err = lendingFrame(frameCall, 0, method, request)
+	if err != nil || f.lent == nil {
 		return f, func(context.Context) {}, err
 	}
-	rest, field, lent := lender.Lend()
-	// A message's fields may come in any order, so this one goes last.
-	label := protowire.AppendVarint(protowire.AppendTag(nil, protowire.Number(field), protowire.BytesType), uint64(len(lent)))
-	size := rest.SizeVT()
-	if err := checkSize(method, size+len(label)+len(lent)); err != nil {
-		return nil, nil, err
-	}
-	f = newFrame(header{frameCall, uint8(len(method)), 0, size + len(label)}, method)
-	body := f.Bytes[headerBytes+len(method):]
-	if err := marshal(rest, body[:size]); err != nil {
-		f.release()
-		return nil, nil, err
-	}
-	copy(body[size:], label)
-	f.lent = lent
-	f.setSize(len(body) + len(lent))
 	gone := make(chan struct{})
 	f.gone = func() { close(gone) }
 	return f, func(ctx context.Context) {
@@ -70,5 +112,5 @@ func (r *Route) newBody(size int) body {
 	return newBody(size, r.Borrows && size >= borrowBytes)
 }
 
-// served follows a handler's success, once its reply is encoded.
+// served follows a handler's success, once its reply is spent.
 func (b body) served() { Loan{b.pooled}.Return() }

@@ -22,8 +22,6 @@ func TestLentBytesArriveAndAreFreeWhenTheCallReturns(t *testing.T) {
 			received <- request.CloneVT()
 			return &api.PutReply{}, nil
 		})
-		// Lend names the fields one by one, so it must learn of a new one.
-		require.Equal(t, 5, new(api.PutRequest).ProtoReflect().Descriptor().Fields().Len())
 		pool := c.pool(source)
 		request := &api.PutRequest{Upload: []byte("id"), Keys: []byte("keys"), Lengths: []uint32{1, 2}}
 		for _, size := range []int{10, 1 << 20, 8 << 20} {

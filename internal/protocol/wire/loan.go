@@ -9,7 +9,7 @@ import (
 // loanBytes is the size from which a reply's memory is worth using again.
 const loanBytes = 32 << 10
 
-// Spender is a handler's reply that is told once it has been encoded, so that it can give up its memory.
+// Spender is a handler's reply that is told once it has been copied, written or dropped, so that it can give up its memory.
 type Spender interface{ Spent() }
 
 func spend(reply Message) {

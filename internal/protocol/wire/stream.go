@@ -137,21 +137,33 @@ func (s *stream) writeQueue() (more bool) {
 func (s *stream) write(frames []*frame, size int) error {
 	s.socket.expectWrite(min(size, gatherBytes))
 	room := gatherBytes
+	var err error
 	for _, f := range frames {
-		for rest, then := f.Bytes, f.lent; len(rest) > 0; {
-			n, err := s.tls.Write(rest[:min(len(rest), room)])
-			if rest, room = rest[n:], room-n; len(rest) == 0 {
-				rest, then = then, nil
-			}
-			if room == 0 && err == nil {
-				room, err = gatherBytes, s.socket.flush()
-			}
-			if err != nil {
+		if room, err = s.gather(f.Bytes, room); err != nil {
+			return err
+		}
+		for _, part := range f.lent {
+			if room, err = s.gather(part, room); err != nil {
 				return err
 			}
 		}
 	}
 	return s.socket.flush()
+}
+
+// gather encrypts bytes, and flushes the socket whenever they have used up its room. It returns the room that is left.
+func (s *stream) gather(bytes []byte, room int) (int, error) {
+	for len(bytes) > 0 {
+		n, err := s.tls.Write(bytes[:min(len(bytes), room)])
+		bytes, room = bytes[n:], room-n
+		if room == 0 && err == nil {
+			room, err = gatherBytes, s.socket.flush()
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return room, nil
 }
 
 // shut refuses further frames and returns the socket, if there is one, for the

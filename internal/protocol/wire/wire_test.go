@@ -286,7 +286,7 @@ func TestAStarvedNodeIsNotAskedForANewHandshake(t *testing.T) {
 // lent is a request that is written from where it lies.
 type lent struct{ blob }
 
-func (l *lent) Lend() (wire.Message, int32, []byte) { return &blob{}, 1, l.bytes }
+func (l *lent) Lend() (wire.Message, [][]byte) { return &blob{}, [][]byte{l.bytes} }
 
 func TestAPausedNodeSoonFailsACallThatIsStillBeingWritten(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, _ *server) {
