@@ -19,11 +19,14 @@ type spare struct {
 	buffer   weak.Pointer[Buffer]
 }
 
-// spares last until the next garbage collection, and are sorted by capacity. A sync.Pool would keep
-// one of each size for each core, which no other core can take, so most would never be used again.
+// spares are sorted by capacity. A sync.Pool alone would keep one of each size for each core, which
+// no other core can take, so most would never be used again.
 var spares struct {
 	sync.Mutex
 	list []spare
+	// kept is never read. It carries each spare through one garbage collection, so those in regular use are never
+	// dropped. They also count as live heap, which spaces the collections out for as long as data is moving.
+	kept sync.Pool
 }
 
 func firstHolding(size int) int {
@@ -77,6 +80,7 @@ func (b *Buffer) Release() {
 		return
 	}
 	s := spare{cap(b.Bytes), weak.Make(b)}
+	spares.kept.Put(b)
 	spares.Lock()
 	defer spares.Unlock()
 	spares.list = slices.Insert(spares.list, firstHolding(s.capacity), s)

@@ -20,10 +20,22 @@ func TestASpareIsGivenOutOnceAndOnlyIfItFits(t *testing.T) {
 	require.NotSame(t, first, Take(7<<19))
 }
 
-func TestASpareOutlivesNoCollection(t *testing.T) {
-	used := Take(3 << 20)
-	used.Bytes[0] = 1
-	used.Release()
-	runtime.GC()
-	require.Zero(t, Take(3 << 20).Bytes[0])
+func TestASpareOutlivesOneCollectionAndNoMore(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	survives := func(collections int) bool {
+		used := Take(3 << 20)
+		used.Bytes[0] = 1
+		used.Release()
+		for range collections {
+			runtime.GC()
+		}
+		return Take(3 << 20).Bytes[0] == 1
+	}
+	// Under the race detector, a sync.Pool drops a quarter of what it is given.
+	kept := false
+	for range 30 {
+		kept = kept || survives(1)
+	}
+	require.True(t, kept)
+	require.False(t, survives(2))
 }
