@@ -44,6 +44,13 @@ func (b *budget) lower(most int) {
 	b.most, b.limit = min(b.most, most), min(b.limit, most)
 }
 
+// ceiling returns the most that the limit may be.
+func (b *budget) ceiling() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.most
+}
+
 // awaitRoom needs no context, since every holder gives its bytes back soon after a failure.
 func (b *budget) awaitRoom() {
 	if b == nil {

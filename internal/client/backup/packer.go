@@ -27,13 +27,16 @@ type packer struct {
 	// cached marks chunks of the tree, which the next backup will read.
 	cached        bool
 	plain, sealed gatherer
+	queries       querier
+	puts          sync.WaitGroup
 }
 
 func (r *run) newPacker(budgetBytes int) *packer {
 	p := &packer{run: r, budget: newBudget(budgetBytes)}
 	p.budget.resize(-budgetBytes, firstSendBudget)
-	p.plain = gatherer{packer: p, size: r.blockBytes, gap: chunk.Overhead, next: p.ask}
-	p.sealed = gatherer{packer: p, size: putBytes, next: p.put}
+	p.plain = gatherer{packer: p, size: r.blockBytes, gap: chunk.Overhead, next: p.queries.add}
+	p.queries.packer = p
+	p.sealed = gatherer{packer: p, size: putBytes, next: p.startPut}
 	if r.BytesPerSecond > 0 { // a put leaves in one burst
 		p.sealed.size = int(min(putBytes, max(r.BytesPerSecond/4, minBlockBytes)))
 	}
@@ -46,20 +49,20 @@ func (p *packer) add(wants []want) { p.plain.add(wants) }
 // flush sends off all that was added. No add may be under way.
 func (p *packer) flush() {
 	p.plain.flush()
-	p.plain.running.Wait()
+	p.queries.finish()
 	p.sealed.flush()
 }
 
 // finish settles all that was added, and returns when no call is under way. What fills no put is offered to the backup's last.
 func (p *packer) finish() {
 	p.plain.flush()
-	p.plain.running.Wait()
+	p.queries.finish()
 	if rest := p.sealed.open; rest != nil && p.run.last.take(rest.wants) {
 		p.sealed.open = nil
 		p.free(rest)
 	}
 	p.sealed.flush()
-	p.sealed.running.Wait()
+	p.puts.Wait()
 }
 
 func (p *packer) free(g *group) {
@@ -68,9 +71,8 @@ func (p *packer) free(g *group) {
 	p.budget.add(-size)
 }
 
-// ask seals the chunks that the cluster lacks, each over its own plain bytes and its gap.
-func (p *packer) ask(g *group) {
-	lacking := p.run.sender.query(g.wants)
+// seal gathers the chunks that the cluster lacks, each sealed over its own plain bytes and its gap.
+func (p *packer) seal(lacking []want) {
 	if len(lacking) == 0 {
 		return
 	}
@@ -85,6 +87,13 @@ func (p *packer) ask(g *group) {
 	p.sealed.add(lacking)
 }
 
+func (p *packer) startPut(g *group) {
+	p.puts.Go(func() {
+		p.put(g)
+		p.free(g)
+	})
+}
+
 func (p *packer) put(g *group) {
 	began, change := time.Now(), len(g.buffer.Bytes)
 	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > slowPut {
@@ -93,19 +102,18 @@ func (p *packer) put(g *group) {
 	p.budget.resize(change, leastSendBudget)
 }
 
-// group is the chunks of one call, copied into one buffer.
+// group is chunks that were copied into one buffer.
 type group struct {
 	buffer *buf.Buffer
 	used   int
 	wants  []want
 }
 
-// gatherer fills one group after another, and hands each to next on a goroutine of its own.
+// gatherer fills one group after another, and hands each to next, which frees it later and must not wait.
 type gatherer struct {
 	*packer
 	size, gap int // of a group, and after each chunk
 	next      func(*group)
-	running   sync.WaitGroup
 
 	mu   sync.Mutex
 	open *group
@@ -140,8 +148,5 @@ func (g *gatherer) flush() {
 func (g *gatherer) dispatch() {
 	full := g.open
 	g.open = nil
-	g.running.Go(func() {
-		g.next(full)
-		g.free(full)
-	})
+	g.next(full)
 }

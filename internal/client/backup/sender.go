@@ -41,6 +41,8 @@ type want struct {
 	bytes []byte
 }
 
+func (w want) isStored() bool { return !w.Ref.IsZero() }
+
 func totalBytes(wants []want) (total int) {
 	for _, w := range wants {
 		total += len(w.bytes)
@@ -88,7 +90,12 @@ func (r *run) release(b *buf.Buffer) {
 func (s *sender) sendNow(wants []want) {
 	if s.run.draft != nil {
 		s.run.keepForSave(wants)
-	} else if wants = s.query(wants); len(wants) > 0 {
+		return
+	}
+	if !s.query(wants) {
+		return
+	}
+	if wants = slices.DeleteFunc(wants, want.isStored); len(wants) > 0 {
 		buffer, sealed := s.run.seal(wants)
 		s.put(sealed, wants)
 		s.run.release(buffer)
@@ -107,22 +114,19 @@ func (r *run) seal(wants []want) (buffer *buf.Buffer, sealed []byte) {
 	return buffer, sealed
 }
 
-// query settles the chunks that the cluster has, and returns the rest. After a failure it settles all.
-func (s *sender) query(wants []want) (lacking []want) {
+// query settles the chunks that the cluster has. After a failure it settles all, and returns false.
+func (s *sender) query(wants []want) (answered bool) {
 	refs, err := s.lookUp(wants)
 	s.run.check(err)
-	lacking = wants[:0]
 	for i, w := range wants {
 		if len(refs) > 0 {
 			w.Ref = refs[i]
 		}
-		if err != nil || !w.Ref.IsZero() {
+		if err != nil || w.isStored() {
 			w.settled.Done()
-		} else {
-			lacking = append(lacking, w)
 		}
 	}
-	return lacking
+	return err == nil
 }
 
 // lookUp returns a ref or zero for each chunk, or no refs.

@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A query holds up to one part in queryShare of what has been asked before, and of the most that the budget may be.
+const queryShare = 4
+
+// querier asks about several groups of plain chunks at once, since a query costs the nodes a round of calls whatever
+// its size. Queries grow as the backup goes on, so a small one sends its first chunks early. Each group is then sealed
+// by itself, which keeps many cores busy.
+//
+// Its callers take turns: they hold the lock of the packer's plain gatherer, or no add is under way.
+type querier struct {
+	*packer
+	running sync.WaitGroup
+
+	// waiting is left out of the budget. The walk, which alone can fill the query, might otherwise wait for it.
+	waiting                     []*group
+	waitingBytes, waitingChunks int
+	askedBytes                  int
+}
+
+func (q *querier) add(g *group) {
+	if q.waitingChunks+len(g.wants) > api.MaxBatchChunks {
+		q.dispatch()
+	}
+	size := len(g.buffer.Bytes)
+	q.waiting = append(q.waiting, g)
+	q.waitingBytes += size
+	q.waitingChunks += len(g.wants)
+	q.budget.add(-size)
+	if q.waitingBytes+size > min(q.askedBytes, q.budget.ceiling())/queryShare {
+		q.dispatch()
+	}
+}
+
+// finish returns once every chunk that was added is settled or sealed.
+func (q *querier) finish() {
+	q.dispatch()
+	q.running.Wait()
+}
+
+func (q *querier) dispatch() {
+	groups := q.waiting
+	if len(groups) == 0 {
+		return
+	}
+	q.budget.add(q.waitingBytes)
+	q.askedBytes += q.waitingBytes
+	q.waiting, q.waitingBytes, q.waitingChunks = nil, 0, 0
+	q.running.Go(func() { q.ask(groups) })
+}
+
+func (q *querier) ask(groups []*group) {
+	var all []want
+	for _, g := range groups {
+		all = append(all, g.wants...)
+	}
+	failed := !q.run.sender.query(all)
+	for _, g := range groups {
+		q.running.Go(func() {
+			if !failed {
+				q.seal(slices.DeleteFunc(g.wants, want.isStored))
+			}
+			q.free(g)
+		})
+	}
+}
