@@ -1,9 +1,15 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -70,47 +76,65 @@ func (d *destination) isRecord(name string) bool {
 // checkStaged fails if the stagings hold fewer entries than were finished. No lock keeps
 // out a user, a cleaner of old files, or a restore on another machine.
 func (j *job) checkStaged() error {
-	lacking := j.finished.Swap(0)
 	stagings := []handle{j.staging}
 	for _, v := range j.volumes {
 		stagings = append(stagings, v.staging)
 	}
+	c := &census{job: j, helpers: semaphore.NewWeighted(censusHelpers)}
 	for _, staging := range stagings {
-		count, err := j.countIn(staging)
-		if err != nil {
+		if err := c.count(staging); err != nil {
 			return fmt.Errorf("look over the staging folder: %w", err)
 		}
-		lacking -= count
 	}
-	if lacking > 0 {
+	if c.entries.Load() < j.finished.Swap(0) {
 		return errEmptied
 	}
 	return nil
 }
 
-func (j *job) countIn(folder handle) (count int64, err error) {
-	names, err := folder.names()
+// censusHelpers is how many more folders are listed at once. The whole restore waits for them.
+const censusHelpers = 8
+
+// census counts staged entries from their folders' listings, with no system call for each file.
+type census struct {
+	job     *job
+	helpers *semaphore.Weighted
+	entries atomic.Int64
+}
+
+func (c *census) count(folder handle) error {
+	entries, err := folder.entries()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	names = slices.DeleteFunc(names, j.isRecord)
-	for _, name := range names {
-		found, err := folder.stat(name)
-		if err != nil {
-			return 0, err
-		}
-		if !found.isDir() {
+	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return c.job.isRecord(e.Name()) })
+	c.entries.Add(int64(len(entries)))
+	var helpers errgroup.Group
+	for _, e := range entries {
+		if !e.IsDir() {
 			continue
 		}
-		below, leave, err := j.look(folder, name, found)
-		if err != nil {
-			return 0, err
+		if helped := c.helpers.TryAcquire(1); helped {
+			helpers.Go(func() error {
+				defer c.helpers.Release(1)
+				return c.countBelow(folder, e.Name())
+			})
+		} else if err := c.countBelow(folder, e.Name()); err != nil {
+			return cmp.Or(helpers.Wait(), err)
 		}
-		more, err := j.countIn(below)
-		if leave(); err != nil {
-			return 0, err
-		}
-		count += more
 	}
-	return count + int64(len(names)), nil
+	return helpers.Wait()
+}
+
+func (c *census) countBelow(in handle, name string) error {
+	found, err := in.stat(name)
+	if err != nil || !found.isDir() {
+		return err
+	}
+	folder, leave, err := c.job.look(in, name, found)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return c.count(folder)
 }

@@ -3,6 +3,7 @@
 package restore_test
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -59,4 +61,20 @@ func TestARestoreNoticesThatItsStagingWasTouched(t *testing.T) {
 	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"d": "/", "d/a": "a", "d/b": "b"}, contents(t, dest))
+}
+
+func TestARestoreNoticesAFileMissingFromAnyOfManyFolders(t *testing.T) {
+	g := newGateways(t)
+	var entries []tree.Entry
+	for i := range 30 {
+		top := fmt.Sprintf("%02d", i)
+		entries = append(entries, folder(top, 0o755), folder(top+"/d", 0o755), g.file(top+"/d/f", nil))
+	}
+	id := g.save(entries...)
+	for _, path := range []string{"00/d/f", "17/d", "29/d/f"} {
+		dest := t.TempDir()
+		g.onceAt(api.Lease.Name, func() { require.NoError(t, os.RemoveAll(stagingIn(t, dest)+"/"+path)) })
+		_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+		require.ErrorContains(t, err, "removed some of what was staged")
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -327,6 +328,17 @@ func (h handle) names() (names []string, err error) {
 		}
 	})
 	return names, err
+}
+
+// entries is names with each entry's kind.
+func (h handle) entries() ([]fs.DirEntry, error) {
+	again, err := h.open(".", folderFlags)
+	if err != nil {
+		return nil, err
+	}
+	folder := os.NewFile(uintptr(again.fd), "a folder")
+	defer func() { _ = folder.Close() }()
+	return folder.ReadDir(-1)
 }
 
 // lock keeps other restores out until the handle is closed.
