@@ -44,6 +44,13 @@ func (b *budget) lower(most int) {
 	b.most, b.limit = min(b.most, most), min(b.limit, most)
 }
 
+// size returns the limit.
+func (b *budget) size() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.limit
+}
+
 // ceiling returns the most that the limit may be.
 func (b *budget) ceiling() int {
 	b.mu.Lock()

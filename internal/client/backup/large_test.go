@@ -87,3 +87,23 @@ func TestAChangeThatFillsNoCallDoesNotHoldUpAWalkPastTheBacklog(t *testing.T) {
 	f.write("file-000000", "changed")
 	g.backUp(f)
 }
+
+func TestALongBackupAsksAboutManyBlocksAtOnce(t *testing.T) {
+	const size = 96 << 20
+	g, f := newGateway(t, 64<<10), newFolder(1, size)
+	g.backUp(f)
+	require.Less(t, g.count(api.Query.Name), size/maxBlockBytes*2/3)
+}
+
+func TestPutsAreLargeOnlyWhileTheyAreQuickAndUnthrottled(t *testing.T) {
+	r := &run{Job: new(Job)}
+	p := r.newPacker(sendBudget)
+	require.Equal(t, putBytes, p.putSize())
+	p.budget.resize(sendBudget, leastSendBudget)
+	require.Equal(t, largePutBytes, p.putSize())
+	r.BytesPerSecond = 1 << 30
+	require.Equal(t, putBytes, p.putSize())
+	r.BytesPerSecond = 0
+	p.budget.resize(-sendBudget/2, leastSendBudget)
+	require.Equal(t, putBytes, p.putSize())
+}

@@ -11,8 +11,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// lastPutBytes has room for what is left of the files' chunks, and for some of the tree's.
-const lastPutBytes = putBytes + 1<<20
+// lastTreeBytes is the room that the last put has for the tree's chunks, beside what is left of the files'.
+const lastTreeBytes = 1 << 20
 
 // lastPut holds back the chunks that fill no put when the walk ends, under draft refs. The nodes that point to
 // them become drafts, which the gateway completes and stores in the same pack. Otherwise each level of
@@ -42,11 +42,15 @@ func (l *lastPut) open() {
 func (l *lastPut) take(wants []want) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.taking || len(l.request.Sealed)+totalBytes(wants) > lastPutBytes || l.slots()+len(wants) > api.MaxBatchChunks {
+	room := min(max(putBytes, totalBytes(wants))+lastTreeBytes, api.MaxBatchBytes)
+	if l.buffer != nil {
+		room = len(l.buffer.Bytes)
+	}
+	if !l.taking || len(l.request.Sealed)+totalBytes(wants) > room || l.slots()+len(wants) > api.MaxBatchChunks {
 		return false
 	}
 	if l.buffer == nil {
-		l.buffer = buf.Take(lastPutBytes)
+		l.buffer = buf.Take(room)
 		l.request.Sealed = l.buffer.Bytes[:0]
 	}
 	for _, w := range wants {

@@ -13,6 +13,10 @@ import (
 const (
 	// putBytes is the size of a full Put, which becomes one pack.
 	putBytes = 4 << 20
+	// Puts are of largePutBytes, which costs the nodes less for each byte, while the budget holds leastLargePuts of them.
+	// It does only once puts have been quick for a while.
+	largePutBytes  = api.MaxBatchBytes
+	leastLargePuts = 6
 	// The budget starts at firstSendBudget. It grows with each put that is answered within slowPut and shrinks with
 	// each other, since more puts would then only queue, at the link or at a node, in front of other backups' calls.
 	firstSendBudget = 24 << 20
@@ -34,13 +38,20 @@ type packer struct {
 func (r *run) newPacker(budgetBytes int) *packer {
 	p := &packer{run: r, budget: newBudget(budgetBytes)}
 	p.budget.resize(-budgetBytes, firstSendBudget)
-	p.plain = gatherer{packer: p, size: r.blockBytes, gap: chunk.Overhead, next: p.queries.add}
+	p.plain = gatherer{packer: p, size: func() int { return r.blockBytes }, gap: chunk.Overhead, next: p.queries.add}
 	p.queries.packer = p
-	p.sealed = gatherer{packer: p, size: putBytes, next: p.startPut}
-	if r.BytesPerSecond > 0 { // a put leaves in one burst
-		p.sealed.size = int(min(putBytes, max(r.BytesPerSecond/4, minBlockBytes)))
-	}
+	p.sealed = gatherer{packer: p, size: p.putSize, next: p.startPut}
 	return p
+}
+
+func (p *packer) putSize() int {
+	if rate := p.run.BytesPerSecond; rate > 0 { // a put leaves in one burst
+		return int(min(putBytes, max(rate/4, minBlockBytes)))
+	}
+	if p.budget.size() >= leastLargePuts*largePutBytes {
+		return largePutBytes
+	}
+	return putBytes
 }
 
 // add copies the chunks, and settles them by the time that they have filled a put, or after flush.
@@ -112,8 +123,9 @@ type group struct {
 // gatherer fills one group after another, and hands each to next, which frees it later and must not wait.
 type gatherer struct {
 	*packer
-	size, gap int // of a group, and after each chunk
-	next      func(*group)
+	size func() int // of the next group
+	gap  int        // after each chunk
+	next func(*group)
 
 	mu   sync.Mutex
 	open *group
@@ -129,7 +141,7 @@ func (g *gatherer) add(wants []want) {
 			g.dispatch()
 		}
 		if g.open == nil {
-			g.open = &group{buffer: buf.Take(max(g.size, need))}
+			g.open = &group{buffer: buf.Take(max(g.size(), need))}
 			g.budget.add(len(g.open.buffer.Bytes))
 		}
 		room := g.open.buffer.Bytes[g.open.used:][:0:need]

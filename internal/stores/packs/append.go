@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// FullBytes is where a pack takes no further chunk.
+	// FullBytes is where a shared or merged pack takes no further chunk.
 	FullBytes = 4 << 20
+	// largeBytes is the size of the packs of a large append. Each pack costs the same calls and syncs, whatever its size.
+	largeBytes = 8 << 20
 	// An append this large gets packs of its own.
 	ownPackBytes = 512 << 10
 	// maxFlushBytes bounds the chunks that a node is sending, and again those that it is receiving.
@@ -139,7 +141,11 @@ func (s *Service) admit(chunks []pack.Chunk) (total int, _ error) {
 
 // appendOwn cuts the chunks into packs of even size.
 func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
-	target := total / max(1, (total+FullBytes/2)/FullBytes)
+	usual := largeBytes
+	if s.window.isPatient() { // a pack is stored within its time or not at all
+		usual = FullBytes
+	}
+	target := total / max(1, (total+usual/2)/usual)
 	for len(chunks) > 0 {
 		count, size := 0, 0
 		for ; count < min(len(chunks), vault.MaxSlots) && size <= target; count++ {

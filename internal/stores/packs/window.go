@@ -49,6 +49,12 @@ func (w *window) run(ctx context.Context, store func(patient bool) error) error 
 	return err
 }
 
+func (w *window) isPatient() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.patient
+}
+
 func (w *window) enter(ctx context.Context) error {
 	turn := make(chan struct{})
 	w.mu.Lock()
