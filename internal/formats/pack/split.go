@@ -7,14 +7,52 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
+// runBytes is about how much of a pack is coded at once. A run stays in the processor's cache, with its
+// shards, from its copy to its last checksum. Coding each small chunk alone would cost more in calls.
+const runBytes = 128 << 10
+
 // Split codes the chunks, one for each of the slots in order, into a pack's shards.
 func (g Geometry) Split(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) [][]byte {
+	shards, _ := g.SplitAndSum(into, id, slots, chunks)
+	return shards
+}
+
+// SplitAndSum is Split, and also returns the chunks' Sum. It takes that of each chunk after it has
+// coded it, so a chunk that changed in memory before then gives another sum (R1).
+func (g Geometry) SplitAndSum(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [][]byte, sum uint32) {
 	total, drafts := g.allPieceBytes(chunks), make([]draft, g.Shards())
-	entries, pieces := make([][]byte, g.Shards()), make([][]byte, g.Shards())
 	for index := range drafts {
 		drafts[index] = g.newDraft(into, id, index, slots, total)
-		entries[index], pieces[index] = drafts[index].entries, drafts[index].pieces
 	}
+	entries, pieces := make([][]byte, g.Shards()), make([][]byte, g.Shards())
+	for entryAt, pieceAt := 0, 0; len(chunks) > 0; {
+		run := firstRun(chunks)
+		entryEnd, pieceEnd := entryAt+len(run)*g.entryBytes(), pieceAt+g.allPieceBytes(run)
+		for index, d := range drafts {
+			entries[index], pieces[index] = d.entries[entryAt:entryEnd], d.pieces[pieceAt:pieceEnd]
+		}
+		g.code(run, entries, pieces)
+		sum = Sum(sum, run)
+		chunks, entryAt, pieceAt = chunks[len(run):], entryEnd, pieceEnd
+	}
+	shards = make([][]byte, g.Shards())
+	for index, d := range drafts {
+		shards[index] = d.finish()
+	}
+	return shards, sum
+}
+
+// firstRun returns as many of the first chunks as reach runBytes.
+func firstRun(chunks []Chunk) []Chunk {
+	count := 0
+	for size := 0; count < len(chunks) && size < runBytes; count++ {
+		size += len(chunks[count].Sealed)
+	}
+	return chunks[:count]
+}
+
+// code fills in each shard's entries and pieces for some chunks.
+func (g Geometry) code(chunks []Chunk, entries, pieces [][]byte) {
 	at, width := 0, g.entryBytes()
 	for i := range chunks {
 		size := g.pieceBytes(len(chunks[i].Sealed))
@@ -22,24 +60,21 @@ func (g Geometry) Split(into *Buffer, id vault.PackID, slots refset.Slots, chunk
 		cut(chunks[i].ID[:], entries[:g.Data()], i*width+idPieceAt, (i+1)*width)
 		at += size
 	}
-	// The code works byte by byte, so coding all chunks at once is the same as coding each.
-	for _, part := range [][][]byte{entries, pieces} {
-		if len(part[0]) > 0 {
-			mustCode(g.coder().Encode(part))
-		}
+	// The code works byte by byte, so coding several chunks at once is the same as coding each.
+	mustCode(g.coder().Encode(entries))
+	if at > 0 {
+		mustCode(g.coder().Encode(pieces))
 	}
-	shards := make([][]byte, g.Shards())
-	for index, d := range drafts {
-		rest := d.pieces
-		for i := range chunks {
-			e, size := d.entries[i*width:], g.pieceBytes(len(chunks[i].Sealed))
+	at = 0
+	for i := range chunks {
+		size := g.pieceBytes(len(chunks[i].Sealed))
+		for index := range entries {
+			e := entries[index][i*width:]
 			binary.BigEndian.PutUint32(e, uint32(len(chunks[i].Sealed)))
-			binary.BigEndian.PutUint32(e[4:], Checksum(rest[:size]))
-			rest = rest[size:]
+			binary.BigEndian.PutUint32(e[4:], Checksum(pieces[index][at:at+size]))
 		}
-		shards[index] = d.finish()
+		at += size
 	}
-	return shards
 }
 
 // cut spreads whole over the same range of each of the parts, and pads it with zeros.

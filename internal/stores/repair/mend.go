@@ -150,8 +150,8 @@ func (s *Service) patch(ctx context.Context, id vault.PackID, slots refset.Slots
 	if p == nil || slots.Len() != len(chunks) {
 		return vault.Errorf(vault.NotFound, "pack %s is not at this site, or not all of it", id)
 	}
-	patches := stored.Stripe.Geometry().Split(nil, stored.PackID(), slots, chunks)
-	if pack.Sum(0, chunks) != request.Sum {
+	patches, sum := stored.Stripe.Geometry().SplitAndSum(nil, stored.PackID(), slots, chunks)
+	if sum != request.Sum {
 		return vault.Errorf(vault.Failed, "mending pack %s: the chunks changed in memory after they were checked", id)
 	}
 	return s.packs.Cell().Patch(ctx, stored.Stripe.Nodes, patches, begun)

@@ -89,8 +89,8 @@ func (c *Cell) WriteCopy(
 
 func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, sum uint32) ([]uint32, error) {
 	buffer := pack.NewBuffer()
-	shards := w.geometry.Split(buffer, id, slots, chunks)
-	if pack.Sum(0, chunks) != sum {
+	shards, found := w.geometry.SplitAndSum(buffer, id, slots, chunks)
+	if found != sum {
 		return nil, vault.Errorf(vault.Failed, "the chunks of pack %s changed in memory after they were checked, and were not stored", id)
 	}
 	w.cell, w.shards, w.spares = c, shards, site.Placement(c.peers, c.freeOn)
