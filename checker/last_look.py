@@ -12,6 +12,7 @@ from checker.faults.fault import Fault, Stage
 from checker.rig import files
 from checker.rig.record import SITES, Event, now, other
 from checker.rig.run import Run
+from checker.rig.threads import for_each
 
 SHORT_LOCKS = 35  # seconds within which the clients' short locks, and the solo clients' retentions, end
 SLOT = 64  # bytes of one key shard on disk: see docs/formats/
@@ -69,6 +70,13 @@ def fetch_receipts(run: Run, site: str) -> None:
             run.call("must", "verify-receipt", path, receipt=id)
 
 
+def try_revoked(run: Run, site: str) -> None:
+    def ask(name: str) -> None:
+        run.call("forbidden", "list", "--brief", who=name, site=site, cache="spare", revoked=True)
+
+    for_each(run.revoked, ask)  # at once, since those that know only a replaced site wait for it
+
+
 def restore_alone(run: Run, site: str, ids: list[str]) -> None:
     """Kills the other site and two nodes of each cell, and restores everything."""
     fault, began = Fault(Stage(run), random.Random(f"{run.args.seed}/{site}"), "final", site), now()
@@ -95,6 +103,7 @@ def take(run: Run) -> None:
         run.find("patients/*", site)
         run.holds(site)
         fetch_receipts(run, site)
+        try_revoked(run, site)
     for site in SITES:
         restore_alone(run, site, [row.id for row in found["rows"][site]])
     run.record.note("end", **found)

@@ -11,7 +11,7 @@ from checker.rig.record import KEEP_ALL, QUOTA, now
 from checker.rig.run import ROLES, Run
 from checker.rig.source import Source
 
-CALM = 10  # seconds before the first fault, from which the judge learns a backup's usual time
+CALM_BACKUPS = 60  # are saved before the first fault, however slow the machine
 PHASE = 12  # seconds for which each client keeps one pace
 
 
@@ -63,6 +63,14 @@ def keep_working(run: Run, number: int, client: cast.Client) -> None:
         run.record.note_exception()
 
 
+def work_calmly(run: Run) -> None:
+    """Lets the clients work without a fault, so that the judge learns a backup's usual time."""
+    time.sleep(10)
+    give_up = now() + 120
+    while len(run.acked) < CALM_BACKUPS and now() < give_up:
+        time.sleep(0.5)
+
+
 def deal_faults(run: Run, dealer: Dealer, names: list[str]) -> bool:
     """Goes through the faults in shuffled order, again and again. Stops if the cluster does not heal."""
     rng, end = dealer.rng, now() + run.args.seconds
@@ -92,7 +100,7 @@ def under_faults(run: Run) -> bool:
         thread.start()
     healed = False
     try:
-        time.sleep(CALM)
+        work_calmly(run)
         healed = deal_faults(run, dealer, names)
     finally:
         run.stop.set()
