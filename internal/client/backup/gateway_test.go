@@ -259,7 +259,7 @@ func (g *gateway) query(_ context.Context, _ *vault.Identity, request *api.Query
 }
 
 func (g *gateway) store(_ context.Context, _ *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {
-	if len(request.Lengths) > api.MaxBatchChunks || len(request.Sealed) > api.MaxBatchBytes {
+	if len(request.Lengths) > api.MaxBatchChunks || request.StoredBytes() > api.MaxBatchBytes {
 		return nil, vault.Errorf(vault.Invalid, "a put is too large")
 	}
 	g.serial++

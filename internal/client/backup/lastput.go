@@ -42,7 +42,7 @@ func (l *lastPut) open() {
 func (l *lastPut) take(wants []want) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	room := min(max(putBytes, totalBytes(wants))+lastTreeBytes, api.MaxBatchBytes)
+	room := min(max(putBytes, totalBytes(wants))+lastTreeBytes, api.MaxBatchBytes-api.MaxDraftBytes)
 	if l.buffer != nil {
 		room = len(l.buffer.Bytes)
 	}

@@ -85,3 +85,12 @@ func TestALastPutThatFailsCommitsNothing(t *testing.T) {
 	require.ErrorIs(t, err, vault.Full)
 	g.requireNoTrace()
 }
+
+func TestTheLastPutLeavesRoomForDrafts(t *testing.T) {
+	const most = api.MaxBatchBytes - api.MaxDraftBytes
+	for size, fits := range map[int]bool{putBytes: true, most: true, most + 1: false, largePutBytes: false} {
+		last, chunk := &lastPut{taking: true}, want{new(pending), make([]byte, size)}
+		chunk.settled.Add(1)
+		require.Equal(t, fits, last.take([]want{chunk}), size)
+	}
+}
