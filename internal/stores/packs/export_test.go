@@ -26,3 +26,6 @@ func (s *Service) StoreTwice(g pack.Geometry, chunks []pack.Chunk) (vault.PackID
 	_, err := s.storeTwice(p)
 	return p.id, err
 }
+
+// SetFree is the news that a pack would bring from a cell.
+func (s *Service) SetFree(cell vault.CellID, free int64) { s.cells.Store(cell, free) }
