@@ -8,8 +8,13 @@ import (
 	"sync"
 )
 
-// keptOrders lets readers of a few different versions each reuse their sorting.
-const keptOrders = 4
+const (
+	// keptOrders lets readers of a few different versions each reuse their sorting.
+	keptOrders = 4
+	// A scan of up to narrowScanKeys makes no new order while the changes since the last take up to fewChangeBytes.
+	narrowScanKeys = 256
+	fewChangeBytes = 8 << 10
+)
 
 // order is each key's last change up to a ref, by key, without traceless deletions.
 type order struct {
@@ -17,25 +22,62 @@ type order struct {
 	changes []ref
 }
 
-// sorted brings the nearest earlier order up to a step. Keys are put in order only when
-// something scans them, so a write to a table that nothing scans sorts nothing.
-func (t *table) sorted(at step) []ref {
-	asOf := ref(t.newest.Load())
+// nearest returns the table's last change up to a step, and the latest order that has none after it.
+func (t *table) nearest(at step) (asOf ref, base order) {
+	asOf = ref(t.newest.Load())
 	for asOf != 0 && t.at(asOf).step() > at {
 		asOf = ref(t.at(asOf).number(earlierAt))
 	}
-	var base order
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, o := range t.orders {
 		if o.asOf <= asOf && o.asOf > base.asOf {
 			base = o
 		}
 	}
-	t.mu.Unlock()
+	return asOf, base
+}
+
+// sorted brings the nearest earlier order up to a step. Keys are put in order only when
+// something scans them, so a write to a table that nothing scans sorts nothing.
+func (t *table) sorted(at step) []ref {
+	asOf, base := t.nearest(at)
 	if base.asOf == asOf {
 		return base.changes
 	}
+	next := order{asOf, t.catchUp(base, asOf, nil, nil)}
 
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.orders = slices.DeleteFunc(t.orders, func(o order) bool { return o.asOf == asOf })
+	t.orders = slices.Insert(t.orders[:min(len(t.orders), keptOrders-1)], 0, next)
+	return next.changes
+}
+
+// between is the part of sorted whose keys are in [from, to). A new order costs a copy of the whole table's,
+// so a narrow scan soon after the last looks through the few changes since instead.
+func (t *table) between(at step, from, to []byte) []ref {
+	asOf, base := t.nearest(at)
+	if base.changes = t.narrow(base.changes, from, to); base.asOf == asOf {
+		return base.changes
+	}
+	if asOf-base.asOf <= fewChangeBytes && len(base.changes) <= narrowScanKeys {
+		return t.catchUp(base, asOf, from, to)
+	}
+	return t.narrow(t.sorted(at), from, to)
+}
+
+func (t *table) narrow(sorted []ref, from, to []byte) []ref {
+	if to != nil {
+		end, _ := t.search(sorted, to)
+		sorted = sorted[:end]
+	}
+	start, _ := t.search(sorted, from)
+	return sorted[start:]
+}
+
+// catchUp merges into an order the later changes, up to asOf, whose keys are in [from, to).
+func (t *table) catchUp(base order, asOf ref, from, to []byte) []ref {
 	spare := spareKeyed.Get().(*[]keyed)
 	defer spareKeyed.Put(spare)
 	fresh := (*spare)[:0]
@@ -45,7 +87,8 @@ func (t *table) sorted(at step) []ref {
 		if older := ref(c.number(olderAt)); older > base.asOf {
 			replaced.add(asOf - older)
 		}
-		if !replaced.has(asOf-r) && (len(base.changes) > 0 || !c.traceless()) {
+		inRange := bytes.Compare(c.key(), from) >= 0 && (to == nil || bytes.Compare(c.key(), to) < 0)
+		if inRange && !replaced.has(asOf-r) && (len(base.changes) > 0 || !c.traceless()) {
 			if len(fresh) == cap(fresh) {
 				fresh = slices.Grow(fresh, 3*len(fresh)+1)
 			}
@@ -55,13 +98,7 @@ func (t *table) sorted(at step) []ref {
 	}
 	*spare = fresh
 	slices.Reverse(fresh) // most are then in order
-	next := order{asOf, t.merge(base.changes, fresh)}
-
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.orders = slices.DeleteFunc(t.orders, func(o order) bool { return o.asOf == asOf })
-	t.orders = slices.Insert(t.orders[:min(len(t.orders), keptOrders-1)], 0, next)
-	return next.changes
+	return t.merge(base.changes, fresh)
 }
 
 // refSet is a set of distances between changes. No two changes start within changeBytes of each other.
@@ -178,13 +215,7 @@ func (c *cursor) next() change {
 		if prefix < c.layout.prefixOf(c.from) || c.to != nil && prefix > 0 && bytes.Compare(first, c.to) >= 0 {
 			continue
 		}
-		c.table, c.changes = t, t.sorted(c.asOf)
-		if c.to != nil {
-			end, _ := t.search(c.changes, c.to)
-			c.changes = c.changes[:end]
-		}
-		start, _ := t.search(c.changes, c.from)
-		c.changes = c.changes[start:]
+		c.table, c.changes = t, t.between(c.asOf, c.from, c.to)
 	}
 	r := c.changes[0]
 	c.changes = c.changes[1:]
