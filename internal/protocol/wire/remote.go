@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -59,7 +58,6 @@ type Remote struct {
 
 // Call implements Caller.
 func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) error {
-	pace.GrowStack() // most calls have a goroutine of their own
 	got, err := r.send(ctx, method.Name, request, borrows(reply))
 	if errors.Is(err, errStale) {
 		got, err = r.send(ctx, method.Name, request, borrows(reply))
