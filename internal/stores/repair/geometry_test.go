@@ -260,3 +260,14 @@ func TestACrowdedNodeMovesShardsOfWidePacks(t *testing.T) {
 		c.MustBeWhole(0, all)
 	}, func(n *packstest.Node) { n.Capacity = smallDisk })
 }
+
+func TestAShardThatDisagreesWithItsRecordIsNotRead(t *testing.T) {
+	inWideCells(t, func(t *testing.T, c *packstest.Cluster) {
+		s := storeWide(c)
+		p, first := c.Nodes[0].Record(s.Refs[0].Pack), c.Nodes[c.Holders(0, s)[0]]
+		narrow := pack.Narrow.Split(nil, p.PackID(), p.AllSlots(), s.Chunks)[0]
+		require.NoError(t, first.Disk().Put(t.Context(), narrow, first.Log.Applied(), false))
+		haltWest(c)
+		c.MustRead(0, s)
+	})
+}
