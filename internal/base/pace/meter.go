@@ -30,6 +30,8 @@ type Meter struct {
 	quiet *rate.Limiter
 	began time.Time
 	until atomic.Int64 // from began
+
+	clients clientTime
 }
 
 // NewMeter returns the meter of a node that is not busy.
@@ -39,6 +41,7 @@ func NewMeter() *Meter {
 
 // Served counts a request that a client waits for.
 func (m *Meter) Served() {
+	m.clients.add(requestTime, 0)
 	if !m.quiet.Allow() {
 		m.BusyFor(IdleAfter)
 	}

@@ -4,7 +4,17 @@ package repair
 func (s *Service) AuditOnce() {
 	var members roster
 	members.refresh(s.config.Peers)
-	found := s.audit(&members, false)
+	found := s.audit(&members, false, nil)
 	found.missing, found.more = nil, 0 // the test's directory has no shards behind it
 	s.health.set(found, s.health.rescans.Load(), s.config.Peers.Map().Version)
+}
+
+// Urgencies returns how many shards each of this node's jobs finds gone, in the order of repair.
+func (s *Service) Urgencies() (gone []int) {
+	var members roster
+	members.refresh(s.config.Peers)
+	for _, j := range s.audit(&members, false, s.askLacks()).jobs {
+		gone = append(gone, j.gone)
+	}
+	return gone
 }
