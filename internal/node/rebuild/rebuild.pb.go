@@ -463,6 +463,60 @@ func (x *Page) GetItems() []byte {
 	return nil
 }
 
+// PullRequest has a node copy one pack from the twin.
+type PullRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	// The most bytes to ask the twin for at once.
+	Step          int64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PullRequest) Reset() {
+	*x = PullRequest{}
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PullRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PullRequest) ProtoMessage() {}
+
+func (x *PullRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
+func (*PullRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PullRequest) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *PullRequest) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 type CopyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
@@ -474,7 +528,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[5]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +540,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[5]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +553,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyRequest) GetIds() []byte {
@@ -528,7 +582,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[6]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +594,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[6]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +607,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopyReply) GetCommands() []*catalog.Command {
@@ -587,7 +641,7 @@ type TrailRequest struct {
 
 func (x *TrailRequest) Reset() {
 	*x = TrailRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[7]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +653,7 @@ func (x *TrailRequest) String() string {
 func (*TrailRequest) ProtoMessage() {}
 
 func (x *TrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[7]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +666,7 @@ func (x *TrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrailRequest.ProtoReflect.Descriptor instead.
 func (*TrailRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TrailRequest) GetOrigin() uint32 {
@@ -640,7 +694,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[8]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +706,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[8]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +719,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegistryRequest) GetMachine() uint32 {
@@ -691,7 +745,7 @@ type RegistryReply struct {
 
 func (x *RegistryReply) Reset() {
 	*x = RegistryReply{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[9]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +757,7 @@ func (x *RegistryReply) String() string {
 func (*RegistryReply) ProtoMessage() {}
 
 func (x *RegistryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[9]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +770,7 @@ func (x *RegistryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryReply.ProtoReflect.Descriptor instead.
 func (*RegistryReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegistryReply) GetCommands() [][]byte {
@@ -738,7 +792,7 @@ type Deposits struct {
 
 func (x *Deposits) Reset() {
 	*x = Deposits{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +804,7 @@ func (x *Deposits) String() string {
 func (*Deposits) ProtoMessage() {}
 
 func (x *Deposits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +817,7 @@ func (x *Deposits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
 func (*Deposits) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Deposits) GetDeposits() []*escrow.Deposit {
@@ -790,7 +844,7 @@ type CycleRequest struct {
 
 func (x *CycleRequest) Reset() {
 	*x = CycleRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +856,7 @@ func (x *CycleRequest) String() string {
 func (*CycleRequest) ProtoMessage() {}
 
 func (x *CycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +869,7 @@ func (x *CycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRequest.ProtoReflect.Descriptor instead.
 func (*CycleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CycleRequest) GetSettled() bool {
@@ -834,7 +888,7 @@ type CycleReply struct {
 
 func (x *CycleReply) Reset() {
 	*x = CycleReply{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +900,7 @@ func (x *CycleReply) String() string {
 func (*CycleReply) ProtoMessage() {}
 
 func (x *CycleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +913,7 @@ func (x *CycleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleReply.ProtoReflect.Descriptor instead.
 func (*CycleReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CycleReply) GetBegun() uint64 {
@@ -881,7 +935,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +947,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +960,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{13}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Progress) GetFence() uint64 {
@@ -957,7 +1011,10 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x06backed\x18\xdc\x01 \x03(\v2\x19.lockvault.rebuild.BackedR\x06backed\x12\x11\n" +
 	"\x03run\x18\xe6\x01 \x01(\x04R\x03runJ\x06\b\xd2\x01\x10\xd3\x01\"\x1c\n" +
 	"\x04Page\x12\x14\n" +
-	"\x05items\x18\x01 \x01(\fR\x05items\"3\n" +
+	"\x05items\x18\x01 \x01(\fR\x05items\"5\n" +
+	"\vPullRequest\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\"3\n" +
 	"\vCopyRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\rR\x04skip\"k\n" +
@@ -1004,7 +1061,7 @@ func file_internal_node_rebuild_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_rebuild_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(Stage)(0),                  // 0: lockvault.rebuild.Stage
 	(*Nothing)(nil),             // 1: lockvault.rebuild.Nothing
@@ -1012,29 +1069,30 @@ var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(*Standing)(nil),            // 3: lockvault.rebuild.Standing
 	(*Outline)(nil),             // 4: lockvault.rebuild.Outline
 	(*Page)(nil),                // 5: lockvault.rebuild.Page
-	(*CopyRequest)(nil),         // 6: lockvault.rebuild.CopyRequest
-	(*CopyReply)(nil),           // 7: lockvault.rebuild.CopyReply
-	(*TrailRequest)(nil),        // 8: lockvault.rebuild.TrailRequest
-	(*RegistryRequest)(nil),     // 9: lockvault.rebuild.RegistryRequest
-	(*RegistryReply)(nil),       // 10: lockvault.rebuild.RegistryReply
-	(*Deposits)(nil),            // 11: lockvault.rebuild.Deposits
-	(*CycleRequest)(nil),        // 12: lockvault.rebuild.CycleRequest
-	(*CycleReply)(nil),          // 13: lockvault.rebuild.CycleReply
-	(*Progress)(nil),            // 14: lockvault.rebuild.Progress
-	(*audit.Seal)(nil),          // 15: lockvault.audit.Seal
-	(*catalog.SourceHolds)(nil), // 16: lockvault.catalog.SourceHolds
-	(*Backed)(nil),              // 17: lockvault.rebuild.Backed
-	(*catalog.Command)(nil),     // 18: lockvault.catalog.Command
-	(*escrow.Deposit)(nil),      // 19: lockvault.escrow.Deposit
+	(*PullRequest)(nil),         // 6: lockvault.rebuild.PullRequest
+	(*CopyRequest)(nil),         // 7: lockvault.rebuild.CopyRequest
+	(*CopyReply)(nil),           // 8: lockvault.rebuild.CopyReply
+	(*TrailRequest)(nil),        // 9: lockvault.rebuild.TrailRequest
+	(*RegistryRequest)(nil),     // 10: lockvault.rebuild.RegistryRequest
+	(*RegistryReply)(nil),       // 11: lockvault.rebuild.RegistryReply
+	(*Deposits)(nil),            // 12: lockvault.rebuild.Deposits
+	(*CycleRequest)(nil),        // 13: lockvault.rebuild.CycleRequest
+	(*CycleReply)(nil),          // 14: lockvault.rebuild.CycleReply
+	(*Progress)(nil),            // 15: lockvault.rebuild.Progress
+	(*audit.Seal)(nil),          // 16: lockvault.audit.Seal
+	(*catalog.SourceHolds)(nil), // 17: lockvault.catalog.SourceHolds
+	(*Backed)(nil),              // 18: lockvault.rebuild.Backed
+	(*catalog.Command)(nil),     // 19: lockvault.catalog.Command
+	(*escrow.Deposit)(nil),      // 20: lockvault.escrow.Deposit
 }
 var file_internal_node_rebuild_rebuild_proto_depIdxs = []int32{
 	0,  // 0: lockvault.rebuild.StandingRequest.unless:type_name -> lockvault.rebuild.Stage
 	0,  // 1: lockvault.rebuild.Standing.stage:type_name -> lockvault.rebuild.Stage
-	15, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
-	16, // 3: lockvault.rebuild.Outline.holds:type_name -> lockvault.catalog.SourceHolds
-	17, // 4: lockvault.rebuild.Outline.backed:type_name -> lockvault.rebuild.Backed
-	18, // 5: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
-	19, // 6: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
+	16, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
+	17, // 3: lockvault.rebuild.Outline.holds:type_name -> lockvault.catalog.SourceHolds
+	18, // 4: lockvault.rebuild.Outline.backed:type_name -> lockvault.rebuild.Backed
+	19, // 5: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
+	20, // 6: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1055,7 +1113,7 @@ func file_internal_node_rebuild_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_rebuild_proto_rawDesc), len(file_internal_node_rebuild_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

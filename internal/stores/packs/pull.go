@@ -30,6 +30,18 @@ func (s *Service) RoomForCopies(ctx context.Context) (int64, error) {
 
 // PullWithin is Pull, but gives Full and sends no shard if each would need more than so much room.
 func (s *Service) PullWithin(ctx context.Context, id vault.PackID, room int64) error {
+	return s.pull(ctx, id, pullLimits{room: room, step: math.MaxInt64})
+}
+
+// PullInSteps is Pull, but asks the twin for only about so many bytes at a time, and for one chunk at least.
+func (s *Service) PullInSteps(ctx context.Context, id vault.PackID, step int64) error {
+	return s.pull(ctx, id, pullLimits{room: math.MaxInt64, step: step})
+}
+
+// pullLimits bound the bytes of each shard of a copy, and of each request to the twin.
+type pullLimits struct{ room, step int64 }
+
+func (s *Service) pull(ctx context.Context, id vault.PackID, limits pullLimits) error {
 	if s.Record(id) != nil {
 		return nil
 	}
@@ -37,7 +49,7 @@ func (s *Service) PullWithin(ctx context.Context, id vault.PackID, room int64) e
 	if err != nil {
 		return err
 	}
-	return s.copyIn(ctx, theirs, theirs.KeptSlots(), false, room)
+	return s.copyIn(ctx, theirs, theirs.KeptSlots(), false, limits)
 }
 
 // Account makes the directory keep some slots of one of this cell's packs, which a backup reaches. If it has reclaimed
@@ -59,7 +71,8 @@ func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.S
 	default:
 		model = &packdir.Pack{Id: id[:], Slots: vault.MaxSlots, Stripe: packdir.NewStripe(pack.Narrow, nil, 0)}
 	}
-	if err = s.copyIn(ctx, model, slots.And(model.AllSlots()), true, math.MaxInt64); vault.KindOf(err) == vault.Damaged {
+	err = s.copyIn(ctx, model, slots.And(model.AllSlots()), true, pullLimits{room: math.MaxInt64, step: math.MaxInt64})
+	if vault.KindOf(err) == vault.Damaged {
 		return nil
 	}
 	return err
@@ -67,7 +80,7 @@ func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.S
 
 // copyIn stores and registers some slots of the pack that the model describes, from whichever site can give them.
 // The copy has the model's geometry, so that the two sites can pool their pieces.
-func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.Slots, revive bool, room int64) error {
+func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.Slots, revive bool, limits pullLimits) error {
 	if kept.Empty() {
 		return nil
 	}
@@ -82,12 +95,12 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 			return err
 		}
 	}
-	slots, chunks, err := s.RecoverChunks(ctx, w, kept)
+	slots, chunks, err := s.recoverInSteps(ctx, w, kept, limits.step/max(int64(model.Bytes)/int64(kept.Len()), 1))
 	if err != nil {
 		return err
 	}
 	g := model.Stripe.Geometry()
-	if err := s.checkRoom(ctx, g, slots, chunks, room); err != nil {
+	if err := s.checkRoom(ctx, g, slots, chunks, limits.room); err != nil {
 		return err
 	}
 	missing := slices.Clone(kept).AndNot(slots)
@@ -123,6 +136,24 @@ func (s *Service) checkRoom(ctx context.Context, g pack.Geometry, slots refset.S
 		return shard.CellFull(g)
 	}
 	return nil
+}
+
+// recoverInSteps is RecoverChunks for so many slots at a time.
+func (s *Service) recoverInSteps(
+	ctx context.Context, w *shard.Want, all refset.Slots, count int64,
+) (slots refset.Slots, chunks []pack.Chunk, _ error) {
+	for step := range slices.Chunk(slices.Collect(all.All()), int(min(max(count, 1), vault.MaxSlots))) {
+		var sought refset.Slots
+		for _, slot := range step {
+			sought = sought.With(slot)
+		}
+		got, some, err := s.RecoverChunks(ctx, w, sought)
+		if err != nil {
+			return nil, nil, err
+		}
+		slots, chunks = slots.Or(got), append(chunks, some...)
+	}
+	return slots, chunks, nil
 }
 
 // Seek logs as found those of a fetched want's missing slots that the two sites can give after all.

@@ -1,0 +1,206 @@
+//go:build unix
+
+package stalls_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// quickMachines gives syncs and calls a little time, without which nothing would take any.
+var quickMachines = &nodetest.Ailment{Sync: 2 * time.Millisecond, Delay: time.Millisecond}
+
+// tinyBackups makes one every so often at east, until stop is called. That returns how long each took.
+func tinyBackups(c *nodetest.Cluster, gap time.Duration) (stop func() []time.Duration) {
+	ctx, cancel := context.WithCancel(c.T.Context())
+	own := c.Client("east")
+	var (
+		all  sync.WaitGroup
+		mu   sync.Mutex
+		took []time.Duration
+	)
+	all.Go(func() {
+		for pace.Sleep(ctx, gap) {
+			all.Go(func() {
+				began, seed := time.Now(), rand.Uint64()
+				_, err := own.Backup(c.T.Context(), nodetest.Noise(seed, 20<<10), client.BackupOptions{Source: fmt.Sprint("tiny-", seed)})
+				assert.NoError(c.T, err)
+				mu.Lock()
+				defer mu.Unlock()
+				took = append(took, time.Since(began))
+			})
+		}
+	})
+	return func() []time.Duration {
+		cancel()
+		all.Wait()
+		return took
+	}
+}
+
+func TestRepairBesideALightLoadKeepsHalfOfItsSpeed(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.ChunkSize = 64 << 10 }, func(t *testing.T, s *nodetest.Steered) {
+		_, err := s.Client("east").Backup(t.Context(), nodetest.Noise(1, 100<<20), client.BackupOptions{Source: "archive"})
+		require.NoError(t, err)
+		// Reads take as long as they would from a disk, and are timed from the first to the last.
+		swapDisk := func(m *nodetest.Machine) time.Duration {
+			var mu sync.Mutex
+			var first, last time.Time
+			s.Steer(func(h *nodetest.HeldCall) error {
+				if h.From == m && h.Method == "shard.get" {
+					mu.Lock()
+					if first.IsZero() {
+						first = time.Now()
+					}
+					last = time.Now().Add(20 * time.Millisecond)
+					mu.Unlock()
+					time.Sleep(20 * time.Millisecond)
+				}
+				return h.Send()
+			})
+			s.Halt([]*nodetest.Machine{m})
+			m.Disk = disktest.New()
+			s.Boot([]*nodetest.Machine{m})
+			s.Healthy()
+			mu.Lock()
+			defer mu.Unlock()
+			return last.Sub(first)
+		}
+		s.Ail(quickMachines)
+		idle := swapDisk(s.Site(0)[6])
+		stop := tinyBackups(s.Cluster, time.Second/18)
+		time.Sleep(2 * time.Second)
+		beside := swapDisk(s.Site(0)[6])
+		stop()
+		t.Log("repair took", idle, "when idle, and", beside, "beside the backups")
+		require.LessOrEqual(t, beside, 2*idle)
+	})
+}
+
+// thinLink carries all that east sends to west, one write after another.
+type thinLink struct {
+	bytesPerSecond int
+
+	mu      sync.Mutex
+	free    time.Time
+	carried int
+}
+
+func (l *thinLink) carry(bytes int) {
+	l.mu.Lock()
+	wait := max(time.Until(l.free), 0) + time.Duration(bytes)*time.Second/time.Duration(l.bytesPerSecond)
+	l.free, l.carried = time.Now().Add(wait), l.carried+bytes
+	l.mu.Unlock()
+	time.Sleep(wait)
+}
+
+func (l *thinLink) total() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.carried
+}
+
+// start starts machines that reach the other site over the link.
+func (l *thinLink) start(c *nodetest.Cluster, machines []*nodetest.Machine) {
+	c.Prepare(machines)
+	for _, m := range machines {
+		m.Process.Network = linkedNetwork{m.Process.Network, l, nodetest.SiteNames[m.Config.Self().Site]}
+	}
+	c.Run(machines)
+	c.Ail(quickMachines)
+}
+
+type linkedNetwork struct {
+	wire.Network
+	link *thinLink
+	site string
+}
+
+func (n linkedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil || strings.HasPrefix(address, n.site) {
+		return conn, err
+	}
+	return linkedConn{conn, n.link, n.site == nodetest.SiteNames[0]}, nil
+}
+
+type linkedConn struct {
+	net.Conn
+	link     *thinLink
+	fromEast bool
+}
+
+func (c linkedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if !c.fromEast {
+		c.link.carry(n)
+	}
+	return n, err
+}
+
+func (c linkedConn) Write(p []byte) (int, error) {
+	if c.fromEast {
+		c.link.carry(len(p))
+	}
+	return c.Conn.Write(p)
+}
+
+func TestARefillFillsAThinLinkAndLeavesBackupsTheirSpeed(t *testing.T) {
+	const stored, tenMegabits = 40 << 20, 1_250_000
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.NewSettledCluster(t)
+		defer c.Close()
+		admin := c.Client("east")
+		archive, err := admin.Backup(t.Context(), nodetest.Noise(1, stored), client.BackupOptions{Source: "archive"})
+		require.NoError(t, err)
+		link, random := &thinLink{bytesPerSecond: tenMegabits}, rand.New(rand.NewPCG(1, 1))
+		c.CutPower(c.Machines, 100, random)
+		link.start(c, c.Machines)
+		require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
+		time.Sleep(nodetest.SettleTime)
+		stop := tinyBackups(c, time.Second)
+		time.Sleep(10 * time.Second)
+		usual := stop()
+
+		c.CutPower(c.Site(1), 100, random)
+		for _, m := range c.Site(1) {
+			m.Disk = disktest.New()
+		}
+		began, before := time.Now(), link.total()
+		link.start(c, c.Site(1))
+		time.Sleep(5 * time.Second)
+		stop = tinyBackups(c, time.Second)
+		require.NoError(t, admin.WaitHealthy(t.Context(), 10*time.Minute))
+		took, beside := time.Since(began), stop()
+		crossed := link.total() - before
+		t.Log("the refill took", took, "and", crossed, "bytes; backups took", usual, "before it, and", beside, "beside it")
+		assert.LessOrEqual(t, crossed, stored*11/10)
+		assert.LessOrEqual(t, took, stored*time.Second/tenMegabits*3/2)
+		assert.LessOrEqual(t, beside[0], time.Second/2, "the first also opens the connections to the new nodes")
+		assert.LessOrEqual(t, slices.Max(beside[1:]), 3*slices.Min(usual))
+
+		c.CutPower(c.Site(0), 100, random)
+		time.Sleep(nodetest.SettleTime)
+		nodetest.Restores(t, c.Client("west"), archive.ID, nodetest.NoiseBytes(1, stored))
+	})
+}
