@@ -36,4 +36,6 @@ Three things kept packs with no parity left from going first.
 **A failed run.** On two cores of a crowded machine, a first version took 1.6 s idle, and 4.8, 5.6 and 6.5 s beside the backups, which misses half the idle rate. We suspected the rests. A trace on four cores showed clients at about 2% of a node's time,
 and rests of 20 to 60 ms after steps of 100 to 400. So most of the loss was probably the eight clients' own processes on those two cores. That was not proved. Rests of under an eighth of the step are now left out, since the least pause far overpaid them.
 
+The simulated test first compared those two times, and failed when the idle repair happened to have two steps and the other four. It now compares the share of each repair that is spent reading.
+
 What faster repair costs the night's backups at full size has not been measured.

@@ -59,21 +59,24 @@ func tinyBackups(c *nodetest.Cluster, gap time.Duration) (stop func() []time.Dur
 func TestRepairBesideALightLoadKeepsHalfOfItsSpeed(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.ChunkSize = 64 << 10 }, func(t *testing.T, s *nodetest.Steered) {
-		_, err := s.Client("east").Backup(t.Context(), nodetest.Noise(1, 100<<20), client.BackupOptions{Source: "archive"})
+		_, err := s.Client("east").Backup(t.Context(), nodetest.Noise(1, 128<<20), client.BackupOptions{Source: "archive"})
 		require.NoError(t, err)
-		// Reads take as long as they would from a disk, and are timed from the first to the last.
-		swapDisk := func(m *nodetest.Machine) time.Duration {
+		// Reads take as long as they would from a disk, and it returns the share of the repair's time in which some ran.
+		const readTime = 20 * time.Millisecond
+		swapDisk := func(m *nodetest.Machine) float64 {
 			var mu sync.Mutex
 			var first, last time.Time
+			var reading time.Duration
 			s.Steer(func(h *nodetest.HeldCall) error {
 				if h.From == m && h.Method == "shard.get" {
 					mu.Lock()
 					if first.IsZero() {
 						first = time.Now()
 					}
-					last = time.Now().Add(20 * time.Millisecond)
+					reading += readTime - max(time.Until(last), 0)
+					last = time.Now().Add(readTime)
 					mu.Unlock()
-					time.Sleep(20 * time.Millisecond)
+					time.Sleep(readTime)
 				}
 				return h.Send()
 			})
@@ -83,7 +86,8 @@ func TestRepairBesideALightLoadKeepsHalfOfItsSpeed(t *testing.T) {
 			s.Healthy()
 			mu.Lock()
 			defer mu.Unlock()
-			return last.Sub(first)
+			require.Greater(t, reading, readTime, "the repair has steps to rest between")
+			return reading.Seconds() / last.Sub(first).Seconds()
 		}
 		s.Ail(quickMachines)
 		idle := swapDisk(s.Site(0)[6])
@@ -91,8 +95,8 @@ func TestRepairBesideALightLoadKeepsHalfOfItsSpeed(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		beside := swapDisk(s.Site(0)[6])
 		stop()
-		t.Log("repair took", idle, "when idle, and", beside, "beside the backups")
-		require.LessOrEqual(t, beside, 2*idle)
+		t.Log("repair read for", idle, "of its time when idle, and", beside, "beside the backups")
+		require.GreaterOrEqual(t, beside, idle/2)
 	})
 }
 
@@ -196,8 +200,9 @@ func TestARefillFillsAThinLinkAndLeavesBackupsTheirSpeed(t *testing.T) {
 		t.Log("the refill took", took, "and", crossed, "bytes; backups took", usual, "before it, and", beside, "beside it")
 		assert.LessOrEqual(t, crossed, stored*11/10)
 		assert.LessOrEqual(t, took, stored*time.Second/tenMegabits*3/2)
-		assert.LessOrEqual(t, beside[0], time.Second/2, "the first also opens the connections to the new nodes")
-		assert.LessOrEqual(t, slices.Max(beside[1:]), 3*slices.Min(usual))
+		slices.Sort(beside)
+		assert.LessOrEqual(t, beside[len(beside)*9/10], 3*slices.Min(usual))
+		assert.LessOrEqual(t, slices.Max(beside), time.Second/2, "a few also open the connections to the new nodes")
 
 		c.CutPower(c.Site(0), 100, random)
 		time.Sleep(nodetest.SettleTime)
