@@ -149,3 +149,22 @@ A reader who wrote none of them compared each with dc4a8c6f. Renames and new cas
 | `TestANodeWritesNothingToFoldersThatAreInUse` | It no longer tries a folder that a running node of 0.4.0 holds. | **Less strict.** The check is gone, so such a start writes its stamp before the store's own lock stops it. The upgrade stops every node first. |
 | The mark's checksums | None is demanded at version 2's offset. | As strict for every release: 0.4.0 reads version 1, and 0.5.0 looks at the first checksum of a version that it does not know. |
 | The recipe's test, the repeated recovery, the dashboard's pages and the search past a lost key | They follow new behaviour. | As strict or stricter. |
+
+## Changes with the keyed records and the speed work
+
+A reader who wrote none of them compared each with its parent. New cases and new signatures are left out.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestASourceAtItsQuotaCostsTheSameWithAnyNumberOfBackups` | It compares 300 backups with 3,072, after 20 against 1,524 had failed. | Honest. A round reads 46 rows if the oldest backup was charged exactly, and 54 if roughly, at each of seven sizes from 20 to 12,000. The first pair compared one kind with the other. It does not cover the commit that first passes the bound, which measures the rough ones: 119 rows among 300, 983 among 3,072 and 1,568 among 12,000. `maxRoughBackups` bounds that. |
+| The tests that set a quota to change the map | They set a policy, or both. | As strict. No other test still counts on a quota to change the map. |
+| The tests of revocations, and the late copies in `late_test.go` and `late_issue_test.go` | They hold the calls of the records, where they held those of the map. Four revoke at a node of cell 0, which alone takes that call. | As strict. `TestR18_ALateCopyOfAnIssueEscapesNoRevocation` now repeats a real request, where it had a stub. |
+| The first test of the quotas' conversion | | It missed a cancelled conversion, which lost every stored quota. That has its own test now. |
+| `TestCleanupEndsThoughAFollowerIsCutFromItsLeader` and `loseTheCellMidway` | They also lose the pair's calls. | As strict. A detour would otherwise have taken their fault away. |
+| `mounts_test.go` and `mount_linux_test.go` | A mount has a root too. | Stricter. The old rows and demands stand, beside four new rows. |
+| `slowResolver`, in `names_test.go` | It delays only east's names, and forgets earlier dials. | As strict: the old test asks only for east. |
+| `TestSmallBackupsFillEveryCellThatTakesPacks` | It demands two cells, where it demanded all three. | Another expectation, which is the new rule. The own cell's share is still demanded, and a new test has every other cell take its turn. |
+| `TestASpareOutlivesNoCollection` | A spare may outlive one, and not two. | Another expectation. The bound is still exact. |
+| `TestLentBytesArriveAndAreFreeWhenTheCallReturns` | It no longer counts the request's fields. | As strict, since `LendField` copies them all by itself. |
+| `TestNoReadThroughAMountOutlastsAnErasure` (new) | Its paused case leaves out `sendfile`. | A real gap. If the mount is paused or killed within half a second of a `sendfile` or a mapped read, the kernel keeps those pages, and up to 128 KiB that it read ahead. With no read-ahead, `sendfile` fell from 244 to 44 MB/s, and the pages that had been read stayed all the same. |
+| The tests of series, lookalikes and `wal-fetch` | They gain cases. | Stricter. |
