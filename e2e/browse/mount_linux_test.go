@@ -97,7 +97,7 @@ func TestNoReadThroughAMountOutlastsAnErasure(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)
 	source := t.TempDir()
-	e2e.WriteFile(t, source+"/notes/patient", []byte("diagnosis"))
+	e2e.WriteFile(t, source+"/notes/patient", e2e.RandomBytes(1, 1<<20))
 	for _, paused := range []bool{false, true} {
 		t.Run("paused="+strconv.FormatBool(paused), func(t *testing.T) {
 			c := c.In(t)
@@ -126,6 +126,9 @@ func TestNoReadThroughAMountOutlastsAnErasure(t *testing.T) {
 			for name, look := range looks {
 				_, err := look()
 				require.NoError(t, err, name)
+			}
+			looks["sendfile of the next page"] = func() (int, error) {
+				return unix.Sendfile(int(sink.Fd()), file, new(int64(os.Getpagesize())), 4)
 			}
 			if paused {
 				m.signal(t, syscall.SIGSTOP)

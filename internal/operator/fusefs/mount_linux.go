@@ -58,6 +58,7 @@ func Serve(ctx context.Context, c *client.Client, dir string, options Options) e
 		FsName: "lockvault", Name: "lockvault", DirectMount: true,
 		DirectMountFlags: syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV,
 		Options:          []string{"ro", "nosuid", "nodev"},
+		MaxReadAhead:     noReadAhead,
 		MaxWrite:         mostReadBytes, DisableSplice: true, ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	})
 	if err != nil {

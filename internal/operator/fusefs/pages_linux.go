@@ -10,6 +10,10 @@ import (
 // pagesKeptFor is well under the second for which a read keeps the lease from being given back.
 const pagesKeptFor = 500 * time.Millisecond
 
+// noReadAhead is less than a page; 0 would mean the default. The kernel's cache then holds only pages that
+// a program has been given already, which matters if this process is paused or killed before it drops them.
+const noReadAhead = 1
+
 // pageDropper empties the kernel's cache of a file soon after anything got into it. Direct I/O keeps read
 // away from that cache, but mmap, sendfile and splice still go through it, and it has no timeout.
 type pageDropper struct {
