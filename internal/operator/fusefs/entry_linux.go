@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"io"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -207,9 +206,6 @@ func fitInto(into []byte, value string) (uint32, syscall.Errno) {
 }
 
 func (n *entryNode) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	if trial == "cached" { // the kernel checks the attributes' timeout before each read
-		return nil, fuse.FOPEN_NOFLUSH, n.check()
-	}
 	return nil, fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH, n.check()
 }
 
@@ -219,9 +215,6 @@ func (n *entryNode) Read(_ context.Context, _ fs.FileHandle, into []byte, offset
 		return nil, n.errno(err)
 	}
 	n.files.CacheableFor() // which keeps the lease until pageDropper has done its work
-	if strings.Contains(trial, "spin") {
-		return spinning{fuse.ReadResultData(into[:length]), into[:length]}, fs.OK
-	}
 	return fuse.ReadResultData(into[:length]), fs.OK
 }
 
