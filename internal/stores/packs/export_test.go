@@ -29,3 +29,6 @@ func (s *Service) StoreTwice(g pack.Geometry, chunks []pack.Chunk) (vault.PackID
 
 // SetFree is the news that a pack would bring from a cell.
 func (s *Service) SetFree(cell vault.CellID, free int64) { s.cells.Store(cell, free) }
+
+// BePatient acts as if even a single pack had been too slow.
+func (s *Service) BePatient() { s.window.patient = true }

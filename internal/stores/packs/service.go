@@ -98,8 +98,9 @@ func New(config Config) (*Service, error) {
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.store.Serve(config.Server)
 	storeMethod.Borrow(config.Server, s.serveStore)
-	readMethod.Handle(config.Server, s.serveRead)
-	lendMethod.Handle(config.Server, s.serveRead)
+	for _, m := range []wire.Spec{readMethod.Spec, lendMethod.Spec} {
+		wire.NewMethod[ReadRequest, bufferedReply](m.Name, m.Roles, m.Traits).Handle(config.Server, s.serveRead)
+	}
 	pauseMethod.Handle(config.Server, s.servePause)
 	s.sizes = batch.New(sizeLimits, s.measure)
 	sizeMethod.Handle(config.Server, s.serveSize)
