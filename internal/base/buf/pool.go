@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"weak"
 )
 
@@ -19,15 +20,24 @@ type spare struct {
 	buffer   weak.Pointer[Buffer]
 }
 
-// spares are sorted by capacity. A sync.Pool alone would keep one of each size for each core, which
-// no other core can take, so most would never be used again.
+// spares last until the next garbage collection, and are sorted by capacity. A sync.Pool would keep
+// one of each size for each core, which no other core can take, so most would never be used again.
 var spares struct {
 	sync.Mutex
 	list []spare
-	// kept is never read. It carries each spare through one garbage collection, so those in regular use are never
-	// dropped. They also count as live heap, which spaces the collections out for as long as data is moving.
-	kept sync.Pool
 }
+
+var (
+	keeping atomic.Bool
+	kept    sync.Pool // is never read, and only holds on to spares
+)
+
+// KeepSpares carries each large spare through one collection from now on, so those in regular use are never dropped.
+// They also count as live heap, which spaces the collections out for as long as data is moving.
+//
+// A node turns it on: its heap is so small that a few packs would start a collection. A client leaves it off, since
+// it collects seldom and the spares would take it past its limit of memory. See journal/cost-of-a-byte.md.
+func KeepSpares() { keeping.Store(true) }
 
 func firstHolding(size int) int {
 	at, _ := slices.BinarySearchFunc(spares.list, size, func(s spare, size int) int { return s.capacity - size })
@@ -80,7 +90,9 @@ func (b *Buffer) Release() {
 		return
 	}
 	s := spare{cap(b.Bytes), weak.Make(b)}
-	spares.kept.Put(b)
+	if keeping.Load() {
+		kept.Put(b)
+	}
 	spares.Lock()
 	defer spares.Unlock()
 	spares.list = slices.Insert(spares.list, firstHolding(s.capacity), s)

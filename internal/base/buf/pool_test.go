@@ -20,8 +20,18 @@ func TestASpareIsGivenOutOnceAndOnlyIfItFits(t *testing.T) {
 	require.NotSame(t, first, Take(7<<19))
 }
 
-func TestASpareOutlivesOneCollectionAndNoMore(t *testing.T) {
+func TestASpareOutlivesNoCollection(t *testing.T) {
+	used := Take(3 << 20)
+	used.Bytes[0] = 1
+	used.Release()
+	runtime.GC()
+	require.Zero(t, Take(3 << 20).Bytes[0])
+}
+
+func TestAKeptSpareOutlivesOneCollectionAndNoMore(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	KeepSpares()
+	defer keeping.Store(false)
 	survives := func(collections int) bool {
 		used := Take(3 << 20)
 		used.Bytes[0] = 1
@@ -32,10 +42,10 @@ func TestASpareOutlivesOneCollectionAndNoMore(t *testing.T) {
 		return Take(3 << 20).Bytes[0] == 1
 	}
 	// Under the race detector, a sync.Pool drops a quarter of what it is given.
-	kept := false
+	survived := false
 	for range 30 {
-		kept = kept || survives(1)
+		survived = survived || survives(1)
 	}
-	require.True(t, kept)
+	require.True(t, survived)
 	require.False(t, survives(2))
 }
