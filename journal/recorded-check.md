@@ -191,3 +191,51 @@ Without that, the checker could kill a site just as a backup expired, and so cau
 | Marks name every commit | `roll_back_alone` starts a site alone on an image that is up to 3 s old. |
 | The format level | With `--upgrade-to`, every third fault restarts hosts on a build that knows one level more, or takes one back. Then `upgrade finish` is run, and the old build must not start. |
 | A machine remembers its last backup; holds are spared when histories meet | The aimed steps `last_backup` and `histories_meet`. Both put whole machines back, where the manual promises too little for the other clients' answers to be judged. |
+
+### Every run of 0.6.0
+
+Violations are as first judged. Runs had 16 nodes and four cores unless stated, and their data in memory but for CI's. Only CI's seed was repeated.
+The count of faults includes the steps in which a site must stand alone. A run often began while the one before took its last look, so they shared the cores for a minute or two.
+
+| Seed | Commit | Options | Faults | Requests | Violations | They were |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10000 | 45c14cc4 | The old checker. `--seconds 200 --network --overlap 1` | 14 | 8,125 | 0 | The new judge finds 3 needless clashes and 1 read in doubt in this record. Its `erased-key-left` does not apply to old records, which lack some rows. |
+| 10001 | 45c14cc4 | The old checker. `--seconds 200 --network --only mild --just-saved 0 --prove 0 --pace 1.5` | 14 | 10,679 | 0 | The new judge finds 4 needless clashes, and a stall of 2.3 s on a stuttering node. |
+| 10002 | a03c33df | `--seconds 120 --network --overlap 1` | 8 | 4,922 | 4 | needless-policy-clash |
+| 1 | a03c33df | CI's run, then without the clients that change policies; two cores, no root | 5 | 2,483 | 0 |  |
+| 10003 | 94699595 | `--seconds 120 --mounts --only mount_,fill_two --pace 3 --prove 0.3`; two cores | 9 | 3,167 | 1 | needless-policy-clash |
+| 10004 | 8efac373 | `--seconds 240 --network --overlap 1 --pace 1.5 --without archivers --upgrade-to`; **did not finish** | 6 | 3,937 | 69 | needless-policy-clash 1; **the checker's:** it may not set the limits of a node under another group, and stopped (2), and so never recorded the backup of a frozen client (66 `phantom`). `--network` now deals no `limit_` fault. |
+| 10005 | 10d42c30 | `--seconds 200 --network --overlap 1 --pace 1.5 --upgrade-to` | 10 | 7,201 | 1 | **The checker's:** one of the two `--once` clients died on a row without labels. The upgrade was not finished in time. |
+| 10006 | 8b5885bf | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks --overlap 1 --pace 2 --without archivers` | 9 | 7,170 | 2 | duplicates (S16) |
+| 10007 | 53d710b4 | `--seconds 270 --only empty,roll_back,rebuild,replace,cut,kill_site --overlap 1 --pace 1.5 --prove 0.2 --upgrade-to` | 24 | 10,198 | 2 | duplicates (S16) |
+| 10008 | 4e493267 | `--seconds 240 --only mild --network --prove 0 --just-saved 0 --pace 2` | 14 | 11,947 | 2 | stall-on-broken-link: 5.8 s (N27) and 8.3 s |
+| 10009 | 53b90d44 | `--nodes 32 --catalog-cells 2 --seconds 270 --network --overlap 1 --key-dir --pace 2 --prove 0.2` | 13 | 8,906 | 3 | duplicates 2 (S16); stall-in-refill 1, of 3.3 s with the cores 100% busy |
+| 10010 | 8deaf0e6 | `--nodes 64 --catalog-cells 3 --seconds 270 --network --overlap 1 --pace 4 --prove 0.2` | 15 | 5,610 | 2 | duplicates (S16) |
+| 1 | 52ec894a | CI's run; two cores, no root | 5 | 2,311 | 0 |  |
+| 10011 | 52ec894a | `--seconds 130 --only storms,terminate,limit_ --pace 3 --wan-rtt 80ms --officers 8 --prove 0`; two cores | 5 | 3,569 | 1 | stall-without-fault, of 3.7 s with the cores 98% busy |
+| 10012 | 8cd8788e | `--seconds 220 --network --only net_one_link,net_one_node,net_leader_from_twin,pause_leader,kill_leader --prove 0 --just-saved 0 --pace 2.5` | 9 | 10,970 | 1 | stall-on-node-failure, of 2.6 s with the cores 53% busy |
+| 10013 | efba5384 | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks,empty_,roll_back_five,replace --overlap 1 --pace 2.5 --prove 0.15 --just-saved 0.5` | 15 | 6,267 | 2 | read-refused-in-doubt 1 (L11); stall-in-refill 1, of 2.9 s with the cores 99% busy |
+| 10014 | 4c27dcba | `--seconds 230 --network --overlap 2 --pace 1.5 --prove 0.15 --chunk-size 16KiB --upgrade-to` | 12 | 8,205 | 0 |  |
+| 1 | 3d711b66 | CI's run; two cores, no root | 5 | 2,568 | 0 |  |
+| All | | | 192 | 118,235 | 90 | |
+
+No run lost a backup, broke a lock or a hold, served erased or wrong bytes, or saved a name twice. These violations were the product's:
+
+| Seen | What it is |
+| --- | --- |
+| `needless-policy-clash` | As old as 0.5.0. A waiting change that took effect made another's request fail. It was fixed in 1869a3df, and a second cause in db05f871. It has not shown since. |
+| `stall-on-broken-link` | 5.8 s while a leader and one cellmate were apart, which is N27. 8.3 s for a backup that was under way as both entry nodes were cut off from all nodes, but not from clients. After e67f1c81, five such faults in 10012 gave no stall. The second depends on a backup's timing, so one run does not show that it is gone. |
+| `stall-on-node-failure` | Open. A leader was paused, the cell had a new one after 0.94 s, and two backups took 1.7 s more. The cores had time to spare, so the manual's 2 s were missed. What they waited for was not traced. |
+| `stall-in-refill`, `stall-without-fault` | All three came with no idle core, so they may be the machine's. They were not traced further. |
+| `duplicates`, `read-refused-in-doubt` | S16 and L11, which are known. |
+
+`listed-before-copied`, `keys-left-on-disk` and `removal-audited-twice` did not show in these runs, either before their fixes or after, so the runs say little about those fixes.
+
+| Aimed steps | Commit | Met | Failed |
+| --- | --- | --- | --- |
+| All but `memory`, `go_package`, `last_backup` and `histories_meet` | a03c33df | 109 | B13, which is S16. M24, by the step's own mistake: it planted an empty file of key shards. Two of M93, since that commit had yet to refuse nodes of 0.5.0. |
+| `last_backup`, `histories_meet`, `left_out`, and `upgrade` from 0.5.0, 0.4.0 and 0.3.0 | 8b5885bf | 85 | None |
+| `last_backup` and `histories_meet`, to see that they can fail | dc4a8c6f | 12 | 56: 43 of the 48 machines' questions were answered wrongly, and no held backup survived. |
+
+Not run: the steps `memory` and `go_package`, and 256 nodes. Not yet judged under load: `mount` and `nbd`, `wal-fetch`, lookalikes in cases, and the series of a policy.
+The step `postgres` still uses the recipe of 0.5.0.
