@@ -1,0 +1,70 @@
+# Using a backup without restoring it
+
+0.5.0 could read a file only from its start, so the last MiB of a 2 GiB image took 4.9 s. The aims were 50 ms for that,
+and `tar` of a mounted tree and of one large file twice as fast as through `restic mount`. No read may succeed past the lease.
+
+**The first aim is met. The tree is just under its aim. The large file misses by far: it is slower than through restic.**
+
+## The design
+
+- **One open backup** (`internal/client/browse`) lies under `mount`, `nbd` and the Go package. Extents carry their lengths, so seeking needed
+  no change of format. A `Snapshot` stops for good after an outage, so the open backup makes a new one when it needs one.
+- **Read-ahead follows the tree's order,** from one file into the next, since that is the order of `tar`. A miss fetches only what was
+  asked for. A stream grows only while half of its bytes are read, so a database's scattered pages fetch nothing in vain.
+  The cache is keyed by position. Keyed by content, a repeated chunk would not tell how far the reader has come.
+- **Direct I/O** sends every read to the mount. Names and attributes stay in the kernel for at most a second of the lease. A lease that is
+  given back lets an erasure finish early, so it is given back only after that second.
+- **A backup's top folder has made-up attributes.** True ones would make `ls -l` of a source open and audit every backup. Switching to the
+  true ones after the first look would make `tar` report a folder that changed as it was read.
+- **An erased backup gives `ESTALE`.** The C library takes `ENOENT` for the end of a folder, so a partial copy would seem whole.
+
+## Figures
+
+Three cores of the busy machine (load 53 to 75 on 32) ran all 16 nodes, the mount and `tar -cf - . | wc -c`. restic 0.18.1 read a local
+repository, with no server. Both stores were in memory. The tree has 31,363 entries and 369 MiB, and the file is 2 GiB of random bytes.
+The runs alternated, on a new mount each, with the caches of trees warm.
+
+| | Lockvault | restic | Ratio of medians |
+| --- | --- | --- | --- |
+| The last MiB, as the first use of a mount | 33, 37, 46 ms | | |
+| The same, with the backup open | 23, 18, 27 ms | | |
+| `tar` of the tree | 11.6, 9.3, 10.2 s | 18.8, 20.2, 19.5 s | 1.9 |
+| `tar` of the file | 23.9, 21.1, 21.2 s | 12.5, 18.1, 12.7 s | 0.6 |
+| `tar -b 2048` of the file | 5.4, 5.6, 5.6 s | 10.3 s (one run) | 1.8 |
+| `lockvault cat` of the file | 5.5 s (one run) | | |
+
+## The bottleneck
+
+With reads of 1 MiB the mount is as fast as `cat`, which the nodes on the same cores bound. But `tar` reads 10 KiB at a time, so the file
+takes 210,000 trips through the kernel. Each wakes an idle processor twice, which is slow in a virtual machine. restic lets the kernel
+read ahead, and so makes far fewer. These trials read 30 MB from the mount's own memory, in reads of 10 KiB (commit 10288920):
+
+| Trial | MB/s | A trip |
+| --- | --- | --- |
+| As shipped | 144 to 161 | 65 µs |
+| One reader of requests | 136 to 152 | 70 µs |
+| Polling for the next request after each reply | 221 to 234 | 45 µs |
+| Both | 248 to 287 | 38 µs |
+| As shipped, with the reader pinned to the mount's one core | 367 to 616 | 20 µs |
+
+Twice restic's speed needs 30 µs a trip, with the fetching included. The guess that polling would get there was wrong. It gained nothing
+while the data had to be fetched (126 MB/s either way), since it takes a core from the fetching, and so it was removed.
+Staying on the caller's core is what works. FUSE over io_uring has a queue for each core, but go-fuse does not speak it.
+
+The same commit tries **the kernel's cache, bounded by the attributes' timeout.** Linux asks for attributes before a cached read once they
+have expired, so such reads should stop with the lease even in a pause; that was not tested. One run took 8.1 s for the tree (2.4 times
+restic's speed) and 7.3 s for the file (1.7 times). It was not chosen. The timeout starts only when the reply arrives and stands still
+in a suspend, so a freeze would allow a second of new reads. And all that was read ahead would be open to `sendfile`, which checks no timeout.
+
+## Direct I/O does not cover every read
+
+We assumed that it did. But a second `sendfile` on an open file was answered in 0.1 ms while the mount was paused: like `mmap` and `splice`,
+it goes through the kernel's cache. The mount now drops such pages after half a second. A further test showed that a pause or a kill within
+that time left even the kernel's read-ahead readable, so that is off. What can remain was already given to a program.
+Refusing those reads would close the gap, but programs could then not be run from a mount, and an overlay copies files with `splice`.
+
+## Left
+
+- A process that is frozen between its check and its reply still sends that reply, as [a restore does](bugs/X2-frozen-restore.md).
+- The mount has been run only as root. Mounting through `fusermount3` as another user is untested.
+- The manual's two recipes were run as printed, but no test in the project runs them.
