@@ -1,0 +1,112 @@
+# What a byte costs the processors
+
+At real size a night is made of bytes. In 0.5.0 the nodes of both sites spent about 17 CPU seconds on each new GB, 1.6 on a GB that
+was stored already, and 5 on a restored one. The aims were 0.56, 0.31 and 0.5 of those, with TLS, R1, every checksum and the client's
+300 MB kept, and with no change of protocol or format. **The changes here miss all three.**
+
+Each run makes a cluster of 16 nodes, warms it, and backs up 0.75 GB of random bytes, then the same from a second source. It then
+restores them and compares. Everything ran on three cores of a virtual EPYC whose other cores were overloaded. The same program gave
+figures 20% apart, so old and new ran in turn, and every run is listed.
+
+## The roofline
+
+An earlier profile, on a slower Xeon, in CPU seconds for each GB:
+
+| Nodes | New | Its floor | Restored |
+| --- | --- | --- | --- |
+| TLS, with its copies | 4.0 | 2.8 | 1.3 |
+| Sockets | 2.0 | 1.7 | 0.7 |
+| Files | 1.8 | 0.6 | 0.2 |
+| CRC | 1.5 | 0.25 | 0.2 |
+| Other copies | 1.5 | 0.1 | 0.6 |
+| R1 | 1.4 | 1.25 | |
+| Reed-Solomon | 0.4 | 0.15 | |
+| Calls, scheduler, log, index and memory | 3.4 | | 1.8 |
+| All | 15.9 | 6.9 | 4.9, with a floor of 1.9 |
+
+For each new byte the nodes send 3.6 and write 3. A restore sends 1.9. A chunk that is stored already costs them only calls.
+
+## What each change gains
+
+Each row adds one change to the row above, unless it says otherwise.
+
+| Nodes' CPU seconds for a GB | New | Stored already | Restored |
+| --- | --- | --- | --- |
+| Before (53b90d44) | 17.4, 14.4 | 2.04, 1.64 | 4.40, 5.13 |
+| Replies and the twin's packs are sent without a copy (d2837f3b) | 18.4, 15.4 | 2.51, 1.77 | **3.05, 3.38** |
+| A floor of 64 MiB for the heap (6a92d64a, removed) | 15.1, 14.7 | 1.87, 1.95 | 3.05, 3.25 |
+| In its place, spare buffers outlive one collection (41d43498) | 15.7, 15.4, 14.8 | 1.85, 1.63, 1.95 | 3.35, 3.33, 2.77 |
+| Queries of up to 18 MiB (1e6188c5) | 13.6, 14.0 | **0.85, 1.07** | 3.23, 3.76 |
+| Packs of 8 MiB (efba5384) | **12.5, 11.6** | 0.95, 0.84 | 3.75, 2.67 |
+
+Later, in turn with the release:
+
+| | New | Stored already | Restored | The client: new, restored |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 13.6, 12.9, 13.5 | 1.56, 1.65, 1.99 | 4.68, 3.65, 4.15 | 2.64, 2.33, 2.39; 2.31, 1.83, 2.08 |
+| All changes | 12.4, 12.1, 12.5 | 0.99, 0.84, 0.89 | 3.55, 3.39, 3.07 | 2.67, 2.91, 2.97; 2.33, 2.36, 2.13 |
+
+By the medians that is 0.92, 0.54 and 0.82, which is less than the first table promised. The client looks dearer here. A pair of profiles of 1 GB
+did not confirm that: the client took 2.87 s before and 2.72 after, and the nodes 13.6 and 11.7. The client's page faults did rise, from 5% to 8%.
+
+**Sending without a copy.** A message lends its large field, and the connection encrypts from where that lies. A reply then keeps its
+memory until it has left, so the gateway copies one that holds more than it is charged for. `wire.LendField` copies the other fields by
+reflection, since a list written by hand would silently drop the next field that is added. I expected a gain for backups too, and saw none.
+
+**The heap.** A node's live heap is a few MB, so a few packs started a collection, which dropped every spare buffer. A floor stops that, but every node
+pays for it, and a thousand may share a machine. Keeping spares for one more collection did as well, and holds nothing on an idle node.
+Neither gain is above the noise here; the earlier trial of the floor took a restore from 5.0 to 4.1. A busy node now peaks at 109 to 136 MiB, against 73 to 112, larger packs included.
+
+**Queries.** A query costs about 5 ms of the nodes' CPU, whatever its size. The earlier trial made every buffer four times as large, which needed 500 MB, and would leave
+work for only six compressors. Now several groups of 3 MiB share a query, and each is then sealed by itself.
+
+**Packs.** A pack costs twelve synced writes, two log entries and calls to the index. 8 MiB is the most that a put may hold. The client sends
+such puts only while they are answered quickly, and a node whose disks miss their deadlines halves them again. Shared and merged packs stay at 4 MiB.
+What this does to a restore storm on slow disks, and to one backup's speed on many cores, was not measured.
+
+My first version let the last put fill all 8 MiB before the tree's drafts were added, and the gateway refused such a backup. The tests'
+stand-in gateway did not count the drafts, so only a measurement found it (4c27dcba).
+
+**Reads between cells** now use pooled memory at both ends. On 48 nodes, three restores of 1 GB in a row cost 5.6, 4.5, 4.6 and 5.3, 4.8, 5.2 before, and
+4.9, 3.6, 3.8 and 4.8, 3.3, 4.2 after. One restore of 0.6 GB on a new cluster was dearer: 6.4 and 5.6, against 4.6. I suspect the first touch of huge pages.
+
+## What bounds the rest
+
+The profile of new bytes is now flat: AES 17%, switching and waking threads 14%, writing and syncing shards 11%, sockets 8%, CRC 7%, copies 7% and SHA-256 5%.
+`crypto/tls` cannot be given a faster AES, and copies each record at both ends. In a first restore, 16% is the first touch of memory, most of it where the gateway joins
+the pieces of chunks. Sending the pieces as they came would save about a tenth at first and a twentieth later. It was not built.
+Chunks that are stored already need larger queries still, and the client must hold a chunk's plain bytes until it has the answer.
+
+## The client's memory
+
+On three threads, a backup of 60,000 files peaks at 264,000 to 267,000 KiB, against 261,000, and its restore is unchanged.
+With 32 threads forced onto the three cores, the collector falls behind, and a restore of those files and 1 GB more peaked at 270,000 to 306,000 KiB. The client of 0.5.0 took 276,000 to 289,000 on the same
+packs, and 262,000 in one run on its own. So the limit has no slack left there, and wants measuring on 32 real cores.
+I blamed the kept spares, and took them out of the client, but the peak stayed. A soft limit of 190 MiB made it worse (287,000 to 332,000), since about 200 MB is live.
+
+## A restore of many small files
+
+0.5.0 took 1.9 s for 58,000 files on 32 cores, where 0.4.0 took 1.2. It had added two walks over the whole staging, each with a `statx` for every file, on one goroutine,
+after all other work had ended. On ext4 they took 0.28 and 0.30 s here.
+
+One noted how the files looked, and went when [a stopped restore came to roll forward](restore-rolls-forward.md). The other counts the entries, to notice that another program has removed some.
+It now takes their kinds from the folders' listings, on up to nine goroutines, and took 0.13 s on the three cores. The time from the last write to the end was 0.10 s in 0.4.0, 0.63 in 0.5.0, and is 0.22.
+
+A backup of those files is no slower than in 0.5.0: the client took 8.9 s against 9.5 in a pair of profiles, and an unchanged backup 0.26 to 0.32 s against 0.27 to 0.28.
+
+## The client's zstd
+
+It is 59% of a backup of real files. On 73 MiB of them, in chunks of 40 to 90 KiB, three runs each:
+
+| | CPU seconds for a GB | Size |
+| --- | --- | --- |
+| **zstd's fastest level, as it is** | 3.5 to 3.7 | 0.407 |
+| With the library's larger buffers | 3.8 to 4.2 | 0.407 |
+| Built with a profile (PGO), against 3.8 to 4.5 in turn | 3.3 to 3.9 | 0.407 |
+| Without entropy coding | 2.9 to 3.9 | 0.457 |
+| Snappy's match finder, converted to zstd | 3.3 to 3.7 | 0.417 |
+| S2, and its better level | 1.1; 2.2 to 2.7 | 0.489; 0.458 |
+| The C library at level 1, on a like sample, once | 2.7 | 0.412 |
+
+Nothing changed. Even the C library, which needs cgo, is only a quarter faster. A profile may save a tenth, but is a binary file that goes stale, and makes each build compile everything again.
+S2 is three times as fast, for a fifth more disk and a new format.
