@@ -2,6 +2,7 @@ package twin
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -15,6 +16,8 @@ import (
 const (
 	touchGap   = time.Second
 	inTouchFor = 4 * time.Second
+	// A cell without a catalog vouches for no backup. Its nodes call once in quietGaps, only to learn whether they reach the twin.
+	quietGaps = 10
 )
 
 var touchCall = wire.NewMethod[api.Empty, api.Empty]("twin.touch", vault.RoleNode, wire.NeedsLeader)
@@ -26,20 +29,37 @@ type touch struct{ sent, date time.Time }
 func (s *Service) KeepInTouch(ctx context.Context) {
 	ticker := time.NewTicker(touchGap)
 	defer ticker.Stop()
-	s.separation.begin()
-	for ctx.Err() == nil {
-		asking, cancel := context.WithTimeout(ctx, inTouchFor)
-		sent := touch{time.Now(), s.config.Clock.Now()}
-		if _, err := touchCall.Call(asking, s.twin(), &api.Empty{}); err == nil {
-			s.touched.Store(&sent)
-			s.separation.heard()
+	beginCounting := sync.OnceFunc(s.separation.begin)
+	for gap := 0; ctx.Err() == nil; gap++ {
+		if s.hasCatalog() {
+			beginCounting()
+			if s.callTwin(ctx) {
+				s.separation.heard()
+			}
+		} else if gap%quietGaps == 0 {
+			s.callTwin(ctx)
 		}
-		cancel()
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
 		}
 	}
+}
+
+func (s *Service) hasCatalog() bool {
+	return !s.config.Peers.Map().Cells[s.config.Peers.Self().Cell].Joining
+}
+
+// callTwin reports whether the twin has answered.
+func (s *Service) callTwin(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, inTouchFor)
+	defer cancel()
+	sent := touch{time.Now(), s.config.Clock.Now()}
+	if _, err := touchCall.Call(ctx, s.twin(), &api.Empty{}); err != nil {
+		return false
+	}
+	s.touched.Store(&sent)
+	return true
 }
 
 // serveTouch answers only with the cell's quorum, since a node that is cut off may not know of a replacement.
