@@ -68,6 +68,12 @@ func (m machine) restore(dest string, flags ...string) []string {
 	return append([]string{"restore", "latest", m.dir + "/" + dest, "--source", m.source()}, flags...)
 }
 
+// patiently repeats a command until it succeeds. A file system outlives its umount while its FUSE driver runs, or
+// while the mount namespace of another package's test holds a copy of the mount.
+func patiently(command string) string {
+	return `timeout 300 sh -c 'until ` + command + `; do sleep 0.1; done'; `
+}
+
 const (
 	newHost = `mkdir -p host/etc host/var/lib/app; chmod 750 host/var; chmod 700 host/var/lib
 		echo real > host/etc/conf; echo chart > host/var/chart; echo real > host/var/lib/state; echo rows > host/var/lib/app/db; `
@@ -141,7 +147,8 @@ func TestARollbackSparesAnotherStickUnderTheSameDeviceName(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)
 	// This driver gives the kernel no UUID. Each stick is a new file system on the same device.
-	const plugIn = `mkfs.exfat $(cat device); udevadm settle || true; mount.exfat-fuse $(cat device) home/usb >/dev/null 2>&1; `
+	plugIn := patiently(`mkfs.exfat $(cat device)`) +
+		`udevadm settle || true; mount.exfat-fuse $(cat device) home/usb >/dev/null 2>&1; `
 	for _, top := range []string{"home", "home/usb"} {
 		t.Run(top, func(t *testing.T) {
 			m := newMachine(t, c, `which mkfs.exfat mount.exfat-fuse; mkdir -p home/usb
@@ -173,7 +180,8 @@ func TestAVolumeIsKnownByWhatIsOnItsDisk(t *testing.T) {
 			t.Run(kind+" after a restart "+top, func(t *testing.T) {
 				m := newMachine(t, c, start)
 				m.OK(m.backup(top)...)
-				m.sh(tools + `umount srv/data; attach blank spare; attach disk srv/data; ` + spoil)
+				m.sh(tools + `umount srv/data; ` + patiently(`test -z "$(losetup -j disk)"`) +
+					`attach blank spare; attach disk srv/data; ` + spoil)
 				m.OK(m.restore(top, "--delete")...)
 				require.Equal(t, map[bool]string{false: "0", true: "1"}[top == "srv/data/db"]+" saved 700", m.sh(show))
 			})

@@ -66,7 +66,7 @@ func (m *mutator) scalar(f protoreflect.FieldDescriptor, old protoreflect.Value)
 		return protoreflect.ValueOfEnum(protoreflect.EnumNumber(n))
 	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 		return protoreflect.ValueOfUint32(uint32(n))
-	case protoreflect.Int32Kind:
+	case protoreflect.Int32Kind, protoreflect.Sint32Kind:
 		return protoreflect.ValueOfInt32(int32(n))
 	case protoreflect.Int64Kind:
 		return protoreflect.ValueOfInt64(n)
