@@ -164,7 +164,7 @@ A reader who wrote none of them compared each with its parent. New cases and new
 | `mounts_test.go` and `mount_linux_test.go` | A mount has a root too. | Stricter. The old rows and demands stand, beside four new rows. |
 | `slowResolver`, in `names_test.go` | It delays only east's names, and forgets earlier dials. | As strict: the old test asks only for east. |
 | `TestSmallBackupsFillEveryCellThatTakesPacks` | It demands two cells, where it demanded all three. | Another expectation, which is the new rule. The own cell's share is still demanded, and a new test has every other cell take its turn. |
-| `TestASpareOutlivesNoCollection` | A spare may outlive one, and not two. | Another expectation. The bound is still exact. |
+| `TestASpareOutlivesNoCollection` | It was replaced, and is back. | As strict. A second test has the nodes' spares, which outlive one collection and not two. |
 | `TestLentBytesArriveAndAreFreeWhenTheCallReturns` | It no longer counts the request's fields. | As strict, since `LendField` copies them all by itself. |
-| `TestNoReadThroughAMountOutlastsAnErasure` (new) | Its paused case leaves out `sendfile`. | A real gap. If the mount is paused or killed within half a second of a `sendfile` or a mapped read, the kernel keeps those pages, and up to 128 KiB that it read ahead. With no read-ahead, `sendfile` fell from 244 to 44 MB/s, and the pages that had been read stayed all the same. |
+| `TestNoReadThroughAMountOutlastsAnErasure` (new) | Its paused case left out `sendfile`. | That hid a gap: a paused or killed mount left up to 128 KiB of read-ahead in the kernel, which `sendfile` and a mapping returned after an erasure. Read-ahead is now off, and the test demands that. It took `sendfile` from 244 to 44 MB/s in one run. Pages that were given out already can still be had again, as [the limits](../docs/promises.md#known-limits) say. |
 | The tests of series, lookalikes and `wal-fetch` | They gain cases. | Stricter. |
