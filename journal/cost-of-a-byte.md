@@ -49,6 +49,17 @@ Later, in turn with the release:
 By the medians that is 0.92, 0.54 and 0.82, which is less than the first table promised. The client looks dearer here. A pair of profiles of 1 GB
 did not confirm that: the client took 2.87 s before and 2.72 after, and the nodes 13.6 and 11.7. The client's page faults did rise, from 5% to 8%.
 
+Three more pairs followed, with [the pack coded in one pass](pack-coding.md) too. The machine grew quieter after the first.
+
+| | New | Stored already | Restored | The client: new, restored |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 13.1, 13.6, 12.7 | 1.45, 1.59, 1.45 | 4.35, 3.84, 3.55 | 2.36, 2.63, 2.24; 2.43, 1.87, 1.80 |
+| 53b90d44, beside the last two | 13.5, 13.6 | 1.60, 1.49 | 3.73, 4.13 | 2.64, 2.48; 1.81, 2.05 |
+| All changes | 14.1, 11.2, 10.6 | 0.80, 0.65, 0.60 | 3.13, 3.00, 2.35 | 2.93, 2.55, 2.60; 2.53, 2.15, 1.63 |
+| Text: 0.5.0, then all changes | 8.0, 7.7 | 2.20, 1.34 | 1.80, 1.64 | 8.08, 8.14; 2.80, 2.90 |
+
+These medians give 0.85, 0.45 and 0.78. The client's backup of random bytes was dearer in five pairs of the six, by about 0.4 s a GB. The cause is not known.
+
 **Sending without a copy.** A message lends its large field, and the connection encrypts from where that lies. A reply then keeps its
 memory until it has left, so the gateway copies one that holds more than it is charged for. `wire.LendField` copies the other fields by
 reflection, since a list written by hand would silently drop the next field that is added. I expected a gain for backups too, and saw none.
