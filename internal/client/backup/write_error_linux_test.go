@@ -13,11 +13,12 @@ import (
 
 // loseWrite overwrites 8 MiB of db/table on a thin disk that is full, and then frees the disk.
 // A sync of the whole volume waits for the failure, and leaves the file's own report of it in place.
+// The table is written, not preallocated: ext4 cannot read such a file again once it has left the page cache.
 const loseWrite = `
 	mkdir thin volume db; mount -t tmpfs -o size=100m none thin
 	truncate -s 400M thin/disk; mkfs.ext4 -q -O ^has_journal -e continue thin/disk; mount -o loop thin/disk volume
-	mkdir volume/lower volume/upper volume/work; fallocate -l 8M volume/upper/table; mount $1 db; sync -f volume
-	head -c 200M /dev/zero > thin/filler || true
+	mkdir volume/lower volume/upper volume/work; head -c 8M /dev/zero > volume/upper/table; mount $1 db; sync -f volume
+	fallocate --dig-holes thin/disk; head -c 200M /dev/zero > thin/filler || true
 	head -c 8M /dev/urandom | dd of=db/table conv=notrunc status=none
 	sync -f volume || true; rm thin/filler`
 
