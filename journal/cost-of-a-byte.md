@@ -105,6 +105,20 @@ It now takes their kinds from the folders' listings, on up to nine goroutines, a
 
 A backup of those files is no slower than in 0.5.0: the client took 8.9 s against 9.5 in a pair of profiles, and an unchanged backup 0.26 to 0.32 s against 0.27 to 0.28.
 
+## What packs of 8 MiB cost the client
+
+A file of 2 GiB of random bytes was backed up once and restored three times, on 16 nodes in memory, in three alternating rounds.
+The 32 cores were overloaded by other work, so only the client's CPU and its peak memory mean anything.
+
+| | Backup, CPU s | Restore, CPU s | Restore's peak, KiB |
+| --- | --- | --- | --- |
+| 0.5.0 | 6.8 to 7.3 | 6.0 to 6.9 | 253,000 to 279,000 |
+| With packs of the old size | 7.3 to 7.6 | 6.5 to 7.3 | 256,000 to 275,000 |
+| With packs of 8 MiB | 6.9 to 8.3 | 6.3 to 7.8 | 256,000 to 279,000 |
+
+One earlier restore of large packs peaked at 289,000 KiB, which is just under the limit of 300 MB.
+The client seems to spend about a tenth more than in 0.5.0, of which the large packs explain perhaps half. The cause is not known.
+
 ## The client's zstd
 
 It is 59% of a backup of real files. On 73 MiB of them, in chunks of 40 to 90 KiB, three runs each:
