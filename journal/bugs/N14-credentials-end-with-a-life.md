@@ -26,3 +26,6 @@ before it is revoked, so they would pass whatever became of the revocation. The 
 that was an hour slow, and one made at a node a year fast lasted a year. Its record now also has an end in each site's run time, which counts within the life that issued it.
 Logged run time lags by up to half a minute, so an invitation and an enrolment each have it brought up to date, for one more log entry a site.
 Test: `TestNoWrongClockMakesATokenLastLonger`.
+
+**The history check needs no excuse for this rule.** Its `recoverAt` takes any denial of a recovery credential for a wrong answer. It runs only after the faults have ended and the cluster has healed,
+and then only the other site is killed or cut off. A life ends if too few voters are sure of the log, or if the twin is found to be ahead, and neither can come of that. So by reading, the site cannot have restarted since the issue, and the check stays as it is.

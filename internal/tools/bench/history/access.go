@@ -91,6 +91,7 @@ func (r *run) refuseOusted(ctx context.Context) error {
 }
 
 // recoverAt gets a recovery credential from one site. That restores a backup of its source, and not one of another.
+// A restart of the site's cell 0 would end it. But the faults are over and the site has healed, so no denial is right.
 func (r *run) recoverAt(ctx context.Context, admin user) error {
 	r.mu.Lock()
 	lasting := slices.DeleteFunc(slices.Clone(r.events), func(e *Event) bool {
