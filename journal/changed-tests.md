@@ -168,3 +168,15 @@ A reader who wrote none of them compared each with its parent. New cases and new
 | `TestLentBytesArriveAndAreFreeWhenTheCallReturns` | It no longer counts the request's fields. | As strict, since `LendField` copies them all by itself. |
 | `TestNoReadThroughAMountOutlastsAnErasure` (new) | Its paused case left out `sendfile`. | That hid a gap: a paused or killed mount left up to 128 KiB of read-ahead in the kernel, which `sendfile` and a mapping returned after an erasure. Read-ahead is now off, and the test demands that. It took `sendfile` from 244 to 44 MB/s in one run. Pages that were given out already can still be had again, as [the limits](../docs/promises.md#known-limits) say. |
 | The tests of series, lookalikes and `wal-fetch` | They gain cases. | Stricter. |
+
+## The move to keyed records
+
+A reader who wrote none of them compared each with its parent (255c2ef4, 0ba557da). The verdicts come from reading.
+
+| Test | Verdict |
+| --- | --- |
+| The tests in which a policy takes the quota's place, or is added beside it | As strict: each still changes the map. In `TestR20_ACellsStrayHold...` that change now succeeds, where the quota's outcome was unknown. The demands on the holds are the same. |
+| `TestR18_ALateCopyUndoesNoLaterChange`, `...AChangeThatWasLostWithItsDisksNeverActs`, `...ALateCopyOfAnIssueThatOvertakesARevocation...` | As strict. The first two still try the map through holds, and the third waits until its call has been held up. |
+| `TestR18_AnUnknownOutcomeIsSettledOnceItsTicketHasPerished` | **It was narrower:** its quota had been its only change to the map. It now holds up a hold on a source as well. |
+| `TestR16_AMergeKeepsWhatOnlyOneHistoryChanged`, the tests of roles and of stored releases | As strict, and for the stored releases stricter. |
+| The unit tests of `quota` and `enrol` | As strict. Four now revoke at cell 0, where they used another cell. As before, all their nodes read one copy, so they do not test the spreading. |

@@ -175,7 +175,8 @@ func TestR18_AnUnknownOutcomeIsSettledOnceItsTicketHasPerished(t *testing.T) {
 		var held []func() error
 		var mu sync.Mutex
 		s.Steer(func(h *nodetest.HeldCall) error {
-			if h.Method != "records.change" && h.Method != "twin.change" && h.Method != "twin.withdraw" {
+			command, _ := h.Request.(*settings.Command)
+			if command.GetRequest() == nil && h.Method != "records.change" && h.Method != "twin.change" && h.Method != "twin.withdraw" {
 				return h.Send()
 			}
 			mu.Lock()
@@ -188,9 +189,14 @@ func TestR18_AnUnknownOutcomeIsSettledOnceItsTicketHasPerished(t *testing.T) {
 		_, err := officer.Erase(ctx, id)
 		require.ErrorIs(t, err, client.Unknown)
 		require.ErrorIs(t, officer.SetQuota(ctx, client.Quota{Sources: "records", Bytes: 1}), client.Unknown)
+		mu.Lock()
+		quota := held[len(held)-1]
+		mu.Unlock()
+		_, err = officer.HoldSources(ctx, "records", "matter", "a change to the map")
+		require.ErrorIs(t, err, client.Unknown)
 		s.Steer(nil)
 		time.Sleep(3 * time.Minute)
-		for _, send := range []func() error{held[0], held[len(held)-1]} {
+		for _, send := range []func() error{held[0], quota, held[len(held)-1]} {
 			require.ErrorIs(t, send(), vault.Stale)
 		}
 		require.NoError(t, s.ReadAt("west", id))
