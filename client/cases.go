@@ -51,6 +51,7 @@ type Case struct {
 	// Unchecked means that the servers could not search just now, so that RetainedUntil may be out of date.
 	Unchecked bool
 	// Reinstated are the backups of its sources that were reinstated while it was open, or that reopened it.
+	// Of those that came back from a parted history, it has one.
 	Reinstated []BackupID
 	// NeedsPaths means that it was reopened after its closing had dropped its paths. AddPathsToCase gives them again.
 	NeedsPaths bool
@@ -71,8 +72,8 @@ type Finding struct {
 	Backup *Listing
 	// Protected says why it cannot be erased now, and Unreadable why it could not be searched, or cannot be redacted. Either may be empty.
 	Protected, Unreadable string
-	// Lookalikes are paths under another root, such as a snapshot's, that only end as the case's do. Unreadable is then set,
-	// and the backup keeps the case open until IncludeInCase or RuleOutOfCase is called.
+	// Lookalikes are paths under another root, such as a snapshot's, that end as the case's do, or have their inodes.
+	// Unreadable is then set, and the backup keeps the case open until IncludeInCase or RuleOutOfCase is called.
 	Lookalikes []string
 }
 

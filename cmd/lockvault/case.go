@@ -89,7 +89,7 @@ func (c *caseJSON) describe(w io.Writer) {
 	}
 	human.Printf(w, "Case %s is %s. Its deadline is %s.\n", human.Name(c.Reference), c.State, human.Time(c.Deadline))
 	if c.NeedsPaths {
-		human.Printf(w, "It was reopened when a backup was reinstated. Its closing had dropped its paths: give them again with \"lockvault case include\".\n")
+		human.Printf(w, "It was reopened when a backup came back. Its closing had dropped its paths: give them again with \"lockvault case include\".\n")
 	}
 }
 

@@ -18,11 +18,11 @@ func (a *app) caseIncludeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "include REFERENCE (ID... | --all | --path P)",
 		Short: "Add backups' lookalikes, or more paths, to a case",
-		Long: `A backup with another root, such as a snapshot's, keeps a case open if a path in it ends like one of the case's.
-"case show" lists these lookalikes. To include a backup makes them count as the case's paths in that backup,
-and "case redact" then removes them.
+		Long: `A backup with another root, such as a snapshot's, keeps a case open if a path in it ends like one of the case's,
+or has the same inode. "case show" lists these lookalikes.
+To include a backup makes them count as the case's paths in that backup, and "case redact" then removes them.
 
-With --path it adds paths for all of the case's sources. A case that "reinstate" has reopened needs all of its paths again.`,
+With --path it adds paths for all of the case's sources. A case that was reopened needs all of its paths again.`,
 		Example: `  lockvault case include DSR-881 3f9c2a71
   lockvault case include DSR-881 --path /srv/records/patients/4471`,
 	}

@@ -22,6 +22,21 @@ A review now counts held-back backups before its pass and not after. By reading,
 
 **Cost.** A case may be reopened although the backup lacks its files. After an expiry, `reinstate` reads the cell's audit trail for the date.
 
-**What is left (N10a, open).** A backup that only one of two parted histories made comes back without `reinstate` when they meet. A case that closed in the other history has not searched it, and is not reopened. `TestKnownBug_N10a` shows it.
+**A further find (N10a).** A backup that only one of two parted histories made comes back without `reinstate` when they meet. A case that closed in the other history had not searched it, and stayed closed.
 
-Such a backup is adopted from the twin just as in any catching up. To reopen cases at each adoption would reopen all of them whenever a site returns on old disks, and their paths are gone. A fix needs each closing to record which of each home's commits it searched, in a form that tells parted histories apart. That is not built.
+Such a backup is adopted from the twin just as in any catching up, so the two must be told apart. Before a closing searches, each cell at each site now logs a cutoff with its own count of ticks, which is never copied (`cases/returns.go`). A cell vouches for a backup unless it adopted that after the cutoff. A backup that is older than the closing, and for which neither site vouches, reopens the case. Each leader checks after every comparison with its twin, so it does not matter by which call the backup came.
+
+| Weighed, and not built | Why not |
+| --- | --- |
+| Reopen at each adoption of an older backup | Any site that returns on old disks would reopen all cases, whose paths are gone. |
+| Keep the IDs that each closing searched | 49,000 machines with 35 backups each make 27 MB for each case, for good. |
+| Keep a count or a digest of them | Backups expire, and tombstones have no source, so it could not be checked later. Nor would it name the backup. |
+| Reopen before the adoption, as `reinstate` does | Cell 0 cannot log at both sites while it is itself comparing, and a catching up must not wait for another cell. |
+
+`reinstate` keeps its own step. It reopens before the backup restores, and it serves cases that closed before there were cutoffs.
+
+The cost is a tick and a log entry in each cell for each attempt to close, and a pass over a cell's list after each comparison. The case looks closed from the return of the disks until the other site has caught up with them, as the backup is then at one site only.
+
+It misses a closing with no cutoff left at either site, since a rebuilt cell cannot say what was searched. A redacted copy counts by the date of its redaction, or else a catching up would reopen every older case whenever the twin had been rebuilt. So a copy is missed if the other history made it after the closing, for which both sites must change histories three times. A backup that the other history had reinstated is missed too. These are among the known limits.
+
+Tests: `TestABackupOfAPartedHistoryReopensTheCasesThatClosedWithoutIt`, which replaces the known bug's, and `TestASiteThatOnlyCatchesUpReopensNoCase`.

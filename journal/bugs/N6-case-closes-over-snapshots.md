@@ -36,4 +36,19 @@ The first search still reads each source's tree once at the backup's home, and a
 
 Tests: `TestALookalikeIsFoundAmongHundredsOfSnapshots`, `TestASnapshotInsideTheLiveFilesRootKeepsACaseOpen`, and `TestASearchReadsOnlyNewNodesAndThoseThatMatch`.
 
-**What is left (N6c, open).** A snapshot of the case's very folder under another name shares no name with the case's path, and a snapshot of the folder above, kept elsewhere, shares only the last. By their names such backups equal ones of other people's files: `/snaps/12/scan` may be any patient's `scan`. To tell them apart, a case would have to learn its files' inodes or contents, and search for those. That is not built, and `TestKnownBug_N6c` shows the gap. The rest of [L5](L5-case-closes-over-a-file.md) is of the same kind.
+**Another (N6c).** A snapshot of the case's very folder under another name shares no name with the case's path, and a snapshot of the folder above, kept elsewhere, shares only the last. By their names such backups equal ones of other people's files: `/snaps/12/scan` may be any patient's `scan`.
+
+A snapshot keeps inode numbers and times, so a case now learns fingerprints of its paths (`cases/prints.go`), and searches for those too.
+
+| Rule | Result |
+| --- | --- |
+| The same last name, anywhere | Not built. Every patient's `scan` would need a ruling. |
+| The same content | Not built. A blank form lies in every patient's folder, so each backup would have a lookalike for each patient. It also finds files, where the officer must include their folder. |
+| The same inode | Not built. Most file systems have some entry with any low number. |
+| The same inode, and the same name or one unchanged entry | Chosen. It names the folder itself, and takes up to nine names of the case for each version of it. |
+
+At first an unchanged entry was known by its inode, size and times alone. [A20](A20-hard-link-draws-in-other-source.md)'s test then failed, since a machine can claim all three, so its first chunk counts too. Two more tests failed while every place that a backup held gave fingerprints: a new file took a deleted hard link's name and inode, and one source's symlink cast doubt on another source. Hard links now give none, and a symlink's target counts only in its own source.
+
+It costs a second pass over the trees that lack the paths, with the same memory of clean subtrees. That was not measured at scale.
+
+The known bug's test made its "snapshot" as another folder with another inode and other content, which shared only the name `4471`. That cannot be told from another person's folder, and is still missed. `TestASnapshotKeepsACaseOpenWhateverItsName` replaces it, and moves the real folder to five places. No real snapshot of btrfs or ZFS was tried. `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` guards the other side. The manual lists what is left: a path that no backup holds, other inode numbers, and another name with all of the first entries changed.

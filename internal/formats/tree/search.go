@@ -13,7 +13,7 @@ import (
 // A Searcher remembers this many leaves, and this many roots and inner nodes. Each takes about 130 bytes.
 const rememberedLeaves, rememberedInner = 1 << 19, 1 << 18
 
-// Searcher searches whole trees by their entries' paths. It remembers the subtrees in which a query found nothing,
+// Searcher searches whole trees for entries. It remembers the subtrees in which a query found nothing,
 // so a tree costs only the nodes that it shares with none searched before, and a search that was stopped is not lost.
 // It keeps no path. It is safe for concurrent use.
 type Searcher struct {
@@ -28,7 +28,7 @@ type searchKey [16]byte
 type Query struct {
 	// ID must differ between any two queries whose Matches differ.
 	ID      [sha256.Size]byte
-	Matches func(path string) bool
+	Matches func(*Entry) bool
 }
 
 func (q Query) keyOf(node vault.Pointer) searchKey {
@@ -74,9 +74,9 @@ func (s *search) under(ctx context.Context, n *node) (found bool, _ error) {
 		return false, vault.Rekind(vault.Unavailable, context.Cause(ctx))
 	}
 	for i := range n.entries {
-		if path := n.entries[i].Path; s.Matches(path) {
+		if entry := &n.entries[i]; s.Matches(entry) {
 			found = true
-			if err := s.visit(path); err != nil {
+			if err := s.visit(entry.Path); err != nil {
 				return false, err
 			}
 		}

@@ -20,7 +20,7 @@ func TestASearchReadsOnlyNewNodesAndThoseThatMatch(t *testing.T) {
 			}
 			return s.Fetch(ctx, pointers)
 		})
-		query := tree.Query{ID: [32]byte{id}, Matches: func(path string) bool { return path == wanted }}
+		query := tree.Query{ID: [32]byte{id}, Matches: func(e *tree.Entry) bool { return e.Path == wanted }}
 		err = searcher.Search(t.Context(), reader, query, func(path string) error {
 			found = append(found, path)
 			return nil

@@ -36,7 +36,9 @@ type Command struct {
 	// The case has only a reference and a tentative key: that change was lost, and never acts.
 	Void bool `protobuf:"varint,5,opt,name=void,proto3" json:"void,omitempty"`
 	// Only at the first site: the case has only a reference, and gains this opening.
-	Opening       *api.Opening `protobuf:"bytes,230,opt,name=opening,proto3" json:"opening,omitempty"`
+	Opening *api.Opening `protobuf:"bytes,230,opt,name=opening,proto3" json:"opening,omitempty"`
+	// In any cell, in place of a case.
+	Cutoff        *Cutoff `protobuf:"bytes,420,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,182 @@ func (x *Command) GetOpening() *api.Opening {
 	return nil
 }
 
+func (x *Command) GetCutoff() *Cutoff {
+	if x != nil {
+		return x.Cutoff
+	}
+	return nil
+}
+
+// Cutoff is one cell's own note that a closing began to search it.
+type Cutoff struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Sources   []string               `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// When the closing was asked for, in Unix milliseconds. It is the same in every cell.
+	Date int64 `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
+	// The cell's count of ticks.
+	Tick          uint64 `protobuf:"varint,4,opt,name=tick,proto3" json:"tick,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cutoff) Reset() {
+	*x = Cutoff{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cutoff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cutoff) ProtoMessage() {}
+
+func (x *Cutoff) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
+func (*Cutoff) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Cutoff) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Cutoff) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Cutoff) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *Cutoff) GetTick() uint64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
+}
+
+// VouchRequest asks a cell's twin whether it had some backups when a closing searched it.
+type VouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cutoff        *Cutoff                `protobuf:"bytes,1,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Backups       [][]byte               `protobuf:"bytes,2,rep,name=backups,proto3" json:"backups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VouchRequest) GetCutoff() *Cutoff {
+	if x != nil {
+		return x.Cutoff
+	}
+	return nil
+}
+
+func (x *VouchRequest) GetBackups() [][]byte {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+type VouchReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first that it cannot vouch for, if any.
+	Unsearched    []byte `protobuf:"bytes,1,opt,name=unsearched,proto3" json:"unsearched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchReply) Reset() {
+	*x = VouchReply{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchReply) ProtoMessage() {}
+
+func (x *VouchReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
+func (*VouchReply) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VouchReply) GetUnsearched() []byte {
+	if x != nil {
+		return x.Unsearched
+	}
+	return nil
+}
+
 // ReopenRequest tells the first site's cell 0 of a backup that is about to be reinstated.
 type ReopenRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -128,7 +306,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +318,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +331,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReopenRequest) GetBackup() []byte {
@@ -209,7 +387,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +399,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +412,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Review) GetNonce() uint64 {
@@ -303,7 +481,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +493,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +506,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Share) GetSite() uint32 {
@@ -419,7 +597,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +609,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +622,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShareRequest) GetSearch() *api.SearchRequest {
@@ -479,7 +657,7 @@ type NamesRequest struct {
 
 func (x *NamesRequest) Reset() {
 	*x = NamesRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +669,7 @@ func (x *NamesRequest) String() string {
 func (*NamesRequest) ProtoMessage() {}
 
 func (x *NamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +682,7 @@ func (x *NamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamesRequest.ProtoReflect.Descriptor instead.
 func (*NamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NamesRequest) GetBackup() []byte {
@@ -531,7 +709,7 @@ type HoldList struct {
 
 func (x *HoldList) Reset() {
 	*x = HoldList{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +721,7 @@ func (x *HoldList) String() string {
 func (*HoldList) ProtoMessage() {}
 
 func (x *HoldList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +734,7 @@ func (x *HoldList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldList.ProtoReflect.Descriptor instead.
 func (*HoldList) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HoldList) GetHolds() []*api.Hold {
@@ -578,7 +756,7 @@ type SealedHolds struct {
 
 func (x *SealedHolds) Reset() {
 	*x = SealedHolds{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +768,7 @@ func (x *SealedHolds) String() string {
 func (*SealedHolds) ProtoMessage() {}
 
 func (x *SealedHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +781,7 @@ func (x *SealedHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedHolds.ProtoReflect.Descriptor instead.
 func (*SealedHolds) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealedHolds) GetRevision() uint64 {
@@ -639,7 +817,7 @@ type SearchTicket struct {
 
 func (x *SearchTicket) Reset() {
 	*x = SearchTicket{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +829,7 @@ func (x *SearchTicket) String() string {
 func (*SearchTicket) ProtoMessage() {}
 
 func (x *SearchTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +842,7 @@ func (x *SearchTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTicket.ProtoReflect.Descriptor instead.
 func (*SearchTicket) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SearchTicket) GetSearch() []byte {
@@ -692,7 +870,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +882,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +895,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StandingRequest) GetReference() string {
@@ -738,14 +916,28 @@ var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
 
 const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\xe6\x01\n" +
+	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\x98\x02\n" +
 	"\aCommand\x12'\n" +
 	"\x04case\x18\x01 \x01(\v2\x13.lockvault.api.CaseR\x04case\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x1c\n" +
 	"\tforwarded\x18\x03 \x01(\fR\tforwarded\x12\x16\n" +
 	"\x06copied\x18\x04 \x01(\bR\x06copied\x12\x12\n" +
 	"\x04void\x18\x05 \x01(\bR\x04void\x121\n" +
-	"\aopening\x18\xe6\x01 \x01(\v2\x16.lockvault.api.OpeningR\aopening\"\x89\x01\n" +
+	"\aopening\x18\xe6\x01 \x01(\v2\x16.lockvault.api.OpeningR\aopening\x120\n" +
+	"\x06cutoff\x18\xa4\x03 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\"h\n" +
+	"\x06Cutoff\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
+	"\asources\x18\x02 \x03(\tR\asources\x12\x12\n" +
+	"\x04date\x18\x03 \x01(\x03R\x04date\x12\x12\n" +
+	"\x04tick\x18\x04 \x01(\x04R\x04tick\"Y\n" +
+	"\fVouchRequest\x12/\n" +
+	"\x06cutoff\x18\x01 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\x12\x18\n" +
+	"\abackups\x18\x02 \x03(\fR\abackups\",\n" +
+	"\n" +
+	"VouchReply\x12\x1e\n" +
+	"\n" +
+	"unsearched\x18\x01 \x01(\fR\n" +
+	"unsearched\"\x89\x01\n" +
 	"\rReopenRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1e\n" +
@@ -806,41 +998,46 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
-	(*ReopenRequest)(nil),     // 1: lockvault.cases.ReopenRequest
-	(*Review)(nil),            // 2: lockvault.cases.Review
-	(*Share)(nil),             // 3: lockvault.cases.Share
-	(*ShareRequest)(nil),      // 4: lockvault.cases.ShareRequest
-	(*NamesRequest)(nil),      // 5: lockvault.cases.NamesRequest
-	(*HoldList)(nil),          // 6: lockvault.cases.HoldList
-	(*SealedHolds)(nil),       // 7: lockvault.cases.SealedHolds
-	(*SearchTicket)(nil),      // 8: lockvault.cases.SearchTicket
-	(*StandingRequest)(nil),   // 9: lockvault.cases.StandingRequest
-	(*api.Case)(nil),          // 10: lockvault.api.Case
-	(*requests.Request)(nil),  // 11: lockvault.requests.Request
-	(*api.Opening)(nil),       // 12: lockvault.api.Opening
-	(*api.Link)(nil),          // 13: lockvault.api.Link
-	(*api.SearchRequest)(nil), // 14: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 15: lockvault.api.Hold
+	(*Cutoff)(nil),            // 1: lockvault.cases.Cutoff
+	(*VouchRequest)(nil),      // 2: lockvault.cases.VouchRequest
+	(*VouchReply)(nil),        // 3: lockvault.cases.VouchReply
+	(*ReopenRequest)(nil),     // 4: lockvault.cases.ReopenRequest
+	(*Review)(nil),            // 5: lockvault.cases.Review
+	(*Share)(nil),             // 6: lockvault.cases.Share
+	(*ShareRequest)(nil),      // 7: lockvault.cases.ShareRequest
+	(*NamesRequest)(nil),      // 8: lockvault.cases.NamesRequest
+	(*HoldList)(nil),          // 9: lockvault.cases.HoldList
+	(*SealedHolds)(nil),       // 10: lockvault.cases.SealedHolds
+	(*SearchTicket)(nil),      // 11: lockvault.cases.SearchTicket
+	(*StandingRequest)(nil),   // 12: lockvault.cases.StandingRequest
+	(*api.Case)(nil),          // 13: lockvault.api.Case
+	(*requests.Request)(nil),  // 14: lockvault.requests.Request
+	(*api.Opening)(nil),       // 15: lockvault.api.Opening
+	(*api.Link)(nil),          // 16: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 17: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 18: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	10, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	11, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
-	12, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
-	3,  // 3: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
-	13, // 4: lockvault.cases.Share.links:type_name -> lockvault.api.Link
-	14, // 5: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
-	3,  // 6: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	14, // 7: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
-	15, // 8: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	14, // 9: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	14, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	15, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
+	1,  // 3: lockvault.cases.Command.cutoff:type_name -> lockvault.cases.Cutoff
+	1,  // 4: lockvault.cases.VouchRequest.cutoff:type_name -> lockvault.cases.Cutoff
+	6,  // 5: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
+	16, // 6: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	17, // 7: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	6,  // 8: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
+	17, // 9: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	18, // 10: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	17, // 11: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -854,7 +1051,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

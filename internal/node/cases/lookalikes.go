@@ -26,6 +26,8 @@ import (
 //
 // A root is a path that the backup was given. If the case's path neither lies in one nor contains it, the same last name
 // is also enough for the root itself, for a folder above it, and for an entry directly below it.
+//
+// So is, whatever its name, an entry that has a fingerprint of the case's files: see prints.go.
 
 // maxLookalikes is how many one finding names. The rest show once those have been ruled on.
 const maxLookalikes = 64
@@ -53,7 +55,10 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 	if err := search.inTree(ctx, searcher, wanted); err != nil {
 		return nil, err
 	}
-	names := slices.Concat(slices.Collect(maps.Values(search.best))...)
+	if err := search.byPrints(ctx, searcher, in.prints, b.Source); err != nil {
+		return nil, err
+	}
+	names := slices.Concat(append(slices.Collect(maps.Values(search.best)), search.same)...)
 	if len(names) == 0 {
 		return nil, nil
 	}
@@ -66,7 +71,7 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 		}
 		finding.Lookalikes = append(finding.Lookalikes, []byte(name))
 	}
-	finding.Unreadable = fmt.Sprintf("it holds %q, which ends like one of the paths: include it in the case, or rule it out", names[0])
+	finding.Unreadable = fmt.Sprintf("it holds %q, which looks like one of the paths: include it in the case, or rule it out", names[0])
 	return finding, nil
 }
 
@@ -77,6 +82,8 @@ type lookalikeSearch struct {
 	// best holds, for each path, the lookalikes that share the longest end with it. So to include /snap/patients/4471/scan
 	// does not take /snap/scan with it.
 	best map[string][]string
+	// same holds those that have a fingerprint of the case's files.
+	same []string
 }
 
 // atRoot notes the lookalikes that share only their last name with a path, and lie at a root that is apart from it.
@@ -120,7 +127,7 @@ func (s *lookalikeSearch) inTree(ctx context.Context, searcher *tree.Searcher, w
 	}
 	query := tree.Query{
 		ID:      sha256.Sum256(fmt.Appendf(nil, "%q %q", s.Name(""), wanted)),
-		Matches: func(place string) bool { return len(resembled(place)) > 0 },
+		Matches: func(e *tree.Entry) bool { return len(resembled(e.Path)) > 0 },
 	}
 	count := 0
 	return searcher.Search(ctx, s.Tree, query, func(place string) error {

@@ -51,7 +51,7 @@ func decodeCommand(raw []byte) (c *Command, err error) {
 	}
 	if c = new(Command); raw[0] == formatVersion {
 		c.Case, err = decode(raw)
-	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil && c.Forwarded == nil || c.Void && c.Case.GetTentative() == 0 {
+	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil && c.Forwarded == nil && c.Cutoff == nil || c.Void && c.Case.GetTentative() == 0 {
 		err = vault.Errorf(vault.Failed, "a change to a case is malformed")
 	}
 	return c, err
@@ -64,6 +64,9 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	command, err := decodeCommand(encoded)
 	if err != nil {
 		return nil, err
+	}
+	if command.Cutoff != nil {
+		return nil, putCutoff(store, command.Cutoff)
 	}
 	sent := command.Case
 	if command.Void {

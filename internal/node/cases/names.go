@@ -70,7 +70,7 @@ func without(links, known []*api.Link) (fresh []*api.Link) {
 
 // learn adds names to a case at both sites, and to c, whose own are unsealed.
 func (s *service) learn(ctx context.Context, c *api.Case, links []*api.Link) error {
-	fresh := without(links, c.Links)
+	fresh := withoutSurplusPrints(without(links, c.Links), len(c.Links))
 	if err := checkLinks(slices.Concat(c.Links, fresh)); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (s *service) mayHaveMissed(request *ReopenRequest, opening *api.Opening) (r
 	return references, nil
 }
 
-// reopenedFor reports whether a case has been told that a backup was reinstated.
+// reopenedFor reports whether a case has been told that a backup came back, or may have.
 func reopenedFor(c *api.Case, b *catalog.Backup) bool {
-	return slices.ContainsFunc(c.Rivals, func(o *api.Opening) bool { return bytes.Equal(o.Reinstated, b.Id) })
+	return slices.ContainsFunc(c.Rivals, func(o *api.Opening) bool { return o.AndOthers || bytes.Equal(o.Reinstated, b.Id) })
 }

@@ -50,6 +50,9 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		if err := s.announceClosing(ctx, c.Reference, today); err != nil {
 			return nil, err
 		}
+		if err := s.logCutoffs(ctx, c, r); err != nil {
+			return nil, err
+		}
 	}
 	for began := time.Now(); !r.ended(); {
 		switch spent := time.Since(began); {

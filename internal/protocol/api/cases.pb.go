@@ -274,7 +274,9 @@ type Opening struct {
 	Nonce       uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	SealedPaths []byte                 `protobuf:"bytes,2,opt,name=sealed_paths,json=sealedPaths,proto3" json:"sealed_paths,omitempty"`
 	// Set in place of paths: this backup of the case's sources was reinstated, so no earlier search counts.
-	Reinstated    []byte `protobuf:"bytes,230,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
+	Reinstated []byte `protobuf:"bytes,230,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
+	// With that: it came back from a parted history, and any other backup of the sources may have too.
+	AndOthers     bool `protobuf:"varint,420,opt,name=and_others,json=andOthers,proto3" json:"and_others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *Opening) GetReinstated() []byte {
 	return nil
 }
 
+func (x *Opening) GetAndOthers() bool {
+	if x != nil {
+		return x.AndOthers
+	}
+	return false
+}
+
 // Link is another name of a file. In another backup it counts only while its size and time are the same.
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +357,9 @@ type Link struct {
 	// If set, the path is a lookalike in the source's backup of this date, or in a redacted copy of that, and counts in no other.
 	BackupCreated int64 `protobuf:"varint,231,opt,name=backup_created,json=backupCreated,proto3" json:"backup_created,omitempty"`
 	// With that: an officer has said that it is not one of the case's files.
-	RuledOut      bool `protobuf:"varint,230,opt,name=ruled_out,json=ruledOut,proto3" json:"ruled_out,omitempty"`
+	RuledOut bool `protobuf:"varint,230,opt,name=ruled_out,json=ruledOut,proto3" json:"ruled_out,omitempty"`
+	// If set, it has no path: an entry with the inode and this hash is a lookalike. With source, it counts only in that one.
+	Fingerprint   uint64 `protobuf:"fixed64,420,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +448,13 @@ func (x *Link) GetRuledOut() bool {
 		return x.RuledOut
 	}
 	return false
+}
+
+func (x *Link) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
 }
 
 // SealedNames is a Case with only links.
@@ -1950,13 +1968,15 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06rivals\x18\xb4\x01 \x03(\v2\x16.lockvault.api.OpeningR\x06rivals\x12\x1d\n" +
 	"\ttentative\x18\xb5\x01 \x01(\x06R\ttentative\x12 \n" +
 	"\vneeds_paths\x18\xe6\x01 \x01(\bR\n" +
-	"needsPaths\"c\n" +
+	"needsPaths\"\x83\x01\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
 	"\fsealed_paths\x18\x02 \x01(\fR\vsealedPaths\x12\x1f\n" +
 	"\n" +
 	"reinstated\x18\xe6\x01 \x01(\fR\n" +
-	"reinstated\"\xd9\x01\n" +
+	"reinstated\x12\x1e\n" +
+	"\n" +
+	"and_others\x18\xa4\x03 \x01(\bR\tandOthers\"\xfc\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -1965,7 +1985,8 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06origin\x18\xab\x01 \x01(\fR\x06origin\x12\x15\n" +
 	"\x05inode\x18\xac\x01 \x01(\x04R\x05inode\x12&\n" +
 	"\x0ebackup_created\x18\xe7\x01 \x01(\x03R\rbackupCreated\x12\x1c\n" +
-	"\truled_out\x18\xe6\x01 \x01(\bR\bruledOut\"5\n" +
+	"\truled_out\x18\xe6\x01 \x01(\bR\bruledOut\x12!\n" +
+	"\vfingerprint\x18\xa4\x03 \x01(\x06R\vfingerprint\"5\n" +
 	"\vSealedNames\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\";\n" +

@@ -113,6 +113,7 @@ func (m *Opening) CloneVT() *Opening {
 	}
 	r := new(Opening)
 	r.Nonce = m.Nonce
+	r.AndOthers = m.AndOthers
 	if rhs := m.SealedPaths; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -145,6 +146,7 @@ func (m *Link) CloneVT() *Link {
 	r.Inode = m.Inode
 	r.BackupCreated = m.BackupCreated
 	r.RuledOut = m.RuledOut
+	r.Fingerprint = m.Fingerprint
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1044,6 +1046,18 @@ func (m *Opening) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AndOthers {
+		i--
+		if m.AndOthers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Reinstated) > 0 {
 		i -= len(m.Reinstated)
 		copy(dAtA[i:], m.Reinstated)
@@ -1098,6 +1112,14 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.BackupCreated != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupCreated))
@@ -2703,6 +2725,9 @@ func (m *Opening) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AndOthers {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2739,6 +2764,9 @@ func (m *Link) SizeVT() (n int) {
 	}
 	if m.BackupCreated != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupCreated))
+	}
+	if m.Fingerprint != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4082,6 +4110,26 @@ func (m *Opening) UnmarshalVT(dAtA []byte) error {
 				m.Reinstated = []byte{}
 			}
 			iNdEx = postIndex
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AndOthers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AndOthers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4329,6 +4377,16 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 420:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
+			}
+			m.Fingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8744,6 +8802,26 @@ func (m *Opening) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reinstated = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AndOthers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AndOthers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8989,6 +9067,16 @@ func (m *Link) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 420:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
+			}
+			m.Fingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,8 @@ package casework_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -198,14 +199,51 @@ func TestAnotherPatientsFileOfTheSameNameIsNoLookalike(t *testing.T) {
 	})
 }
 
-func TestKnownBug_N6c_ASnapshotSharesOnlyThePathsLastName(t *testing.T) {
-	var closing error
+// A rename stands for a snapshot here: it too shows the same inodes under another path.
+func TestASnapshotKeepsACaseOpenWhateverItsName(t *testing.T) {
+	for name, snapshot := range map[string]struct {
+		of, at, root string
+		rewritten    bool
+	}{
+		"of the folder above":               {of: "srv/patients/4471", at: "snaps/12/4471", root: "snaps"},
+		"of the folder above, with changes": {of: "srv/patients/4471", at: "snaps/12/4471", root: "snaps", rewritten: true},
+		"of the very folder":                {of: "srv/patients/4471", at: "snaps/12/snapshot", root: "snaps"},
+		"of the very folder, as a root":     {of: "srv/patients/4471", at: "mnt/monday", root: "mnt/monday"},
+		"of one file":                       {of: liveScan, at: "snaps/12/scan", root: "snaps"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.InOffice(t, func(o nodetest.Office) {
+				c := newClinic(o, liveScan, "snaps/13/4471/notes")
+				c.backUp("s", "srv")
+				if snapshot.rewritten {
+					require.NoError(o, os.WriteFile(c.at(liveScan), []byte("another scan"), 0o600))
+				}
+				require.NoError(o, os.MkdirAll(filepath.Dir(c.at(snapshot.at)), 0o700))
+				require.NoError(o, os.Rename(c.at(snapshot.of), c.at(snapshot.at)))
+				c.backUp("proxy", snapshot.root)
+				o.Opened("DSR", c.at(snapshot.of))
+				require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+
+				finding := undecided(o, "DSR")
+				require.Equal(o, []string{c.at(snapshot.at)}, finding.Lookalikes)
+				require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", finding))
+				require.NoError(o, answer(o, "DSR"))
+				require.Subset(o, []string{"snaps/13/4471/notes"}, c.kept("proxy"))
+			})
+		})
+	}
+}
+
+func TestTheSameFormInAnotherPatientsFolderIsNoLookalike(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
-		c := newClinic(o, liveScan, "snaps/12/4471/scan")
+		forms := []string{"srv/patients/4471/form", "srv/patients/4472/form"}
+		c := newClinic(o, forms...)
+		for _, form := range forms {
+			require.NoError(o, os.WriteFile(c.at(form), []byte("a blank form"), 0o600))
+			require.NoError(o, os.Chtimes(c.at(form), time.Unix(1e9, 0), time.Unix(1e9, 0)))
+		}
 		c.backUp("s", "srv")
-		c.backUp("s", "snaps")
 		o.Opened("DSR", c.at("srv/patients/4471"))
-		closing = answer(o, "DSR")
+		require.NoError(o, answer(o, "DSR"))
 	})
-	knowntest.Expect(t, closing != nil, "no case closes while a snapshot holds its files")
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -77,26 +76,87 @@ func TestReinstatingABackupReopensTheCasesThatClosedWithoutIt(t *testing.T) {
 	}
 }
 
-func TestKnownBug_N10a_ABackupOfAPartedHistoryReturnsUnderAClosedCase(t *testing.T) {
+func closeAbsent(s *nodetest.Steered, reference, source string) {
+	ctx, admin := s.T.Context(), s.Client("")
+	open, err := admin.OpenCaseAllowing(ctx, client.AnyMayBeAbsent, reference, []string{"notes"}, []string{source}, time.Time{})
+	require.NoError(s.T, err)
+	require.NoError(s.T, admin.CloseCase(ctx, open))
+}
+
+func TestABackupOfAPartedHistoryReopensTheCasesThatClosedWithoutIt(t *testing.T) {
+	t.Parallel()
+	for _, home := range nodetest.SiteNames {
+		t.Run(home, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				ctx, admin := t.Context(), s.Client("")
+				s.Save("east", "ward")
+				s.Save("east", "payroll")
+				closeAbsent(s, "earlier", "ward")
+				var ids []client.BackupID
+				partHistories(s, func() {
+					for range 2 {
+						saved, err := s.Client(home).Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
+						require.NoError(t, err)
+						ids = append(ids, saved.ID)
+					}
+				}, func() {
+					closeAbsent(s, "DSR", "ward")
+					closeAbsent(s, "elsewhere", "payroll")
+				})
+				time.Sleep(3 * time.Minute) // the other site's leader reads its twin's records every two
+				s.Healthy()
+				for _, at := range nodetest.SiteNames {
+					for _, c := range nodetest.Collect(t, s.Client(at).Cases(ctx)) {
+						require.Equal(t, c.Reference == "DSR", c.Closed.IsZero(), "%s at %s", c.Reference, at)
+					}
+					require.Equal(t, 1, s.Recorded(at, "case reopen"))
+				}
+				for _, id := range ids {
+					named, err := admin.OpenCasesIn(ctx, id)
+					require.NoError(t, err)
+					require.Equal(t, []string{"DSR"}, named)
+				}
+
+				open, err := admin.Case(ctx, "DSR")
+				require.NoError(t, err)
+				require.NoError(t, admin.AddPathsToCase(ctx, client.NoneMayBeAbsent, open, []string{"notes"}))
+				require.ErrorIs(t, admin.CloseCase(ctx, open), client.Failed)
+				for _, id := range ids {
+					_, _, err = admin.Redact(ctx, id, []string{"notes"})
+					require.NoError(t, err)
+				}
+				require.NoError(t, admin.CloseCase(ctx, open))
+			})
+		})
+	}
+}
+
+func TestASiteThatOnlyCatchesUpReopensNoCase(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		ctx, admin := t.Context(), s.Client("")
 		s.Save("east", "ward")
-		var saved *client.BackupResult
-		partHistories(s, func() {
-			var err error
-			saved, err = admin.Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
-			require.NoError(t, err)
-		}, func() {
-			open, err := admin.OpenCaseAllowing(ctx, client.AnyMayBeAbsent, "DSR", []string{"notes"}, []string{"ward"}, time.Time{})
-			require.NoError(t, err)
-			require.NoError(t, admin.CloseCase(ctx, open))
-		})
-		time.Sleep(3 * time.Minute) // the other site's leader reads its twin's records every two
+		beforeBackup := s.CopyDisks(s.Site(west))
 		s.Healthy()
-		require.NoError(t, admin.WriteFile(ctx, t.Output(), saved.ID, "notes", client.ReadOptions{}))
+		rota, err := admin.Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		open, err := admin.OpenCaseAllowing(ctx, client.AnyMayBeAbsent, "DSR", []string{"absent"}, []string{"ward"}, time.Time{})
+		require.NoError(t, err)
+		require.NoError(t, admin.CloseCase(ctx, open))
+		afterClosing := s.CopyDisks(s.Site(west))
+		s.Healthy()
+		s.Save("east", "ward")
+		_, _, err = admin.Redact(ctx, rota.ID, []string{"notes"})
+		require.NoError(t, err)
+
+		s.PutBack(s.Site(west), afterClosing)
+		s.BootAndSettle(s.Site(west))
+		time.Sleep(time.Minute)
+		s.PutBack(s.Site(west), beforeBackup)
+		s.BootAndSettle(s.Site(west))
+		time.Sleep(time.Minute)
 		c, err := admin.Case(ctx, "DSR")
 		require.NoError(t, err)
-		knowntest.Expect(t, c.Closed.IsZero(), "no case is closed while an earlier backup holds its paths")
+		require.Equal(t, "closed", c.State())
 	})
 }
