@@ -35,8 +35,10 @@ The third node names the caller as its certificate did, and the last node runs a
 The real runs are one each, on four cores. `TestABrokenLinkStallsBackupsTwoSecondsAtMost` has the simulated ones. Links between the sites needed no change, since a call to a cell already fails over among its nodes.
 
 **A wrong guess.** The first erasure in a test of the cut follower took 3.8 s, and we blamed the detour. With no fault it took 5.0 s: it was the cluster's first five seconds. The test now starts later.
+A second reader agrees: a new leader waits out the leases of earlier ones before any erasure ends, and the link is cut only after the pause. With the detour switched off, this test fails at its first backup, and the three cases of a leader and a follower stall for 30 to 37 s.
 
 **Tests that changed.** `TestCleanupEndsThoughAFollowerIsCutFromItsLeader` and `TestANodeThatLosesItsCellMidwayRefusesNothingForIt` cut one link to leave a follower without a leader.
 The detour closes that way in, so they now also lose every call between the two above the detour. Their assertions are the same.
+Both still reach what they guard. With the limit of `WaitApplied` removed ([P5](bugs/P5-cut-off-nodes-fail-changes.md)) the first hangs, and with the fix of [P13](bugs/P13-cut-off-node-refuses-for-its-cell.md) removed all three cases of the second fail, each in two runs of two.
 
 **Limits.** A node that is cut from all of its cell, and not from its clients, has no detour. It refuses new calls, but one that it had already taken waits for a leader first. The recorded check saw 8.3 s for that.

@@ -161,6 +161,9 @@ A reader who wrote none of them compared each with its parent. New cases and new
 | The tests of revocations, and the late copies in `late_test.go` and `late_issue_test.go` | They hold the calls of the records, where they held those of the map. Four revoke at a node of cell 0, which alone takes that call. | As strict. `TestR18_ALateCopyOfAnIssueEscapesNoRevocation` now repeats a real request, where it had a stub. |
 | The first test of the quotas' conversion | | It missed a cancelled conversion, which lost every stored quota. That has its own test now. |
 | `TestCleanupEndsThoughAFollowerIsCutFromItsLeader` and `loseTheCellMidway` | They also lose the pair's calls. | As strict. A detour would otherwise have taken their fault away. |
+| The test of a refill over a thin link | It excused one backup in ten. | Loosened. The strict demand is back, as [N29a](bugs/N29a-refill-slows-small-backups.md). |
+| The tests of the reserve for backups | Smaller packs, a lower bound, and a weaker last check. | Loosened, and [made strict again](room-for-repair.md#a-second-reading-of-the-tests). The smaller packs hid [N28a](bugs/N28a-scarce-room-misspent.md). |
+| `TestRepairBesideALightLoadKeepsHalfOfItsSpeed` | It compares the share of time spent reading. | That showed only rests. It now compares the rate of reads too. |
 | `mounts_test.go` and `mount_linux_test.go` | A mount has a root too. | Stricter. The old rows and demands stand, beside four new rows. |
 | `slowResolver`, in `names_test.go` | It delays only east's names, and forgets earlier dials. | As strict: the old test asks only for east. |
 | `TestSmallBackupsFillEveryCellThatTakesPacks` | It demands two cells, where it demanded all three. | Another expectation, which is the new rule. The own cell's share is still demanded, and a new test has every other cell take its turn. |

@@ -26,7 +26,8 @@ These are in simulated time, at 10 Mbit/s, where a small backup usually takes 59
 | It grows only while the delay is under half of the target | The same. Chance dips added up to a second copy. |
 | From a third of the target, what is unused of it is dropped | 106 to 162 ms. The first backup, which opens the connections to the new nodes, takes up to 300 ms. |
 
-The test first held every backup to three times the usual wait, which the first misses, and once in eight runs the second (181 ms against 175). It now asks that of nine in ten, and allows the rest 500 ms.
+The test first held every backup to three times the usual wait, which the first misses, and once in eight runs the second (181 ms against 175). It was then loosened to nine in ten, with 500 ms for the rest.
+That excused the product. The strict demand is back as an expected failure, [N29a](bugs/N29a-refill-slows-small-backups.md), and the weaker one stays as a guard.
 
 ## Real processes
 
@@ -41,7 +42,7 @@ Each is one run, with a small backup every second or so.
 | Unlimited, 20 ms round trip | 300 MB | 304 MB | 8.6 s, and 6.4 s before | |
 
 **The aim of three times the usual wait is missed at 10 Mbit/s with no distance.** The least that can be asked for is a chunk, which holds that link for about 50 ms, and a small backup crosses it several times.
-The simulated test has chunks of 4 KiB and a link that takes turns by 16 KiB, and so meets the aim. A cure must pause the refill while a backup crosses, or read parts of chunks.
+The simulated link takes turns by 16 KiB, and there most backups meet the aim. A cure must pause the refill while a backup crosses, or read parts of chunks.
 
 **The cost.** On a fast link a refill takes 2 s longer, which is about the time that the bound needs to grow. Whether a long one is any slower has not been measured. At 150 ms the link was 57% used over the whole run, its start included.
 While backups alone keep a queue on the link, the refill falls to one chunk for each round trip.

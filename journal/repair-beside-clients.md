@@ -37,5 +37,7 @@ Three things kept packs with no parity left from going first.
 and rests of 20 to 60 ms after steps of 100 to 400. So most of the loss was probably the eight clients' own processes on those two cores. That was not proved. Rests of under an eighth of the step are now left out, since the least pause far overpaid them.
 
 The simulated test first compared those two times, and failed when the idle repair happened to have two steps and the other four. It now compares the share of each repair that is spent reading.
+A second reader found that less strict: the share shows rests, but would not fall if fewer reads ran side by side. So the test now also demands half of the idle rate of reads.
+With the old rests put back, the share falls from 0.98 to 0.15, and the test fails.
 
 What faster repair costs the night's backups at full size has not been measured.

@@ -39,3 +39,17 @@ The four tests in `shapes/reserve_test.go` fail without the change.
 
 **A failed run.** The test of the silent twin passed once and then failed. A pack's first successor was full, and the second, stepping in, still counted its job as the less urgent one, which the reserve holds back.
 A node that steps in now counts all the lost shards. The tests also filled their disks with about forty packs, so that chance decided whether a node had room. They now fill them to the same level with eight times as many.
+
+## A second reading of the tests
+
+The tests were changed after they had failed, so someone who wrote none of them judged each change.
+
+| Change | Verdict |
+| --- | --- |
+| Smaller packs | It hid a fault. With the first workload, the test of scarce room still failed in one run of two, and the other three passed in both. The fault is open as [N28a](bugs/N28a-scarce-room-misspent.md), with a test that does not depend on chance. |
+| The same | The small backups were not recorded, so the last check restored 3 backups where it had restored 45. It restores all of them again. |
+| Fill is measured by shards, without the logs | It stands for filling. It reads lower than `status` does, 70% against 74%, so the disks are if anything fuller. |
+| The warning must come above 65%, where it was 70% | Loosened for no need. By the figures of `status` the warning comes at 74%, as the manual says. The bound is 70% of those again. |
+| "No degraded packs", where it was "healthy" | Healthy cannot be had: a node with under 1.5 MiB free counts as full, and these disks have 4 MiB. But the change dropped too much. The test now also demands that `status` has no other problem, and that a backup is saved after the host's return. |
+
+With the reserve and the warning switched off, all four tests with the smaller packs fail, in one run each.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -21,16 +22,21 @@ func (c *crowded) eastsStatus() (site client.SiteStatus, warnings string) {
 	return status.Sites[0], strings.Join(status.Warnings, "\n")
 }
 
+const smallBytes = 48 << 10
+
 // fillUntil makes backups that are small, so that they and their repair spread as evenly as a real disk's do.
-func (c *crowded) fillUntil(enough func(east client.SiteStatus, warnings string) bool) {
-	via := c.Client("west")
+// It returns them by seed.
+func (c *crowded) fillUntil(enough func(east client.SiteStatus, warnings string) bool) map[uint64]client.BackupID {
+	via, saved := c.Client("west"), map[uint64]client.BackupID{}
 	for !enough(c.eastsStatus()) {
 		for range 4 {
 			c.seed++
-			_, err := via.Backup(c.T.Context(), nodetest.Noise(c.seed, 48<<10), client.BackupOptions{Source: fmt.Sprint("db-", c.seed)})
+			made, err := via.Backup(c.T.Context(), nodetest.Noise(c.seed, smallBytes), client.BackupOptions{Source: fmt.Sprint("db-", c.seed)})
 			require.NoError(c.T, err)
+			saved[c.seed] = made.ID
 		}
 	}
+	return saved
 }
 
 func percentFull(site client.SiteStatus) uint64 {
@@ -38,13 +44,13 @@ func percentFull(site client.SiteStatus) uint64 {
 	return 100 * shards / (shards + site.FreeBytes)
 }
 
-func (c *crowded) fillTo(percent uint64) {
-	c.fillUntil(func(east client.SiteStatus, _ string) bool { return percentFull(east) >= percent })
+func (c *crowded) fillTo(percent uint64) map[uint64]client.BackupID {
+	return c.fillUntil(func(east client.SiteStatus, _ string) bool { return percentFull(east) >= percent })
 }
 
 func TestRepairLeavesRoomForBackups(t *testing.T) {
 	withCrowded(t, func(c *crowded) {
-		c.fillTo(78)
+		small := c.fillTo(78)
 		host := c.east[4:6]
 		c.Halt(host)
 		time.Sleep(5 * time.Second)
@@ -59,7 +65,16 @@ func TestRepairLeavesRoomForBackups(t *testing.T) {
 		time.Sleep(time.Minute)
 		after, _ = c.eastsStatus()
 		require.Zero(c.T, after.DegradedPacks)
+		// Disks this small count as full from about two thirds, so the cluster cannot be healthy. Nothing else may be wrong.
+		status, err := c.Client("east").Status(c.T.Context())
+		require.NoError(c.T, err)
+		require.Subset(c.T, []string{"east has 1 full cell, where backups are refused: 0"}, status.Problems)
+		c.Save("west", "db")
 		c.isWholeAtEast()
+		east := c.Client("east")
+		for seed, id := range small {
+			nodetest.Restores(c.T, east, id, nodetest.NoiseBytes(seed, smallBytes))
+		}
 	})
 }
 
@@ -73,6 +88,21 @@ func TestRepairSpendsScarceRoomOnPacksWithNoParityLeft(t *testing.T) {
 		require.NotZero(c.T, east.DegradedPacks)
 		require.Equal(c.T, 1, east.FailuresTolerated)
 	})
+}
+
+// One node has no spare room. The other five have about twice what it takes to give each pack one spare shard again.
+func TestKnownBug_N28a_ScarceRoomGoesToPacksThatStillHaveParity(t *testing.T) {
+	var east client.SiteStatus
+	withCrowded(t, func(c *crowded) {
+		c.fillTo(71)
+		c.Halt([]*nodetest.Machine{c.east[0], c.east[4], c.east[5]})
+		c.east[0].Config.Capacity = smallDisk * 3 / 4
+		c.Boot(c.east[:1])
+		time.Sleep(5 * time.Minute)
+		east, _ = c.eastsStatus()
+		require.Equal(c.T, len(c.east)-2, east.NodesUp)
+	})
+	knowntest.Expect(t, east.FailuresTolerated == 1, "scarce room goes first to packs with no parity left")
 }
 
 func TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups(t *testing.T) {
@@ -96,7 +126,7 @@ func TestStatusWarnsWhileThereIsStillRoomToRepairAHost(t *testing.T) {
 			return strings.Contains(warnings, "too full to repair")
 		})
 		east, warnings := c.eastsStatus()
-		require.Greater(c.T, percentFull(east), uint64(65), "it counts the logs too, which are large beside these disks")
+		require.Greater(c.T, 100*east.DiskBytes/(east.DiskBytes+east.FreeBytes), uint64(70), "the manual says 74%")
 		require.Contains(c.T, warnings, "east will soon be too full to repair the loss of a host, in cell 0")
 
 		c.Halt(c.east[4:5])

@@ -22,14 +22,17 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
 // quickMachines gives syncs and calls a little time, without which nothing would take any.
 var quickMachines = &nodetest.Ailment{Sync: 2 * time.Millisecond, Delay: time.Millisecond}
 
+const tinyBytes = 20 << 10
+
 // tinyBackups makes one every so often at east, until stop is called. That returns how long each took.
-func tinyBackups(c *nodetest.Cluster, gap time.Duration) (stop func() []time.Duration) {
+func tinyBackups(c *nodetest.Cluster, bytes int, gap time.Duration) (stop func() []time.Duration) {
 	ctx, cancel := context.WithCancel(c.T.Context())
 	own := c.Client("east")
 	var (
@@ -41,7 +44,7 @@ func tinyBackups(c *nodetest.Cluster, gap time.Duration) (stop func() []time.Dur
 		for pace.Sleep(ctx, gap) {
 			all.Go(func() {
 				began, seed := time.Now(), rand.Uint64()
-				_, err := own.Backup(c.T.Context(), nodetest.Noise(seed, 20<<10), client.BackupOptions{Source: fmt.Sprint("tiny-", seed)})
+				_, err := own.Backup(c.T.Context(), nodetest.Noise(seed, bytes), client.BackupOptions{Source: fmt.Sprint("tiny-", seed)})
 				assert.NoError(c.T, err)
 				mu.Lock()
 				defer mu.Unlock()
@@ -61,18 +64,21 @@ func TestRepairBesideALightLoadKeepsHalfOfItsSpeed(t *testing.T) {
 	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.ChunkSize = 64 << 10 }, func(t *testing.T, s *nodetest.Steered) {
 		_, err := s.Client("east").Backup(t.Context(), nodetest.Noise(1, 128<<20), client.BackupOptions{Source: "archive"})
 		require.NoError(t, err)
-		// Reads take as long as they would from a disk, and it returns the share of the repair's time in which some ran.
+		// Reads take as long as they would from a disk. It returns the share of the repair's time in which some ran,
+		// and their rate, which also falls if fewer run side by side.
 		const readTime = 20 * time.Millisecond
-		swapDisk := func(m *nodetest.Machine) float64 {
+		swapDisk := func(m *nodetest.Machine) (share, perSecond float64) {
 			var mu sync.Mutex
 			var first, last time.Time
 			var reading time.Duration
+			var reads float64
 			s.Steer(func(h *nodetest.HeldCall) error {
 				if h.From == m && h.Method == "shard.get" {
 					mu.Lock()
 					if first.IsZero() {
 						first = time.Now()
 					}
+					reads++
 					reading += readTime - max(time.Until(last), 0)
 					last = time.Now().Add(readTime)
 					mu.Unlock()
@@ -87,16 +93,18 @@ func TestRepairBesideALightLoadKeepsHalfOfItsSpeed(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			require.Greater(t, reading, readTime, "the repair has steps to rest between")
-			return reading.Seconds() / last.Sub(first).Seconds()
+			took := last.Sub(first).Seconds()
+			return reading.Seconds() / took, reads / took
 		}
 		s.Ail(quickMachines)
-		idle := swapDisk(s.Site(0)[6])
-		stop := tinyBackups(s.Cluster, time.Second/18)
+		idle, idleRate := swapDisk(s.Site(0)[6])
+		stop := tinyBackups(s.Cluster, tinyBytes, time.Second/18)
 		time.Sleep(2 * time.Second)
-		beside := swapDisk(s.Site(0)[6])
+		beside, besideRate := swapDisk(s.Site(0)[6])
 		stop()
 		t.Log("repair read for", idle, "of its time when idle, and", beside, "beside the backups")
 		require.GreaterOrEqual(t, beside, idle/2)
+		require.GreaterOrEqual(t, besideRate, idleRate/2)
 	})
 }
 
@@ -168,23 +176,44 @@ func (c linkedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func TestARefillFillsAThinLinkAndLeavesBackupsTheirSpeed(t *testing.T) {
-	const stored, tenMegabits = 40 << 20, 1_250_000
+const tenMegabits = 1_250_000 // in bytes a second
+
+// This guards what has been reached. The aim is that of the next test.
+func TestARefillFillsAThinLinkAndSlowsOneBackupInTenThreefoldAtMost(t *testing.T) {
 	t.Parallel()
+	usual, beside := refillOverAThinLink(t, tenMegabits, tinyBytes)
+	assert.LessOrEqual(t, beside[len(beside)*9/10], 3*usual)
+	assert.LessOrEqual(t, slices.Max(beside), time.Second/2)
+}
+
+// The first case misses the aim in most runs. The second misses it with most of its backups, and so in every run.
+func TestKnownBug_N29a_ARefillOverAThinLinkSlowsSmallBackupsOverThreefold(t *testing.T) {
+	t.Parallel()
+	usual, beside := refillOverAThinLink(t, tenMegabits, tinyBytes)
+	kept := slices.Max(beside) <= 3*usual
+	usual, beside = refillOverAThinLink(t, tenMegabits/2, 1<<10)
+	kept = kept && slices.Max(beside) <= 3*usual
+	knowntest.Expect(t, kept, "every small backup beside a refill takes at most three times its usual time")
+}
+
+// refillOverAThinLink empties west, and demands that it copies east's data whole, once, and at nearly the link's rate.
+// It returns the time of the quickest small backup before that, and the times of those beside the refill, in rising order.
+func refillOverAThinLink(t *testing.T, bytesPerSecond, backupBytes int) (usual time.Duration, beside []time.Duration) {
+	const stored = 40 << 20
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.NewSettledCluster(t)
 		defer c.Close()
 		admin := c.Client("east")
 		archive, err := admin.Backup(t.Context(), nodetest.Noise(1, stored), client.BackupOptions{Source: "archive"})
 		require.NoError(t, err)
-		link, random := &thinLink{bytesPerSecond: tenMegabits}, rand.New(rand.NewPCG(1, 1))
+		link, random := &thinLink{bytesPerSecond: bytesPerSecond}, rand.New(rand.NewPCG(1, 1))
 		c.CutPower(c.Machines, 100, random)
 		link.start(c, c.Machines)
 		require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
 		time.Sleep(nodetest.SettleTime)
-		stop := tinyBackups(c, time.Second)
+		stop := tinyBackups(c, backupBytes, time.Second)
 		time.Sleep(10 * time.Second)
-		usual := stop()
+		usual = slices.Min(stop())
 
 		c.CutPower(c.Site(1), 100, random)
 		for _, m := range c.Site(1) {
@@ -193,19 +222,19 @@ func TestARefillFillsAThinLinkAndLeavesBackupsTheirSpeed(t *testing.T) {
 		began, before := time.Now(), link.total()
 		link.start(c, c.Site(1))
 		time.Sleep(5 * time.Second)
-		stop = tinyBackups(c, time.Second)
+		stop = tinyBackups(c, backupBytes, time.Second)
 		require.NoError(t, admin.WaitHealthy(t.Context(), 10*time.Minute))
-		took, beside := time.Since(began), stop()
+		took := time.Since(began)
+		beside = stop()
 		crossed := link.total() - before
 		t.Log("the refill took", took, "and", crossed, "bytes; backups took", usual, "before it, and", beside, "beside it")
 		assert.LessOrEqual(t, crossed, stored*11/10)
-		assert.LessOrEqual(t, took, stored*time.Second/tenMegabits*3/2)
+		assert.LessOrEqual(t, took, stored*time.Second/time.Duration(bytesPerSecond)*3/2)
 		slices.Sort(beside)
-		assert.LessOrEqual(t, beside[len(beside)*9/10], 3*slices.Min(usual))
-		assert.LessOrEqual(t, slices.Max(beside), time.Second/2, "a few also open the connections to the new nodes")
 
 		c.CutPower(c.Site(0), 100, random)
 		time.Sleep(nodetest.SettleTime)
 		nodetest.Restores(t, c.Client("west"), archive.ID, nodetest.NoiseBytes(1, stored))
 	})
+	return usual, beside
 }
