@@ -37,8 +37,8 @@ func (r *StatusReply) Reports() iter.Seq[*NodeReport] {
 	}
 }
 
-// leastRoom holds one shard of the largest pack, which has 6 MiB.
-const leastRoom = 1536 << 10
+// leastRoom holds one shard of the largest pack that a backup puts.
+const leastRoom = MaxBatchBytes / vault.PackDataShards
 
 // Full reports whether the node has stopped taking backups' shards, or all but the smallest.
 func (r *NodeReport) Full() bool { return r.FreeBytes < leastRoom }
