@@ -37,6 +37,6 @@ Such a backup is adopted from the twin just as in any catching up, so the two mu
 
 The cost is a tick and a log entry in each cell for each attempt to close, and a pass over a cell's list after each comparison. The case looks closed from the return of the disks until the other site has caught up with them, as the backup is then at one site only.
 
-It misses a closing with no cutoff left at either site, since a rebuilt cell cannot say what was searched. A redacted copy counts by the date of its redaction, or else a catching up would reopen every older case whenever the twin had been rebuilt. So a copy is missed if the other history made it after the closing, for which both sites must change histories three times. A backup that the other history had reinstated is missed too. These are among the known limits.
+It misses a closing with no cutoff left at either site, since a rebuilt cell cannot say what was searched. A redacted copy counts by the date of its redaction, or else a catching up would reopen every older case whenever the twin had been rebuilt. So a copy is missed if the other history made it after the closing, for which both sites must change histories three times. A backup that the other history had reinstated is missed too. These are the known issue N10b.
 
 Tests: `TestABackupOfAPartedHistoryReopensTheCasesThatClosedWithoutIt`, which replaces the known bug's, and `TestASiteThatOnlyCatchesUpReopensNoCase`.

@@ -51,4 +51,4 @@ At first an unchanged entry was known by its inode, size and times alone. [A20](
 
 It costs a second pass over the trees that lack the paths, with the same memory of clean subtrees. That was not measured at scale.
 
-The known bug's test made its "snapshot" as another folder with another inode and other content, which shared only the name `4471`. That cannot be told from another person's folder, and is still missed. `TestASnapshotKeepsACaseOpenWhateverItsName` replaces it, and moves the real folder to five places. No real snapshot of btrfs or ZFS was tried. `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` guards the other side. The manual lists what is left: a path that no backup holds, other inode numbers, and another name with all of the first entries changed.
+The known bug's test made its "snapshot" as another folder with another inode and other content, which shared only the name `4471`. That cannot be told from another person's folder, and is still missed. `TestASnapshotKeepsACaseOpenWhateverItsName` replaces it, and moves the real folder to five places. No real snapshot of btrfs or ZFS was tried. `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` guards the other side. What is left is the known issue N6d.
