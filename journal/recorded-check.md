@@ -239,3 +239,49 @@ No run lost a backup, broke a lock or a hold, served erased or wrong bytes, or s
 
 Not run: the steps `memory` and `go_package`, and 256 nodes. Not yet judged under load: `mount` and `nbd`, `wal-fetch`, lookalikes in cases, and the series of a policy.
 The step `postgres` still uses the recipe of 0.5.0.
+
+### A second reading of the rewrite
+
+Someone who wrote neither the product nor the checker compared the package at eeee1766 with the checker of 0.5.0. The judges, the rig, the dealer and the last look
+were read side by side, and the kinds of violation were compared by name. So were the clients that follow a source, a case, a token or a setting.
+The other clients, the single faults and the aimed steps were not compared.
+
+**No demand was loosened so as to excuse the product.** The demands on loss, bytes, locks, holds, erasure, space and the trail keep their conditions and their limits.
+These differences let something pass, or hide it:
+
+| Difference | Verdict |
+| --- | --- |
+| `guarded-backup-in-doubt` and `live-backup-refused-in-doubt` are gone. Such a read is now a `read-refused-in-doubt`. | It still fails the run, but a reader would take it for L11, which it is not. The old rules were applied to the records of 10000 to 10014: both reads in doubt are true cases of L11. The two kinds should come back. |
+| A token or a recovery credential may be refused after any fault that took over two nodes of a cell at its site. Before, no such refusal passed. | The promise changed, and the changelog says so. But the excuse is wider than the promise, since a pause, or a fault in another cell than cell 0, counts too. In those records, 112 of 116 such refusals followed kills of three nodes or more at each site concerned. The other four followed failing writes on all nodes, at which nodes stop. The excuse should ask for restarts in cell 0. |
+| The last look waits for the last `--keep` and for a pause in expiry, and tries six times for steady listings, not four. | Sound. The pause is a new promise, and has demands of its own. |
+| `--network` deals no `limit_` fault. | The checker may not set those nodes' limits. Runs without `--network` still deal them. |
+| CI's run deals five mild kinds of fault, and allows stalls of 20 s. | It is new, and replaces nothing. It says nothing about stalls. |
+
+`M4-erase-latest`, `M97-once` and `M97-unspent` live on as `M65-erase-latest`, `token-spent-twice` and `unspent-token-refused`.
+
+### The last runs of 0.6.0
+
+The same reader made these five runs on 8694b791, each once, with the checker unchanged and `--seconds 240`. They ran side by side, on four cores each and six for 64 nodes.
+They are the first since small packs go to their own cell and one partner, a refill crosses the link once, repair's pace changed, and cases reopen for unsearched backups.
+They do not cover 13aa3a54, which changes when `status` calls a node full, or anything later.
+
+| Seed | Options | Faults | Requests | Violations | They were |
+| --- | --- | --- | --- | --- | --- |
+| 10100 | `--network --overlap 2 --pace 1.5 --upgrade-to` | 11 | 6,616 | 0 |  |
+| 10101 | `--network --only mild --prove 0 --just-saved 0 --pace 2.5` | 16 | 10,387 | 1 | stall-on-broken-link, of 4.3 s with the cores 53% busy |
+| 10102 | `--nodes 32 --catalog-cells 2 --only disks,empty_,replace --overlap 1 --key-dir --pace 2.5` | 13 | 7,332 | 2 | duplicates (S16): 3 chunks at each site |
+| 10103 | `--nodes 64 --catalog-cells 3 --network --overlap 1 --pace 4` | 10 | 6,266 | 2 | duplicates (S16): 36 chunks at each site |
+| 10104 | `--mounts --only mount_,fill_ --pace 2` | 16 | 7,686 | 2 | stall-on-node-failure 1, of 3.2 s with the cores 97% busy; **the checker's:** rig 1 |
+| All | | 66 | 38,287 | 7 | |
+
+No run lost a backup, broke a lock or a hold, served erased or wrong bytes, or failed to heal. No read was refused in doubt.
+Each of the 56 tokens and recovery credentials that were refused for a restart followed kills at the sites concerned.
+
+| Seen | What it is |
+| --- | --- |
+| `stall-on-broken-link` | New, and open. West's leader was cut off from every node of the east, 217.5 s into the run. The backups that began in the next three seconds all ended at 221.8 s, 0.2 s after that leader first logged that the other site did not answer. So they probably waited for it to notice, but that was not traced. The cut went on for 21 s more, and no backup was slower. Whether it is older than these changes is not known. |
+| `stall-on-node-failure` | Two backups, as two nodes were stopped to take their disks away. No core was idle, so it may be the machine's. It was not traced. |
+| `rig` | `fill_many_and_restart` started a node on a full disk, and the node stopped with "no space left on device". [The manual](../docs/storage.md#when-a-cell-is-full) says that it will, since the nodes of `dev up` keep no ballast. It served again once it had room. The fault expects such stops, but counts a failed start as its own failure. That is not yet corrected. |
+
+The draws emptied single cells but no whole site, and replaced no cell or site. In 10100 the upgrade was finished, but the old release was not started afterwards.
+A paused leader in 10101 stalled no backup for over 1.8 s, which does not show that the stall of 10012 is gone.
