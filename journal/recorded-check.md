@@ -279,7 +279,7 @@ Each of the 56 tokens and recovery credentials that were refused for a restart f
 
 | Seen | What it is |
 | --- | --- |
-| `stall-on-broken-link` | New, and open. West's leader was cut off from every node of the east, 217.5 s into the run. The backups that began in the next three seconds all ended at 221.8 s, 0.2 s after that leader first logged that the other site did not answer. So they probably waited for it to notice, but that was not traced. The cut went on for 21 s more, and no backup was slower. Whether it is older than these changes is not known. |
+| `stall-on-broken-link` | New, and open. West's leader was cut off from every node of the east, 217.5 s into the run. Eleven backups that began within three seconds of that ended together, 0.2 to 0.3 s after that leader first logged that the other site did not answer. So they probably waited for it to notice, but that was not traced. The cut went on for 21 s more, and no backup was slower. In 10012 the same fault struck the east, and gave no stall. Whether this one is older than these changes is not known. |
 | `stall-on-node-failure` | Two backups, as two nodes were stopped to take their disks away. No core was idle, so it may be the machine's. It was not traced. |
 | `rig` | `fill_many_and_restart` started a node on a full disk, and the node stopped with "no space left on device". [The manual](../docs/storage.md#when-a-cell-is-full) says that it will, since the nodes of `dev up` keep no ballast. It served again once it had room. The fault expects such stops, but counts a failed start as its own failure. That is not yet corrected. |
 
