@@ -16,35 +16,54 @@ import (
 // Once a large backup has begun, its data stands in every queue that other sources' calls pass through. So a source
 // that runs many at once is made to take turns before they begin, and only with itself.
 //
-// A source's first ownUploads begin at once. Each further one waits in that source's line at the cell's leader. The
-// line moves by one whenever one of them has ended, and quickly for as long as the leader has processor time to spare.
-// For example, a hundred backups of one source all begin within three seconds on idle nodes. If they keep the nodes
-// busy, they run two at a time, and another source's backup waits for those two only.
+// A source's only upload begins at once. Each further one joins that source's line at the cell's leader, and waits until the
+// source has fewer open than the leader allows, which is ownUploads at least.
+// While any waits, the leader times a call to each node of the cell. The
+// allowance doubles as long as all answer promptly, and halves when one does not. For example, a hundred backups of one source
+// all begin within a few seconds on idle nodes. If two keep the nodes busy, they run two at a time, and another source waits for two only.
 //
 // The line only steers. A backup whose wait fails, or lasts longestTurn, begins anyway.
 
 const (
 	ownUploads = 2
-	// A node has no time to spare if it has lately waited so long for a processor.
-	starvedAfter = 10 * time.Millisecond
-	// turnGap lets one backup's load show before the next is let in.
+	// A node that takes promptAnswer to answer a cellmate has no time to spare.
+	promptAnswer = 10 * time.Millisecond
+	// growthGap lets the load of new backups show before the allowance doubles again.
+	growthGap = 500 * time.Millisecond
+	// allowanceLife is how long an allowance lasts after its last use.
+	allowanceLife = 5 * time.Second
+	// turnGap is how often the first of a line looks whether its turn has come.
 	turnGap = 25 * time.Millisecond
+	// settling is about how long a new upload takes to be counted.
+	settling = 2 * turnGap
 	// longestTurn keeps backups that last for hours from holding their source's others up.
 	longestTurn = time.Minute
 	// A count of the open uploads serves for countLife times as long as it took, and for turnGap at least.
 	countLife = 50
 )
 
-var turnCall = wire.NewMethod[api.BeginRequest, api.Empty]("gateway.turn", vault.RoleNode, wire.Ordinary)
+var (
+	turnCall = wire.NewMethod[api.BeginRequest, api.Empty]("gateway.turn", vault.RoleNode, wire.Ordinary)
+	echoCall = wire.NewMethod[api.Empty, api.Empty]("gateway.echo", vault.RoleNode, wire.AnyStage)
+)
 
 // fairness is a node's part in this.
 type fairness struct {
-	lines    pace.Turns // by source
-	lateness pace.Lateness
+	lines pace.Turns // by source
 
-	mu       sync.Mutex
+	timing       pace.Lock // guards the next three
+	allowance    int
+	timed, moved time.Time // when the cell was last timed, and the allowance last set
+
+	mu       sync.Mutex     // guards the rest
 	uploads  map[string]int // that are open, by source
 	goodTill time.Time
+}
+
+func (g *Gateway) serveTurns() {
+	g.fair.lines.Each = 1
+	turnCall.Handle(g.Server, g.serveTurn)
+	echoCall.Handle(g.Server, func(context.Context, *vault.Identity, *api.Empty) (*api.Empty, error) { return &api.Empty{}, nil })
 }
 
 // uploadsOf returns how many a source had a moment ago, at both sites.
@@ -66,7 +85,7 @@ func (g *Gateway) uploadsOf(source string) int {
 
 // awaitTurn comes before a Begin is logged, so an upload that waits holds nothing up.
 func (g *Gateway) awaitTurn(ctx context.Context, from *vault.Identity, source string) {
-	if !from.Owns(source) || g.uploadsOf(source) < ownUploads {
+	if !from.Owns(source) || g.uploadsOf(source) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestTurn)
@@ -80,10 +99,50 @@ func (g *Gateway) serveTurn(ctx context.Context, _ *vault.Identity, request *api
 	if err != nil {
 		return nil, err
 	}
-	late := g.fair.lateness.Worst()
-	for late >= starvedAfter && g.uploadsOf(request.Source) >= ownUploads && pace.Sleep(ctx, turnGap) {
-		late = g.fair.lateness.Worst()
+	defer leave()
+	// Uploads that have just begun, at either site, must get into the count. The higher the allowance, the less one more matters.
+	pace.Sleep(ctx, settling*ownUploads/time.Duration(g.allowance(ctx, 0)))
+	for {
+		open := g.uploadsOf(request.Source)
+		if open < g.allowance(ctx, open) || !pace.Sleep(ctx, turnGap) {
+			break
+		}
 	}
-	time.AfterFunc(turnGap+2*late, leave) // by when this one's upload should be in the log
 	return &api.Empty{}, nil
+}
+
+// allowance returns how many uploads a source may have open. It grows only for a caller that has used it up.
+func (g *Gateway) allowance(ctx context.Context, open int) int {
+	f := &g.fair
+	f.timing.Lock()
+	defer f.timing.Unlock()
+	if time.Since(f.timed) > allowanceLife {
+		f.allowance, f.moved = ownUploads, time.Now()
+	}
+	if time.Since(f.timed) < turnGap {
+		return f.allowance
+	}
+	prompt := g.cellIsPrompt(ctx)
+	f.timed = time.Now()
+	if !prompt {
+		f.allowance, f.moved = max(f.allowance/2, ownUploads), f.timed
+	} else if open >= f.allowance && time.Since(f.moved) >= growthGap {
+		f.allowance, f.moved = 2*f.allowance, f.timed
+	}
+	return f.allowance
+}
+
+// cellIsPrompt leaves out the nodes that backups do without, since they are down or demoted.
+func (g *Gateway) cellIsPrompt(ctx context.Context) bool {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, promptAnswer)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, member := range g.Peers.Members() {
+		if node := g.Peers.Node(member.NodeID()); !wire.Down(node) && !wire.Slow(node) {
+			all.Go(func() { _, _ = echoCall.Call(ctx, node, &api.Empty{}) })
+		}
+	}
+	all.Wait()
+	return time.Since(began) < promptAnswer
 }
