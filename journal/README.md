@@ -77,7 +77,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Room for repair](room-for-repair.md) | Taking over a dead node's shards leaves a tenth of each disk to backups. | |
 | [Repair beside clients](repair-beside-clients.md) | Repair gets the time that clients leave free, and packs with no parity left go first. | |
 | [A refill over a thin link](refill-over-a-thin-link.md) | The bytes asked for follow the delay that they cause. Small backups miss their aim at 10 Mbit/s. | |
-| [One source's many backups](sources-take-turns.md) | They take turns before they begin, unless the cell has time to spare. The aim of 1 s is missed as a crowd starts. | |
+| [One source's many backups](sources-take-turns.md) | Taking turns before they begin missed the aim of 1 s as a crowd starts, and was removed. | |
 | [A node killed or paused at the peak](failover.md) | Stale index entries cost more than the election. A paused entry node missed its aim in one run of three. | |
 | [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |
 | [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | |
