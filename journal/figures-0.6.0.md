@@ -1,0 +1,173 @@
+# The figures of 0.6.0
+
+Each benchmark ran 0.5.0 (dc4a8c6f) and the new code in turn, three times each, on an otherwise idle 32-core AMD EPYC virtual machine with 128 GB.
+There was no warm-up and no profiling, and the seed was 1. Every run is here, and every run passed its checks.
+
+## Against the aims
+
+Machines differ, so each aim is a ratio to 0.5.0. The figures are medians, and the night is the one with cleanup unless it says otherwise.
+
+| Figure | 0.5.0 | New | Ratio | Aim | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 nodes: nodes' CPU a backup, ms | 9.76 | 3.41 | 0.35 | 0.19 (7.9 to 1.5) | Missed |
+| 1,000 nodes: window, s | 25.8 | 10.5 | 0.41 | 0.26 (19.3 to 5) | Missed |
+| 1,000 nodes: first night, s | 65.5 | 18.7 | 0.29 | 0.33 (42 to 14) | Not shown: see below |
+| 16 nodes: nodes' CPU a backup, ms | 2.14 | 2.14 | 1.00 | 0.48 (2.1 to 1.0) | Missed, with no gain |
+| 16 nodes: window, s | 6.57 | 6.61 | 1.01 | 0.54 (6.5 to 3.5) | Missed, with no gain |
+| 16 nodes: p99, ms | 431 | 415 | 0.96 | 0.65 (430 to 280) | Missed, and within 0.5.0's range |
+| Nodes' CPU for a new random GB, s | 19.2 | 15.2 | 0.79 | 0.56 (17 to 9.5) | Missed |
+| The same, already stored | 2.38 | 1.00 | 0.42 | 0.31 (1.6 to 0.5) | Missed |
+| The same, restored | 5.81 | 4.04 | 0.70 | 0.50 (5 to 2.5) | Missed |
+| The client's CPU for those three, s | 3.59, 1.55, 2.92 | 3.39, 1.53, 3.89 | 0.94, 0.99, 1.33 | No rise | Missed for the restore |
+
+**The medians on 1,000 nodes flatter the new code.** Two of 0.5.0's runs waited long for their host's processors, and only one new run did.
+Against 0.5.0's one quiet run, the three ratios are 0.40, 0.49 and 0.39, and all miss. Quote those.
+
+These runs do not measure the other aims: what cleanup adds over ten pairs, faults at the peak, separate machines, a GB on 128 nodes,
+the busiest cell's share, index reads, disk for each byte, and small edits.
+
+## 1,000 nodes on one machine
+
+`lockvault bench night --nodes 1000 --nights 2`. The new code is b439e97a, which was then rebased onto other changes as 158023b2.
+The last column is how long the machine's processors waited for their host, added up over the whole run. Runs took 111 to 218 s.
+Both runs of pair 1 and 0.5.0's of pair 3 waited long, and the new one of pair 2 a little.
+
+| Night | Pair | Build | Window, s | p50, ms | p99, ms | Slowest, ms | Nodes' CPU, s | Clients' CPU, s | Duplicate chunks | Retries | Waited, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 0.5.0 | 65.5 | 2271 | 6950 | 12859 | 1303.9 | 212.8 | 3824 | 0 | 390 |
+| 1 | 1 | New | 48.8 | 1564 | 4990 | 8532 | 596.4 | 214.6 | 5396 | 43 | 749 |
+| 1 | 2 | 0.5.0 | 47.6 | 1687 | 4634 | 8713 | 970.4 | 156.2 | 5365 | 7 | 4 |
+| 1 | 2 | New | 18.7 | 658 | 2042 | 3409 | 292.2 | 145.9 | 5970 | 46 | 54 |
+| 1 | 3 | 0.5.0 | 66.4 | 2262 | 8758 | 14619 | 1259.0 | 188.7 | 4689 | 72 | 458 |
+| 1 | 3 | New | 18.5 | 672 | 1823 | 3358 | 281.2 | 143.0 | 6809 | 3 | 3 |
+| 2 | 1 | 0.5.0 | 27.1 | 941 | 2984 | 4767 | 537.9 | 66.8 | 1289 | 0 | 390 |
+| 2 | 1 | New | 14.3 | 483 | 1699 | 2640 | 231.7 | 60.7 | 162 | 0 | 749 |
+| 2 | 2 | 0.5.0 | 21.3 | 778 | 1731 | 2544 | 447.0 | 59.7 | 0 | 0 | 4 |
+| 2 | 2 | New | 10.2 | 376 | 810 | 1304 | 177.1 | 56.7 | 0 | 0 | 54 |
+| 2 | 3 | 0.5.0 | 25.8 | 969 | 1856 | 3572 | 507.3 | 65.7 | 955 | 0 | 458 |
+| 2 | 3 | New | 10.5 | 388 | 787 | 1313 | 177.2 | 57.4 | 3926 | 0 | 3 |
+
+Each run compared 108,160 restores, and had no duplicate after a last cleanup. No window was held open for cleanup. The nodes took 27 to 30 GiB.
+
+The fullest cell held 47.4, 47.1 and 47.2 times the mean, against 1.17, 1.14 and 1.21 with 0.5.0. That is the
+[cost of keeping small packs in two cells](night-on-many-cells.md#small-packs-keep-to-two-cells) when all cells report one disk.
+So the new figure is of a cluster in which most cells are idle. A store whose chunks lie in every cell was not measured.
+
+## 16 nodes
+
+`lockvault bench night`. The new code is d5c3724a. No run waited more than 5 s for its host, yet 0.5.0's first was its slowest on every night.
+
+| Night | Pair | Build | Window, s | p50, ms | p99, ms | Slowest, ms | Nodes' CPU, s | Clients' CPU, s | Duplicate chunks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 0.5.0 | 17.49 | 607 | 1776 | 2763 | 269.0 | 175.2 | 4886 |
+| 1 | 1 | New | 13.47 | 486 | 1133 | 1714 | 204.9 | 140.3 | 7405 |
+| 1 | 2 | 0.5.0 | 12.78 | 448 | 1243 | 1653 | 190.6 | 130.4 | 5179 |
+| 1 | 2 | New | 13.53 | 489 | 1174 | 1875 | 204.0 | 139.7 | 9509 |
+| 1 | 3 | 0.5.0 | 13.95 | 493 | 1320 | 2180 | 213.2 | 143.8 | 7177 |
+| 1 | 3 | New | 13.47 | 483 | 1177 | 1810 | 203.7 | 139.7 | 9231 |
+| 2 | 1 | 0.5.0 | 5.91 | 223 | 387 | 541 | 88.0 | 50.4 | 4886 |
+| 2 | 1 | New | 5.82 | 220 | 342 | 471 | 83.4 | 53.2 | 7405 |
+| 2 | 2 | 0.5.0 | 5.52 | 210 | 341 | 455 | 79.1 | 48.8 | 5179 |
+| 2 | 2 | New | 5.58 | 210 | 357 | 465 | 83.4 | 50.0 | 9509 |
+| 2 | 3 | 0.5.0 | 5.62 | 214 | 336 | 421 | 82.2 | 49.1 | 7177 |
+| 2 | 3 | New | 5.44 | 208 | 305 | 393 | 80.8 | 46.9 | 9231 |
+| 3 | 1 | 0.5.0 | 6.39 | 243 | 384 | 491 | 101.4 | 53.7 | 4895 |
+| 3 | 1 | New | 6.06 | 228 | 395 | 627 | 88.1 | 57.0 | 7413 |
+| 3 | 2 | 0.5.0 | 5.82 | 220 | 340 | 463 | 84.4 | 54.7 | 5179 |
+| 3 | 2 | New | 5.76 | 220 | 325 | 403 | 87.7 | 51.0 | 9509 |
+| 3 | 3 | 0.5.0 | 5.81 | 221 | 328 | 433 | 87.1 | 55.0 | 7177 |
+| 3 | 3 | New | 5.84 | 220 | 365 | 450 | 86.0 | 55.5 | 9240 |
+| 4 | 1 | 0.5.0 | 6.09 | 233 | 368 | 524 | 98.1 | 49.2 | 4895 |
+| 4 | 1 | New | 5.54 | 210 | 305 | 392 | 85.1 | 47.4 | 7413 |
+| 4 | 2 | 0.5.0 | 5.24 | 201 | 291 | 357 | 80.0 | 44.1 | 5179 |
+| 4 | 2 | New | 5.55 | 211 | 324 | 462 | 85.9 | 48.2 | 9509 |
+| 4 | 3 | 0.5.0 | 5.47 | 208 | 308 | 378 | 85.6 | 46.8 | 7177 |
+| 4 | 3 | New | 5.60 | 213 | 339 | 412 | 84.2 | 51.7 | 9240 |
+| 5 | 1 | 0.5.0 | 7.19 | 274 | 431 | 507 | 123.0 | 50.4 | 94 |
+| 5 | 1 | New | 6.51 | 245 | 415 | 505 | 110.5 | 47.8 | 0 |
+| 5 | 2 | 0.5.0 | 6.51 | 241 | 408 | 481 | 109.9 | 47.6 | 181 |
+| 5 | 2 | New | 6.61 | 250 | 417 | 512 | 111.2 | 49.2 | 0 |
+| 5 | 3 | 0.5.0 | 6.57 | 244 | 431 | 499 | 111.4 | 47.8 | 0 |
+| 5 | 3 | New | 6.64 | 252 | 405 | 665 | 111.4 | 49.0 | 0 |
+
+Each run compared 120,640 restores. No backup was retried, and no window was held open for cleanup.
+
+The [changes to applying](night-on-many-cells.md#applying), which saved 8% in profiles on a busy machine, do not show in the total.
+The first night left more duplicates: 7,405 to 9,509 against 4,886 to 7,177. The cause was not looked for. Night 5's cleanup removed them all.
+
+## The CPU for a GB
+
+This ran after each run on 16 nodes, with the same builds and [the manual's method](../docs/figures.md#one-large-backup).
+To save time, each run used one new cluster for each kind of data, and not the median of three. The cells give the three runs in order.
+
+| Nodes' CPU, s a GB | 0.5.0 | New | Ratio of medians |
+| --- | --- | --- | --- |
+| Random, new | 19.21, 19.12, 22.27 | 15.21, 16.86, 15.10 | 0.79 |
+| Random, already stored | 2.38, 2.20, 2.48 | 0.93, 1.03, 1.00 | 0.42 |
+| Random, 2% changed | 1.85, 1.71, 1.98 | 1.52, 1.60, 1.69 | 0.86 |
+| Random, restored | 5.81, 5.65, 5.89 | 3.92, 4.16, 4.04 | 0.70 |
+| Text, new | 10.55, 10.77, 11.36 | 8.95, 9.66, 9.15 | 0.85 |
+| Text, already stored | 2.54, 2.21, 2.74 | 0.98, 1.00, 1.30 | 0.39 |
+| Text, 2% changed | 1.16, 1.18, 1.35 | 1.12, 1.17, 1.09 | 0.95 |
+| Text, restored | 2.25, 2.30, 2.52 | 1.82, 2.09, 2.12 | 0.91 |
+
+| Client's CPU, s a GB | 0.5.0 | New | Ratio of medians |
+| --- | --- | --- | --- |
+| Random, new | 3.59, 3.56, 3.95 | 3.39, 3.54, 3.11 | 0.94 |
+| Random, already stored | 1.55, 1.53, 1.63 | 1.43, 1.53, 1.53 | 0.99 |
+| Random, 2% changed | 1.19, 1.19, 1.26 | 1.19, 1.21, 1.23 | 1.02 |
+| Random, restored | 2.84, 2.92, 2.99 | 3.44, 3.97, 3.89 | 1.33 |
+| Text, new | 13.17, 12.89, 13.13 | 12.27, 13.07, 12.71 | 0.97 |
+| Text, already stored | 1.60, 1.58, 1.61 | 1.45, 1.56, 1.56 | 0.97 |
+| Text, 2% changed | 1.92, 1.89, 1.94 | 1.80, 1.87, 1.90 | 0.97 |
+| Text, restored | 3.43, 3.40, 3.60 | 3.35, 3.56, 3.63 | 1.04 |
+
+| Wall time, s a GB | 0.5.0 | New | Ratio of medians |
+| --- | --- | --- | --- |
+| Random, new | 1.63, 1.87, 2.12 | 1.85, 2.26, 2.04 | 1.09 |
+| Random, already stored | 0.31, 0.29, 0.29 | 0.28, 0.29, 0.30 | 0.99 |
+| Random, 2% changed | 0.33, 0.32, 0.39 | 0.33, 0.37, 0.35 | 1.04 |
+| Random, restored | 0.63, 0.75, 0.83 | 0.72, 0.84, 0.80 | 1.07 |
+| Text, new | 1.21, 1.32, 1.36 | 1.17, 1.35, 1.22 | 0.92 |
+| Text, already stored | 0.29, 0.28, 0.31 | 0.29, 0.31, 0.34 | 1.05 |
+| Text, 2% changed | 0.36, 0.53, 0.45 | 0.42, 0.47, 0.39 | 0.94 |
+| Text, restored | 0.60, 0.64, 0.71 | 0.53, 0.76, 0.66 | 1.03 |
+
+The client's restore of random bytes is dearer in every pair. Most of the rise is in the kernel: 0.81 to 0.86 s became 1.21 to 1.53. The cause was not looked for.
+A new random GB took longer by the clock in two pairs of three, though it took less CPU.
+
+## Figures that left the manual
+
+They are of 0.4.0, before [R19](bugs/S3-saved-at-one-site.md) asked every cell, and have not been repeated. On 16 nodes unless they say otherwise:
+
+| One run each of 0.4.0, all checks passed | Last night's window | p99 |
+| --- | --- | --- |
+| `--no-cleanup`, where night 4 took 5.3 s | 5.5 s | 342 ms |
+| `--nights 2 --no-resume`, so that every handshake is a full one | 8.2 s | 610 ms |
+| `--nights 2 --nodes 1000`, all on this one machine | 9.6 s | 759 ms |
+
+With a fault at the peak, on 0.4.0, as `bench night --scale 0.4 --at-once 1024 --nights 2` on 16 of the busy machine's cores. Three runs each, and no backup failed:
+
+| Fault | The slowest backup, s |
+| --- | --- |
+| `--kill-leader` | 0.67 to 0.78 |
+| `--kill-entry` | 0.75 to 0.78 |
+| `--pause-leader` | 1.22 to 1.67 |
+| `--pause-entry` | 1.43 to 2.35 |
+
+On 1,000 nodes, which [catalog cells](catalog-cells.md#few-against-all) also records:
+
+Forty separate eight-core machines with 25 nodes each, set up by `lockvault init` with 1 KiB chunks and 20 ms between the sites. That makes 62 cells a site,
+of which two are [catalog cells](../docs/scale.md#catalog-cells). Eight more machines made the load. Each figure is one run, and every listing and restore matched.
+They are from before 0.4.0's last changes to batching and to quiet cells. Growth with the number of machines has not been measured.
+
+```sh
+lockvault bench night --config all.json --seed N --scale 0.125 --at-once 256 --nights 3 --every 20s    # on each of the eight
+```
+
+| Work | Result |
+| --- | --- |
+| 52,000 small backups, all new | 9.2 s |
+| The next night | 5.0 s |
+| The night with erasures and cleanup | 4.9 s, with a median of 174 ms and a p99 of 400 ms |
+| 128 of `lockvault backup`, each of 200 MiB that compresses | 2.5 million chunks a second, with the clients' processors 75 to 95% busy |
