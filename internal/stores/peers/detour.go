@@ -27,6 +27,9 @@ const (
 	searchGap = 2 * time.Second
 	// detourLife is how long a detour is trusted after its last answer.
 	detourLife = 5 * time.Second
+	// brokenAfter is how long a detour must have been needed before the link is called broken. A cellmate that has
+	// just started can answer by a detour before its own link is dialled again.
+	brokenAfter = 3 * time.Second
 )
 
 var (
@@ -50,6 +53,7 @@ type mateCaller struct {
 	detour    atomic.Pointer[detour]
 	searching atomic.Bool
 	searched  atomic.Pointer[time.Time] // when the last search began
+	detoured  atomic.Pointer[time.Time] // when a detour first answered in place of the link
 }
 
 func (c *mateCaller) Slow() bool { return c.direct.Slow() }
@@ -66,6 +70,8 @@ func (c *mateCaller) Call(ctx context.Context, method wire.Spec, request, reply 
 		if way := c.way(); way != nil {
 			return c.callBy(ctx, way, method, request, reply)
 		}
+	} else if c.detoured.Load() != nil {
+		c.detoured.Store(nil)
 	}
 	return c.direct.Call(ctx, method, request, reply)
 }
@@ -84,6 +90,11 @@ func (c *mateCaller) way() *detour {
 		return nil
 	}
 	return way
+}
+
+func (c *mateCaller) linkBroken() bool {
+	since := c.detoured.Load()
+	return c.direct.Down() && c.way() != nil && since != nil && time.Since(*since) >= brokenAfter
 }
 
 func (c *mateCaller) callBy(ctx context.Context, way *detour, method wire.Spec, request, reply wire.Message) error {
@@ -119,7 +130,13 @@ func (c *mateCaller) startSearch() {
 	c.searched.Store(new(time.Now()))
 	go func() {
 		defer c.searching.Store(false)
-		c.detour.Store(c.search())
+		way := c.search()
+		if way == nil {
+			c.detoured.Store(nil)
+		} else {
+			c.detoured.CompareAndSwap(nil, &way.answered)
+		}
+		c.detour.Store(way)
 	}()
 }
 
