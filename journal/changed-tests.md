@@ -174,7 +174,7 @@ A reader who wrote none of them compared each with its parent. New cases and new
 
 ## The move to keyed records
 
-A reader who wrote none of them compared each with its parent (255c2ef4, 0ba557da). The verdicts come from reading.
+A reader who wrote none of them compared each with its parent (8191097f, d02f5b10). The verdicts come from reading.
 
 | Test | Verdict |
 | --- | --- |

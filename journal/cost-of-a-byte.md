@@ -32,12 +32,12 @@ Each row adds one change to the row above, unless it says otherwise.
 
 | Nodes' CPU seconds for a GB | New | Stored already | Restored |
 | --- | --- | --- | --- |
-| Before (53b90d44) | 17.4, 14.4 | 2.04, 1.64 | 4.40, 5.13 |
-| Replies and the twin's packs are sent without a copy (d2837f3b) | 18.4, 15.4 | 2.51, 1.77 | **3.05, 3.38** |
-| A floor of 64 MiB for the heap (6a92d64a, removed) | 15.1, 14.7 | 1.87, 1.95 | 3.05, 3.25 |
-| In its place, spare buffers outlive one collection (41d43498) | 15.7, 15.4, 14.8 | 1.85, 1.63, 1.95 | 3.35, 3.33, 2.77 |
-| Queries of up to 18 MiB (1e6188c5) | 13.6, 14.0 | **0.85, 1.07** | 3.23, 3.76 |
-| Packs of 8 MiB (efba5384) | **12.5, 11.6** | 0.95, 0.84 | 3.75, 2.67 |
+| Before (4d7ddba4) | 17.4, 14.4 | 2.04, 1.64 | 4.40, 5.13 |
+| Replies and the twin's packs are sent without a copy (4a47724a) | 18.4, 15.4 | 2.51, 1.77 | **3.05, 3.38** |
+| A floor of 64 MiB for the heap (0262e294, removed) | 15.1, 14.7 | 1.87, 1.95 | 3.05, 3.25 |
+| In its place, spare buffers outlive one collection (f7ce8d3f) | 15.7, 15.4, 14.8 | 1.85, 1.63, 1.95 | 3.35, 3.33, 2.77 |
+| Queries of up to 18 MiB (ca2b306f) | 13.6, 14.0 | **0.85, 1.07** | 3.23, 3.76 |
+| Packs of 8 MiB (e6a60b2a) | **12.5, 11.6** | 0.95, 0.84 | 3.75, 2.67 |
 
 Later, in turn with the release:
 
@@ -54,7 +54,7 @@ Three more pairs followed, with [the pack coded in one pass](pack-coding.md) too
 | | New | Stored already | Restored | The client: new, restored |
 | --- | --- | --- | --- | --- |
 | 0.5.0 | 13.1, 13.6, 12.7 | 1.45, 1.59, 1.45 | 4.35, 3.84, 3.55 | 2.36, 2.63, 2.24; 2.43, 1.87, 1.80 |
-| 53b90d44, beside the last two | 13.5, 13.6 | 1.60, 1.49 | 3.73, 4.13 | 2.64, 2.48; 1.81, 2.05 |
+| 4d7ddba4, beside the last two | 13.5, 13.6 | 1.60, 1.49 | 3.73, 4.13 | 2.64, 2.48; 1.81, 2.05 |
 | All changes | 14.1, 11.2, 10.6 | 0.80, 0.65, 0.60 | 3.13, 3.00, 2.35 | 2.93, 2.55, 2.60; 2.53, 2.15, 1.63 |
 | Text: 0.5.0, then all changes | 8.0, 7.7 | 2.20, 1.34 | 1.80, 1.64 | 8.08, 8.14; 2.80, 2.90 |
 
@@ -76,7 +76,7 @@ such puts only while they are answered quickly, and a node whose disks miss thei
 What this does to a restore storm on slow disks, and to one backup's speed on many cores, was not measured.
 
 My first version let the last put fill all 8 MiB before the tree's drafts were added, and the gateway refused such a backup. The tests'
-stand-in gateway did not count the drafts, so only a measurement found it (4c27dcba).
+stand-in gateway did not count the drafts, so only a measurement found it (367dd0a9).
 
 **Reads between cells** now use pooled memory at both ends. On 48 nodes, three restores of 1 GB in a row cost 5.6, 4.5, 4.6 and 5.3, 4.8, 5.2 before, and
 4.9, 3.6, 3.8 and 4.8, 3.3, 4.2 after. One restore of 0.6 GB on a new cluster was dearer: 6.4 and 5.6, against 4.6. I suspect the first touch of huge pages.

@@ -28,7 +28,7 @@ the busiest cell's share, index reads, disk for each byte, and small edits.
 
 ## 1,000 nodes on one machine
 
-`lockvault bench night --nodes 1000 --nights 2`. The new code is b439e97a, which was then rebased onto other changes as 158023b2.
+`lockvault bench night --nodes 1000 --nights 2`. The new code is b439e97a, which was then rebased onto other changes as c61d9be3.
 The last column is how long the machine's processors waited for their host, added up over the whole run. Runs took 111 to 218 s.
 Both runs of pair 1 and 0.5.0's of pair 3 waited long, and the new one of pair 2 a little.
 
@@ -55,7 +55,7 @@ So the new figure is of a cluster in which most cells are idle. A store whose ch
 
 ## 16 nodes
 
-`lockvault bench night`. The new code is d5c3724a. No run waited more than 5 s for its host, yet 0.5.0's first was its slowest on every night.
+`lockvault bench night`. The new code is ae22c02d. No run waited more than 5 s for its host, yet 0.5.0's first was its slowest on every night.
 
 | Night | Pair | Build | Window, s | p50, ms | p99, ms | Slowest, ms | Nodes' CPU, s | Clients' CPU, s | Duplicate chunks |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

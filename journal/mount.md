@@ -37,7 +37,7 @@ The runs alternated, on a new mount each, with the caches of trees warm.
 
 With reads of 1 MiB the mount is as fast as `cat`, which the nodes on the same cores bound. But `tar` reads 10 KiB at a time, so the file
 takes 210,000 trips through the kernel. Each wakes an idle processor twice, which is slow in a virtual machine. restic lets the kernel
-read ahead, and so makes far fewer. These trials read 30 MB from the mount's own memory, in reads of 10 KiB (commit 10288920):
+read ahead, and so makes far fewer. These trials read 30 MB from the mount's own memory, in reads of 10 KiB (commit fde439b4):
 
 | Trial | MB/s | A trip |
 | --- | --- | --- |

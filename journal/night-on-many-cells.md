@@ -21,7 +21,7 @@ Groups' packs went to all cells in turn, so a group's members had chunks in all 
 | A standing word from each cell, once a second | The study measured 12% less CPU on 16 nodes and 30% on 256. It weakens R19, whose word must be later than the Save. |
 | All small packs in the catalog cell | The cheapest. But that cell would fill first, and it needs room for the catalog. Tests with two cells would no longer cross cells. |
 | Stay with a cell for some minutes, or some bytes | A source's chunks then spread with its age, and each restart or hiccup adds a cell. |
-| **The own cell stands in for the catalog cells, and one partner for the rest** | Kept (5131d6b9). On two cells it is what there was. |
+| **The own cell stands in for the catalog cells, and one partner for the rest** | Kept (582206ea). On two cells it is what there was. |
 
 The partner is the first, in an order that depends only on the cell's number, that is usable and not an eighth fuller than the catalog cell. So both sites' entry nodes agree with no call and no stored state, and a partner that was down is taken up again. Only the last option was built.
 
@@ -52,9 +52,9 @@ From profiles of the whole second night on 16 nodes, on the busy machine, one ea
 
 | Change | Its own function, s before and after |
 | --- | --- |
-| A narrow scan looks through the last 8 KiB of changes, and makes no new order of its table (0a60f815). Erasing a source's newest backup did that on every replica | 3.2, 1.6 |
-| The choice of a parent reads four fields of its record, and decodes nothing (63784e52) | 2.4, 1.4 |
-| Growing a call's stack in one step (ea06ae19) | 3.5 in growing; then 1.8, and 1.5 in clearing the frame. No gain, and removed (7fc5636b). The study had 6% |
+| A narrow scan looks through the last 8 KiB of changes, and makes no new order of its table (951846f6). Erasing a source's newest backup did that on every replica | 3.2, 1.6 |
+| The choice of a parent reads four fields of its record, and decodes nothing (ca71da46) | 2.4, 1.4 |
+| Growing a call's stack in one step (0e7fde34) | 3.5 in growing; then 1.8, and 1.5 in clearing the frame. No gain, and removed (36a4d594). The study had 6% |
 
 ## What is left
 

@@ -205,26 +205,26 @@ The count of faults includes the steps in which a site must stand alone. A run o
 | 1 | a03c33df | CI's run, then without the clients that change policies; two cores, no root | 5 | 2,483 | 0 |  |
 | 10003 | 94699595 | `--seconds 120 --mounts --only mount_,fill_two --pace 3 --prove 0.3`; two cores | 9 | 3,167 | 1 | needless-policy-clash |
 | 10004 | 8efac373 | `--seconds 240 --network --overlap 1 --pace 1.5 --without archivers --upgrade-to`; **did not finish** | 6 | 3,937 | 69 | needless-policy-clash 1; **the checker's:** it may not set the limits of a node under another group, and stopped (2), and so never recorded the backup of a frozen client (66 `phantom`). `--network` now deals no `limit_` fault. |
-| 10005 | 10d42c30 | `--seconds 200 --network --overlap 1 --pace 1.5 --upgrade-to` | 10 | 7,201 | 1 | **The checker's:** one of the two `--once` clients died on a row without labels. The upgrade was not finished in time. |
-| 10006 | 8b5885bf | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks --overlap 1 --pace 2 --without archivers` | 9 | 7,170 | 2 | duplicates (S16) |
-| 10007 | 53d710b4 | `--seconds 270 --only empty,roll_back,rebuild,replace,cut,kill_site --overlap 1 --pace 1.5 --prove 0.2 --upgrade-to` | 24 | 10,198 | 2 | duplicates (S16) |
-| 10008 | 4e493267 | `--seconds 240 --only mild --network --prove 0 --just-saved 0 --pace 2` | 14 | 11,947 | 2 | stall-on-broken-link: 5.8 s (N27) and 8.3 s |
-| 10009 | 53b90d44 | `--nodes 32 --catalog-cells 2 --seconds 270 --network --overlap 1 --key-dir --pace 2 --prove 0.2` | 13 | 8,906 | 3 | duplicates 2 (S16); stall-in-refill 1, of 3.3 s with the cores 100% busy |
-| 10010 | 8deaf0e6 | `--nodes 64 --catalog-cells 3 --seconds 270 --network --overlap 1 --pace 4 --prove 0.2` | 15 | 5,610 | 2 | duplicates (S16) |
-| 1 | 52ec894a | CI's run; two cores, no root | 5 | 2,311 | 0 |  |
-| 10011 | 52ec894a | `--seconds 130 --only storms,terminate,limit_ --pace 3 --wan-rtt 80ms --officers 8 --prove 0`; two cores | 5 | 3,569 | 1 | stall-without-fault, of 3.7 s with the cores 98% busy |
-| 10012 | 8cd8788e | `--seconds 220 --network --only net_one_link,net_one_node,net_leader_from_twin,pause_leader,kill_leader --prove 0 --just-saved 0 --pace 2.5` | 9 | 10,970 | 1 | stall-on-node-failure, of 2.6 s with the cores 53% busy |
-| 10013 | efba5384 | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks,empty_,roll_back_five,replace --overlap 1 --pace 2.5 --prove 0.15 --just-saved 0.5` | 15 | 6,267 | 2 | read-refused-in-doubt 1 (L11); stall-in-refill 1, of 2.9 s with the cores 99% busy |
-| 10014 | 4c27dcba | `--seconds 230 --network --overlap 2 --pace 1.5 --prove 0.15 --chunk-size 16KiB --upgrade-to` | 12 | 8,205 | 0 |  |
-| 1 | 3d711b66 | CI's run; two cores, no root | 5 | 2,568 | 0 |  |
+| 10005 | 8ba02fb8 | `--seconds 200 --network --overlap 1 --pace 1.5 --upgrade-to` | 10 | 7,201 | 1 | **The checker's:** one of the two `--once` clients died on a row without labels. The upgrade was not finished in time. |
+| 10006 | 682a5269 | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks --overlap 1 --pace 2 --without archivers` | 9 | 7,170 | 2 | duplicates (S16) |
+| 10007 | 669f25e9 | `--seconds 270 --only empty,roll_back,rebuild,replace,cut,kill_site --overlap 1 --pace 1.5 --prove 0.2 --upgrade-to` | 24 | 10,198 | 2 | duplicates (S16) |
+| 10008 | 5f329e7e | `--seconds 240 --only mild --network --prove 0 --just-saved 0 --pace 2` | 14 | 11,947 | 2 | stall-on-broken-link: 5.8 s (N27) and 8.3 s |
+| 10009 | 4d7ddba4 | `--nodes 32 --catalog-cells 2 --seconds 270 --network --overlap 1 --key-dir --pace 2 --prove 0.2` | 13 | 8,906 | 3 | duplicates 2 (S16); stall-in-refill 1, of 3.3 s with the cores 100% busy |
+| 10010 | 138d6e03 | `--nodes 64 --catalog-cells 3 --seconds 270 --network --overlap 1 --pace 4 --prove 0.2` | 15 | 5,610 | 2 | duplicates (S16) |
+| 1 | 39981b12 | CI's run; two cores, no root | 5 | 2,311 | 0 |  |
+| 10011 | 39981b12 | `--seconds 130 --only storms,terminate,limit_ --pace 3 --wan-rtt 80ms --officers 8 --prove 0`; two cores | 5 | 3,569 | 1 | stall-without-fault, of 3.7 s with the cores 98% busy |
+| 10012 | 967d65b9 | `--seconds 220 --network --only net_one_link,net_one_node,net_leader_from_twin,pause_leader,kill_leader --prove 0 --just-saved 0 --pace 2.5` | 9 | 10,970 | 1 | stall-on-node-failure, of 2.6 s with the cores 53% busy |
+| 10013 | e6a60b2a | `--nodes 32 --catalog-cells 2 --seconds 240 --only disks,empty_,roll_back_five,replace --overlap 1 --pace 2.5 --prove 0.15 --just-saved 0.5` | 15 | 6,267 | 2 | read-refused-in-doubt 1 (L11); stall-in-refill 1, of 2.9 s with the cores 99% busy |
+| 10014 | 367dd0a9 | `--seconds 230 --network --overlap 2 --pace 1.5 --prove 0.15 --chunk-size 16KiB --upgrade-to` | 12 | 8,205 | 0 |  |
+| 1 | 42cf28a4 | CI's run; two cores, no root | 5 | 2,568 | 0 |  |
 | All | | | 192 | 118,235 | 90 | |
 
 No run lost a backup, broke a lock or a hold, served erased or wrong bytes, or saved a name twice. These violations were the product's:
 
 | Seen | What it is |
 | --- | --- |
-| `needless-policy-clash` | As old as 0.5.0. A waiting change that took effect made another's request fail. It was fixed in 1869a3df, and a second cause in db05f871. It has not shown since. |
-| `stall-on-broken-link` | 5.8 s while a leader and one cellmate were apart, which is N27. 8.3 s for a backup that was under way as both entry nodes were cut off from all nodes, but not from clients. After e67f1c81, five such faults in 10012 gave no stall. The second depends on a backup's timing, so one run does not show that it is gone. |
+| `needless-policy-clash` | As old as 0.5.0. A waiting change that took effect made another's request fail. It was fixed in cbffb3ec, and a second cause in 2c23cf93. It has not shown since. |
+| `stall-on-broken-link` | 5.8 s while a leader and one cellmate were apart, which is N27. 8.3 s for a backup that was under way as both entry nodes were cut off from all nodes, but not from clients. After da0ed4c7, five such faults in 10012 gave no stall. The second depends on a backup's timing, so one run does not show that it is gone. |
 | `stall-on-node-failure` | Open. A leader was paused, the cell had a new one after 0.94 s, and two backups took 1.7 s more. The cores had time to spare, so the manual's 2 s were missed. What they waited for was not traced. |
 | `stall-in-refill`, `stall-without-fault` | All three came with no idle core, so they may be the machine's. They were not traced further. |
 | `duplicates`, `read-refused-in-doubt` | S16 and L11, which are known. |
@@ -234,7 +234,7 @@ No run lost a backup, broke a lock or a hold, served erased or wrong bytes, or s
 | Aimed steps | Commit | Met | Failed |
 | --- | --- | --- | --- |
 | All but `memory`, `go_package`, `last_backup` and `histories_meet` | a03c33df | 109 | B13, which is S16. M24, by the step's own mistake: it planted an empty file of key shards. Two of M93, since that commit had yet to refuse nodes of 0.5.0. |
-| `last_backup`, `histories_meet`, `left_out`, and `upgrade` from 0.5.0, 0.4.0 and 0.3.0 | 8b5885bf | 85 | None |
+| `last_backup`, `histories_meet`, `left_out`, and `upgrade` from 0.5.0, 0.4.0 and 0.3.0 | 682a5269 | 85 | None |
 | `last_backup` and `histories_meet`, to see that they can fail | dc4a8c6f | 12 | 56: 43 of the 48 machines' questions were answered wrongly, and no held backup survived. |
 
 Not run: the steps `memory` and `go_package`, and 256 nodes. Not yet judged under load: `mount` and `nbd`, `wal-fetch`, lookalikes in cases, and the series of a policy.
@@ -242,7 +242,7 @@ The step `postgres` still uses the recipe of 0.5.0.
 
 ### A second reading of the rewrite
 
-Someone who wrote neither the product nor the checker compared the package at eeee1766 with the checker of 0.5.0. The judges, the rig, the dealer and the last look
+Someone who wrote neither the product nor the checker compared the package at 1c072a7e with the checker of 0.5.0. The judges, the rig, the dealer and the last look
 were read side by side, and the kinds of violation were compared by name. So were the clients that follow a source, a case, a token or a setting.
 The other clients, the single faults and the aimed steps were not compared.
 
@@ -261,9 +261,9 @@ These differences let something pass, or hide it:
 
 ### The last runs of 0.6.0
 
-The same reader made these five runs on 8694b791, each once, with the checker unchanged and `--seconds 240`. They ran side by side, on four cores each and six for 64 nodes.
+The same reader made these five runs on 26839444, each once, with the checker unchanged and `--seconds 240`. They ran side by side, on four cores each and six for 64 nodes.
 They are the first since small packs go to their own cell and one partner, a refill crosses the link once, repair's pace changed, and cases reopen for unsearched backups.
-They do not cover 13aa3a54, which changes when `status` calls a node full, or anything later.
+They do not cover d2b31d4f, which changes when `status` calls a node full, or anything later.
 
 | Seed | Options | Faults | Requests | Violations | They were |
 | --- | --- | --- | --- | --- | --- |

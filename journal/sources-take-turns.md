@@ -1,6 +1,6 @@
 # One source's many backups
 
-**This design is not in the product.** Its test still failed now and then, so it was committed (1a6ffae1, e0223498) and removed. The fault is the known issue N31.
+**This design is not in the product.** Its test still failed now and then, so it was committed (ed05de7d, 1bd120ba) and removed. The fault is the known issue N31.
 
 **The problem.** One source ran 100 backups of 8 MB at once, on sixteen nodes that shared one processor. Another source's small backup took 11.5 s, against 0.1 s alone. The aim was under 1 s.
 
