@@ -122,5 +122,3 @@ the design moves on, so it may describe code that has gone. The last column says
 ## Bugs
 
 Each bug has a page of its own, listed in [bugs/](bugs/README.md).
-
-**A false warning at a node's start.** A test's `status` once called a link broken on a cluster that had just begun. By reading, a cellmate that has just started can answer by a detour before its own link is dialled again, which takes up to a second. The warning now waits until a detour has been needed for three seconds. The false warning did not recur in 180 runs without that change, so no test shows the difference.

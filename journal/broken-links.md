@@ -42,3 +42,5 @@ The detour closes that way in, so they now also lose every call between the two 
 Both still reach what they guard. With the limit of `WaitApplied` removed ([P5](bugs/P5-cut-off-nodes-fail-changes.md)) the first hangs, and with the fix of [P13](bugs/P13-cut-off-node-refuses-for-its-cell.md) removed all three cases of the second fail, each in two runs of two.
 
 **Limits.** A node that is cut from all of its cell, and not from its clients, has no detour. It refuses new calls, but one that it had already taken waits for a leader first. The recorded check saw 8.3 s for that.
+
+**A false warning at a node's start.** A test's `status` once called a link broken on a cluster that had just begun. By reading, a cellmate that has just started can answer by a detour before its own link is dialled again, which takes up to a second. The warning now waits until a detour has been needed for three seconds. The false warning did not recur in 180 runs without that change, so no test shows the difference.

@@ -28,7 +28,7 @@ the busiest cell's share, index reads, disk for each byte, and small edits.
 
 ## 1,000 nodes on one machine
 
-`lockvault bench night --nodes 1000 --nights 2`. The new code is b439e97a, which was then rebased onto other changes as c61d9be3.
+`lockvault bench night --nodes 1000 --nights 2`. The new code is c61d9be3, as it was before a rebase onto other changes.
 The last column is how long the machine's processors waited for their host, added up over the whole run. Runs took 111 to 218 s.
 Both runs of pair 1 and 0.5.0's of pair 3 waited long, and the new one of pair 2 a little.
 
