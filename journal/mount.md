@@ -61,7 +61,15 @@ in a suspend, so a freeze would allow a second of new reads. And all that was re
 We assumed that it did. But a second `sendfile` on an open file was answered in 0.1 ms while the mount was paused: like `mmap` and `splice`,
 it goes through the kernel's cache. The mount now drops such pages after half a second. A further test showed that a pause or a kill within
 that time left even the kernel's read-ahead readable, so that is off. What can remain was already given to a program.
-Refusing those reads would close the gap, but programs could then not be run from a mount, and an overlay copies files with `splice`.
+
+No fix exists for a mount that serves mappings and overlays:
+
+1. The kernel answers `sendfile`, `splice` and a page fault from one cache, and asks the mount nothing about a page that is there.
+2. Only a message from the mount takes a page out, and a paused or killed process sends none. Any delay, however short, can hold a pause.
+3. So the only defence is to refuse every request that fills that cache. Such a request does not say which of the three calls made it.
+   Refusing them all would stop programs from running off a mount, and an overlay from copying a file, which PostgreSQL on a mounted backup needs.
+
+Those pages are therefore copies outside the store, as mapped pages are. They are reached only through a file that was open before the pause.
 
 ## Left
 
