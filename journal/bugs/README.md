@@ -174,7 +174,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | S35 | [A source far under its quota could not back up while a cell of packs was down](S35-quota-needed-every-cell.md) | Fixed |
 | S36 | [With very small chunks, a source could pass its quota](S36-bound-missed-tree-nodes.md) | Fixed |
 | S37 | [`reinstate` could exit 0 while one site lacked the backup's key](S37-reinstated-key-dropped.md) | Fixed |
-| S38 | [With small chunks, a source far under its quota still needs a cell that is down](S38-loose-bound-needs-the-cell.md) | Partly fixed |
+| S38 | [With small chunks, a source far under its quota still needs a cell that is down](S38-loose-bound-needs-the-cell.md) | Partly fixed; the rest has no fix |
 | S39 | [One failed `stat` had all of a file's shards rebuilt](S39-one-failed-stat.md) | Fixed |
 | S40 | [A full cluster never took its dead space back by itself](S40-full-cell-kept-dead-space.md) | Fixed |
 | S42 | [A site that lost its disks while the cluster was full never finished its copy](S42-full-site-never-rebuilt.md) | Fixed |
@@ -505,7 +505,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | T38 | [With both sites on old disks, `status` said to wait](T38-closed-sites-told-to-wait.md) | Fixed |
 | T39 | [A state disk that filled up was not reported](T39-state-disk-fills-later.md) | Fixed |
 | T40 | [`status` counts duplicates that the site does not store](T40-unstored-packs-count-as-duplicates.md) | Fixed |
-| T41 | [A quota counts only one cell of a source that a client up to 0.3.0 has split](T41-quota-counts-one-cell.md) | Open |
+| T41 | [A quota counts only one cell of a source that a client up to 0.3.0 has split](T41-quota-counts-one-cell.md) | Fixed |
 | T42 | [No alert told of a cut between a site's cells](T42-cut-between-cells-raised-no-alert.md) | Fixed |
 | T43 | [The report calls a source new once its older backups have expired](T43-old-source-passes-for-new.md) | Fixed |
 | T44 | [A token that was spent on full state disks could enrol twice](T44-spent-tokens-on-a-full-disk.md) | Fixed |

@@ -1,6 +1,6 @@
 # T41: A quota counts only one cell of a source that a client up to 0.3.0 has split
 
-Open. Such a source can pass its quota by what it has in its earlier cell, for as long as those backups last.
+Fixed. Such a source could pass its quota by what it had in its earlier cell.
 
 **Who found it.** A tester of the operator's tools.
 
@@ -8,8 +8,10 @@ Open. Such a source can pass its quota by what it has in its earlier cell, for a
 
 **Cause.** That release moved the source to the new cell. A commit and `quota show` add up one cell's backups.
 
-**Weighed, and not built.** The commit could ask each cell that may have held the source. But 0.3.0 left no record of which cells it added, so nearly every source of a large cluster would
-ask others, and one cell's outage would refuse backups in the rest. To add the cells up in `quota show` alone would show a charge that is not enforced.
-A fix would look once, when a source first gets a quota, and store what it found. That is a new record in the log.
+**Refusing old clients does not close it.** The backups that they left stay where they are, for years if they are locked.
 
-**Test.** `TestKnownBug_T41_AQuotaCountsOnlyOneCellOfASplitSource`.
+**Fix.** A commit and `quota show` add the source's accounts in each cell that it may have had. 0.3.0 left no record of which cells it added, so nearly every source of a large cluster has such cells, and asking at each commit would let one cell's outage refuse backups in the rest. So a backup's charge records that no other cell had any, and the next commit goes by that. No later release moves a source, so the finding stays true. It takes one field, and no new command in the log.
+
+**Test.** `TestAQuotaCountsEveryCellOfASplitSource`.
+
+**Cost.** A source's first commit under a quota asks about the logarithm of the number of catalog cells, and exits 5 if one of them is down at both sites. Going on without the answer would let the source pass its quota. A chunk that a split source has in both cells is charged twice, until the earlier backups have gone.

@@ -52,7 +52,11 @@ func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error)
 }
 
 func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
-	charge, err := s.judge(ctx, b, limit)
+	elsewhere, err := s.usedElsewhere(ctx, b.Source)
+	if err != nil {
+		return nil, err
+	}
+	charge, err := s.judge(ctx, b, limit, elsewhere)
 	if err != nil {
 		return nil, err
 	}
@@ -67,14 +71,15 @@ func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64)
 	if err := s.reserve(ctx, cmp.Or(b.Group, b.ID()), b.Source); err != nil {
 		return nil, err
 	}
-	if charge, err = s.judge(ctx, b, limit); err == nil {
+	if charge, err = s.judge(ctx, b, limit, elsewhere); err == nil {
 		charge.Allowance.Reserved = true
 	}
 	return charge, err
 }
 
-// judge holds a backup against the source's account at this replica, and allows others the rest of the quota.
-func (s *Service) judge(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
+// judge holds a backup against the source's account at this replica and what it uses in other cells.
+// It allows others the rest of the quota.
+func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *api.Usage) (*catalog.Charge, error) {
 	now, err := s.refine(ctx, b.Source, func(*catalog.Account) bool { return true })
 	if err != nil {
 		return nil, err
@@ -82,7 +87,7 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64) (*catalog.C
 	var roughRoom uint64
 	record := max(recordBytes, uint64(b.ManifestBytes+len(b.Refs.Encode())))
 	if now.Backups < maxRoughBackups && b.Refs.Len() <= maxRoughChunks {
-		roughRoom = limit/2 - min(limit/2, now.AtMost+record)
+		roughRoom = limit/2 - min(limit/2, now.AtMost+elsewhere.Bytes+record)
 	}
 	charge, err := s.chargeChunks(ctx, b, roughRoom, limit)
 	if err != nil {
@@ -91,7 +96,8 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64) (*catalog.C
 	if record > recordBytes {
 		charge.Record = record
 	}
-	needed := record + charge.Added
+	charge.OnlyCell = elsewhere.Backups == 0
+	needed := elsewhere.Bytes + record + charge.Added
 	now, err = s.refine(ctx, b.Source, func(a *catalog.Account) bool { return a.AtMost+needed <= limit || a.AtLeast+needed > limit })
 	if err != nil {
 		return nil, err
@@ -100,7 +106,7 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64) (*catalog.C
 		return nil, vault.Errorf(vault.Busy, "other backups of %q have filled half of its quota meanwhile", b.Source)
 	}
 	if now.AtMost+needed > limit {
-		return nil, overQuota(b.Source, limit, now.AtLeast)
+		return nil, overQuota(b.Source, limit, now.AtLeast+elsewhere.Bytes)
 	}
 	charge.Allowance = &catalog.Allowance{After: now.newest, Bytes: limit - now.AtMost - needed}
 	return charge, nil

@@ -53,6 +53,7 @@ func New(config Config) (s *Service, err error) {
 		return nil, err
 	}
 	reserveCall.Handle(config.Server, s.serveReserve)
+	cellUsageCall.Handle(config.Server, s.serveCellUsage)
 	api.GetUsage.Handle(config.Server, s.serveUsage)
 	return s, nil
 }
@@ -104,9 +105,14 @@ func (s *Service) serveUsage(ctx context.Context, from *vault.Identity, request 
 	if !from.Has(vault.RoleAdmin|vault.RoleAuditor) && !from.Owns(request.Source) {
 		return nil, vault.Errorf(vault.Denied, "this credential may not see the usage of source %q", request.Source)
 	}
-	if err := s.config.Log.Barrier(ctx); err != nil {
+	used, err := s.serveCellUsage(ctx, from, request)
+	if err != nil {
 		return nil, err
 	}
-	used, err := s.refine(ctx, request.Source, func(*catalog.Account) bool { return false })
-	return &api.Usage{Backups: used.Backups, Bytes: used.AtMost, Limit: s.config.Limits.Of(request.Source)}, err
+	elsewhere, err := s.usedElsewhere(ctx, request.Source)
+	if err != nil {
+		return nil, err
+	}
+	limit := s.config.Limits.Of(request.Source)
+	return &api.Usage{Backups: used.Backups + elsewhere.Backups, Bytes: used.Bytes + elsewhere.Bytes, Limit: limit}, nil
 }

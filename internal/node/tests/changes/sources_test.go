@@ -12,7 +12,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -79,7 +78,7 @@ func TestAGlobForSourcesIsFollowedOrRefused(t *testing.T) {
 	})
 }
 
-func TestKnownBug_T41_AQuotaCountsOnlyOneCellOfASplitSource(t *testing.T) {
+func TestAQuotaCountsEveryCellOfASplitSource(t *testing.T) {
 	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
 		ctx, early, options := t.Context(), clientOfOneCell(c.Steered), client.BackupOptions{Source: c.Source}
 		defer early.Close()
@@ -87,9 +86,21 @@ func TestKnownBug_T41_AQuotaCountsOnlyOneCellOfASplitSource(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEqual(t, first.ID.Cell(), c.Save("", c.Source).Cell())
 		require.NoError(t, c.Admin.SetQuota(ctx, client.Quota{Sources: "*", Bytes: 400 << 10}))
-		if _, err = c.Admin.Backup(ctx, nodetest.Noise(2, 200<<10), options); err != nil {
-			require.ErrorContains(t, err, "over its quota")
-		}
-		knowntest.Expect(t, err != nil, "a backup that would pass its source's quota is refused")
+		_, err = c.Admin.Backup(ctx, nodetest.Noise(2, 200<<10), options)
+		require.ErrorContains(t, err, "over its quota")
+
+		_, err = c.Admin.Backup(ctx, nodetest.Noise(3, 20<<10), options)
+		require.NoError(t, err)
+		used, err := c.Admin.Usage(ctx, c.Source)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, used.Backups)
+		require.Greater(t, used.Bytes, uint64(320<<10))
+		_, err = c.Admin.Backup(ctx, nodetest.Noise(2, 200<<10), options)
+		require.ErrorContains(t, err, "over its quota")
+
+		_, err = c.Admin.Erase(ctx, first.ID)
+		require.NoError(t, err)
+		_, err = c.Admin.Backup(ctx, nodetest.Noise(2, 200<<10), options)
+		require.NoError(t, err)
 	})
 }

@@ -1,0 +1,70 @@
+package quota
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// Release 0.3.0 moved sources to added cells, and left no record of which. So a source is also charged for its backups
+// in each cell that it may have had. No later release moves a source, so once those cells have none they are not asked
+// again: each backup's charge hands that finding on to the next.
+
+var cellUsageCall = wire.NewMethod[api.UsageRequest, api.Usage]("quota.cellUsage", vault.RoleNode, wire.NeedsLeader)
+
+// usedElsewhere returns the sum of the source's accounts in other cells.
+func (s *Service) usedElsewhere(ctx context.Context, source string) (*api.Usage, error) {
+	sum := new(api.Usage)
+	var onlyCell bool
+	s.config.Log.View(func(r rsm.Reader) { onlyCell = catalog.Newest(r, source).GetCharge().GetOnlyCell() })
+	if onlyCell {
+		return sum, nil
+	}
+	for _, cell := range s.config.Peers.Map().MayHaveHeld(source) {
+		if cell == s.config.Peers.Self().CellID() {
+			continue
+		}
+		used, err := s.usedIn(ctx, cell, source)
+		if err != nil {
+			return nil, err
+		}
+		sum.Backups += used.Backups
+		sum.Bytes += used.Bytes
+	}
+	return sum, nil
+}
+
+// usedIn asks a cell at this site, or else its twin. Like size, it fails for good if both stay silent.
+func (s *Service) usedIn(ctx context.Context, cell vault.CellID, source string) (used *api.Usage, err error) {
+	here, request := s.config.Peers.Self().SiteID(), &api.UsageRequest{Source: source}
+	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
+		used, err = cellUsageCall.Call(ctx, s.config.Peers.Cell(here, cell), request)
+		if vault.Transient(err) {
+			used, err = cellUsageCall.Call(ctx, s.config.Peers.Cell(here.Other(), cell), request)
+		}
+		return err
+	})
+	if vault.Transient(err) && ctx.Err() == nil {
+		return nil, refuse("source %q has a quota and may have earlier backups in cell %d, which cannot be asked now: %v",
+			source, cell, err.Error())
+	}
+	return used, err
+}
+
+// serveCellUsage measures the source's backups in this cell alone.
+func (s *Service) serveCellUsage(ctx context.Context, _ *vault.Identity, request *api.UsageRequest) (*api.Usage, error) {
+	if err := catalog.CheckName("source", request.Source); err != nil {
+		return nil, err
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	used, err := s.refine(ctx, request.Source, func(*catalog.Account) bool { return false })
+	return &api.Usage{Backups: used.Backups, Bytes: used.AtMost}, err
+}
