@@ -97,7 +97,9 @@ type BackupOptions struct {
 	// IgnoreInode is for file systems whose inode numbers change with each mount.
 	IgnoreInode bool
 	// TrustShareTimes takes a file on a network share or FUSE as unchanged if its size, times and inode are.
-	// Each backup still reads a thirtieth of those files. Without it, each reads all of them.
+	// It gains reading a thirtieth of those files, and not all. It is off, since a file server can show the same
+	// times for other bytes. Turn it on when a share is too large to read each night.
+	// See journal/bugs/N13-unproved-files-were-not-read.md.
 	TrustShareTimes bool
 	// BytesPerSecond limits what is sent; 0 means no limit.
 	BytesPerSecond int64

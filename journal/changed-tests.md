@@ -116,7 +116,7 @@ These verdicts are by a reader who wrote none of the changes. They come from rea
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The tests of hang-ups, lost terminals and C67 | Their piped jobs are now refused, and are tested as such. | As strict for a pipe without `--trust-pipe`. **Weaker** for one row that left, `dump \| timeout 1h lockvault backup -- cat`: a hang-up that misses the backup is no longer noticed. [N2](bugs/N2-failed-pipe-is-committed.md) names that cost. |
+| The tests of hang-ups, lost terminals and C67 | Their piped jobs are now refused, and are tested as such. | As strict for a pipe without `--trust-pipe`. **Weaker** for one row that left, `dump \| timeout 1h lockvault backup -- cat`: a hang-up that misses the backup is no longer noticed. [N2](bugs/N2-failed-pipe-is-committed.md) names that cost. The row has since come back: a command that reads a pipe for which nobody vouches is refused. |
 | `TestAJobUnderNohupOutlivesHangUps`, and the hang-up in `TestABackupFinishesWhateverHappensToItsOutput` | The first uses `setsid`, and the second expects exit 1. | The promise changed, to the safe side. No test now shows that a harmless logout spares a piped job. |
 | `stray_test.go`, with C58 | The rewound stream is tested in the tests of streams. | As strict: the backup now waits for the `Read`, so the refusals that it tested cannot arise. |
 | `TestAnInterruptedBackupAbortsAndIsNotSentAgain` | Its silent reader ends after a simulated minute. | The same demands. |
@@ -145,7 +145,7 @@ A reader who wrote none of them compared each with dc4a8c6f. Renames and new cas
 | The known bugs A4, A25, A38, D74, L5, T40 and T43 | They are ordinary tests. | As strict, but for A25: its test now demands that a replaced site ends the credential, which is the new rule. D74's cuts the power sooner, and is stricter. |
 | `recovery_kept_test.go` and `marks/tokens_test.go` | They went with the copies in the state folder. | Their refusals are demanded on whole images, which is harder. That a good recovery credential outlasts a restart is no longer promised. |
 | `TestR13_AKeyThatIsHeldBackMovesOffNodesThatLeave` | The stopped nodes leave, where they had to stay. | Stricter: the backup must be reinstated without them. |
-| The tests of hang-ups and terminals | Those that needed the search for writers are gone. | **Less strict, as a cost of N2.** A bare pipe is refused, which is demanded. But the row `dump \| timeout 1h lockvault backup -- cat` went too, and such a dump can now be saved cut off. The manual says so. |
+| The tests of hang-ups and terminals | Those that needed the search for writers are gone. | **Less strict, as a cost of N2.** A bare pipe is refused, which is demanded. But the row `dump \| timeout 1h lockvault backup -- cat` went too, and such a dump could be saved cut off. The row has since come back: a command that reads a pipe for which nobody vouches is refused. |
 | `TestANodeWritesNothingToFoldersThatAreInUse` | It no longer tries a folder that a running node of 0.4.0 holds. | **Less strict.** The check is gone, so such a start writes its stamp before the store's own lock stops it. The upgrade stops every node first. |
 | The mark's checksums | None is demanded at version 2's offset. | As strict for every release: 0.4.0 reads version 1, and 0.5.0 looks at the first checksum of a version that it does not know. |
 | The recipe's test, the repeated recovery, the dashboard's pages and the search past a lost key | They follow new behaviour. | As strict or stricter. |

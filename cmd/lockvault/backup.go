@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ type backupFlags struct {
 	stdinName            string
 	labels, excludeFiles []string
 	dryRun, trustPipe    bool
+	withheld             *withheldPipe // nil unless standard input is kept from the command
 }
 
 func (a *app) backupCommand() *cobra.Command {
@@ -37,7 +39,7 @@ func (a *app) backupCommand() *cobra.Command {
 		Long: `Makes a backup, and exits 0 only once it is durable at both sites. If some files
 could not be read whole, it names them, commits the rest and exits 7. A command's
 output is committed only if the command exits 0. A pipe cannot tell how its writer
-ended, so one on standard input is refused without --trust-pipe.`,
+ended, so neither the backup nor its command may read one without --trust-pipe.`,
 		Example: `  lockvault backup ~/Documents --source laptop-ana --keep 90d
   lockvault backup /etc /srv --source web1 --one-file-system --exclude '*.tmp' --lock 30d
   lockvault backup --stdin-name records.sql --source records-db -- pg_dump records`,
@@ -216,7 +218,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	f.Progress, f.Note = func(done uint64) { bar.Set(done, total.Load()); alive.give() }, summary.noteTo(notes)
 	result, err := c.Backup(ctx, input, f.BackupOptions)
 	if bar.Stop(); result == nil {
-		return err
+		return cmp.Or(f.withheld.refusal(), err) // a command may have failed for want of its input
 	}
 	summary.setCounts(result.Counts)
 	summary.AlreadySaved = result.AlreadySaved

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -17,6 +19,9 @@ import (
 )
 
 const (
+	// trustPipeVariable sets --trust-pipe. It gains a backup of a writer that cannot be run after "--". It is off,
+	// since a writer that dies leaves a cut-off backup and exit 0. Turn it on when the caller checks the writer itself.
+	// See journal/bugs/N2-failed-pipe-is-committed.md.
 	trustPipeVariable = "LOCKVAULT_TRUST_PIPE"
 	// relayBytes is the most that is read from a pipe at once.
 	relayBytes = 1 << 20
@@ -31,9 +36,7 @@ func trustsPipes() bool {
 // streamInput returns the command's output if there is a command, and otherwise standard input.
 func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error) {
 	if len(command) > 0 {
-		writer := exec.Command(command[0], command[1:]...) //nolint:noctx // the backup stops it
-		writer.Stdin, writer.Stderr = a.stdin, a.stderr
-		return client.Command(f.stdinName, writer).Checked(watchHangUps()), nil
+		return a.commandInput(f, command)
 	}
 	pipe := a.inputPipe()
 	switch {
@@ -49,6 +52,56 @@ func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error
 			shellescape.QuoteCommand(a.args), trustPipeVariable)
 	}
 	return client.Stream(f.stdinName, relay(pipe)).Checked(watchHangUps()), nil
+}
+
+// commandInput returns a command's output. The command inherits standard input, unless that is a pipe or a socket
+// for which nobody vouches.
+func (a *app) commandInput(f *backupFlags, command []string) (client.Input, error) {
+	writer := exec.Command(command[0], command[1:]...) //nolint:noctx // the backup stops it
+	writer.Stdin, writer.Stderr = a.stdin, a.stderr
+	if a.inputPipe() != nil && !f.trustPipe {
+		var err error
+		if f.withheld, err = withholdPipe(); err != nil {
+			return client.Input{}, err
+		}
+		writer.Stdin = f.withheld.standIn
+	}
+	hungUp := watchHangUps()
+	check := func() error { return cmp.Or(f.withheld.refusal(), hungUp()) }
+	return client.Command(f.stdinName, writer).Checked(check), nil
+}
+
+// withheldPipe tells whether a command wanted the pipe on standard input. ssh, cron and schedulers give every job
+// one, so only reading it is refused. The command gets a stand-in that holds one newline, which a read takes out.
+type withheldPipe struct {
+	standIn *os.File
+	wasRead func() bool
+}
+
+func withholdPipe() (*withheldPipe, error) {
+	standIn, feed, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	_, err = feed.WriteString("\n")
+	wasRead := sync.OnceValue(func() bool {
+		defer standIn.Close()
+		left, _ := standIn.Read(make([]byte, 1)) // an error leaves it unproved that the newline is there
+		return left == 0
+	})
+	return &withheldPipe{standIn, wasRead}, errors.Join(err, feed.Close())
+}
+
+// refusal returns an error if a pipe was withheld from the command, which has ended, and it read the stand-in.
+func (w *withheldPipe) refusal() error {
+	if w == nil || !w.wasRead() {
+		return nil
+	}
+	return vault.Errorf(vault.Invalid,
+		"no backup was made: the command reads standard input, which is a pipe or a socket and cannot tell whether "+
+			"its writer failed. Have the backup run the writer too: -- bash -o pipefail -c 'WRITER | COMMAND'. "+
+			"If the command needs no input, add </dev/null. If you check the writer yourself, add --trust-pipe or set %s=1",
+		trustPipeVariable)
 }
 
 var errInputChanged = errors.New("the file on standard input changed while it was read: " +

@@ -1,4 +1,4 @@
 package main
 
-// watchHangUps returns no check, since Windows has no hang-up.
-func watchHangUps() func() error { return nil }
+// watchHangUps returns a check that never fails, since Windows has no hang-up.
+func watchHangUps() func() error { return func() error { return nil } }

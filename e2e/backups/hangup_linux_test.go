@@ -84,6 +84,7 @@ func TestR17_AHangUpNeverCutsADumpShort(t *testing.T) {
 		hangingUp + ` | "$@"`,
 		hangingUp + ` | nohup "$@"`,
 		hangingUp + ` | "$@" -- cat`,
+		`unset LOCKVAULT_TRUST_PIPE; ` + hangingUp + ` | timeout 1h "$@" -- cat`,
 		// A shell hides its child's death.
 		`"$@" -- sh -c "trap 'exit 0' HUP; ` + hangingUp + `"`,
 		`nohup "$@" -- sh -c "` + heeding + hangingUp + ` | cat"`,
@@ -120,6 +121,17 @@ func TestR17_APipeIsRefusedUnlessTheCallerVouchesForIt(t *testing.T) {
 		`echo all | LOCKVAULT_TRUST_PIPE=1 "$@"`:                     0,
 		`echo all >file; "$@" <file`:                                 0,
 		`: | "$@" -- echo all`:                                       0,
+
+		// A command is under the same rule if it reads the pipe, however it ends.
+		`sh -c 'echo part; kill -9 $$' | "$@" -- gzip`:            2,
+		`false | "$@" -- gzip`:                                    2,
+		`echo part | "$@" -- gunzip`:                              2,
+		`echo part | "$@" -- sh -c 'cat /dev/stdin | gzip; true'`: 2,
+		`echo all | "$@" --trust-pipe -- grep all`:                0,
+		`echo all >file; "$@" -- grep all <file`:                  0,
+		// A pipe that it does not read may stay open, or hold bytes for someone else.
+		`mkfifo idle; "$@" -- echo all <>idle`:           0,
+		`echo next | { "$@" -- echo all && grep next; }`: 0,
 	} {
 		code, message := run(script)
 		require.Equal(t, want, code, "%s: %s", script, message)

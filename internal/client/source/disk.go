@@ -64,6 +64,8 @@ type Disk struct {
 	IgnoreInode bool
 	// TrustShareTimes, if set before the walk, lets a file count as unchanged on the word of a file server,
 	// or of any file system that is not known to be local. Such files are still read in turn: see Round.
+	// It gains reading a thirtieth of a share. It is off, since a server can show the same times for other bytes.
+	// Turn it on when a share is too large to read each night. See journal/bugs/N13-unproved-files-were-not-read.md.
 	TrustShareTimes bool
 
 	filter   Filter
