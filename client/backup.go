@@ -36,7 +36,7 @@ const (
 	NoteTorn       = backup.Torn       // kept changing; its last reading is saved
 	NoteVanished   = backup.Vanished   // deleted after its folder was listed
 	NoteSkipped    = backup.Skipped    // not for a backup, such as a socket
-	NoteWarning    = backup.Warning    // a pattern to exclude that seems mistyped, or a chattr flag that is not saved
+	NoteWarning    = backup.Warning    // a pattern to exclude that seems mistyped
 )
 
 // Input is what to back up. Paths, Stream, Command and FromFS make one.

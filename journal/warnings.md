@@ -22,7 +22,7 @@ Each was run on the program of 0.5.0, on a development cluster of 16 nodes, unle
 | W8 | retention.md: "a stray `CACHEDIR.TAG`" looks like a shrunk backup. | The packaged timer passes `--exclude-caches`. One tag in a home folder left all of that home out, with exit 0 and no `shrunk` mark, since another home was larger. | The timer saves everything unless told otherwise. | Fixed. An edited `/etc/default/lockvault-backup` keeps its flag. |
 | W9 | install.md: `init` warns of hardware that is shared. | A plan with the same host at both sites "can work". It was first taken for a fault, but `init` says "losing it loses both copies", and only a plan that asks for it gets it. Trials on one machine need it. | None | No fault |
 | W10 | storage.md: a node that is down during `gc --wait` wipes its part later, and `check --read-data` does not name a silent node. | Both exited 0 and said nothing of the node. Every backup was whole, and the node's pieces are too few to read. | Name the nodes that did not take part. | Fixed: both name the nodes that were down at their start or end. The exit stays 0, since every backup is whole and the wiping has its deadline |
-| W11 | backup.md: `chattr` flags are not saved, nor ACLs on macOS and Windows. | An append-only log came back as a plain file, with exit 0 and no note. The other systems were not run. | Save them, or name what is left out. | [Named by the backup](bugs/W11-chattr-flags.md), on Linux. The rest is open. |
+| W11 | backup.md: `chattr` flags are not saved, nor ACLs on macOS and Windows. | An append-only log came back as a plain file, with exit 0 and no note. The other systems were not run. | Save them, or name what is left out. | [Saved and put back](bugs/W11-chattr-flags.md). Only Linux was run. |
 | W12 | status.md: the advice "takes the link for whole if any cell crosses it". | Not run. With a cut between some cells only, `works` can promise a restore that exits 5. | Judge each cell by its own link. | Fixed: the link counts as down if any cell and its twin both run and do not reach each other |
 | W13 | storage.md: past 64 million chunks in a cell, `check --read-data` tries only the first key that it meets for each. | Not run, since that takes 2 TB. A backup into whose tree a faulty client put a wrong key then passes, and does not restore. | Check in passes of bounded size. | Fixed: packs that do not fit wait for another pass over the trees. Opening each chunk anew for every tree was rejected, since it multiplies the reads of data |
 

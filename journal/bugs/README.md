@@ -23,7 +23,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N1 | [Backups that were saved on bare mount points were lost](N1-bare-mount-points.md) | Fixed |
 | N2 | [A piped dump that died was committed](N2-failed-pipe-is-committed.md) | Fixed |
 | N2a | [A file on standard input was committed though it was cut short](N2a-changed-file-on-standard-input.md) | Fixed |
-| W11 | [Immutable and append-only flags were lost without a word](W11-chattr-flags.md) | Partly fixed |
+| W11 | [Immutable and append-only flags were lost without a word](W11-chattr-flags.md) | Fixed |
 | N12 | [A rollback guessed which mounts were masks, and lost or blank mounts went unnoticed](N12-rollback-guessed-at-mounts.md) | Fixed |
 | N12a | [A rollback wiped another stick under the same device name](N12a-device-name-taken-for-a-volume.md) | Fixed |
 | N12b | [A rollback onto a blank disk could not be resumed](N12b-blank-disk-could-not-resume.md) | Fixed |

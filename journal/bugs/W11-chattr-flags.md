@@ -1,19 +1,21 @@
 # W11: Immutable and append-only flags were lost without a word
 
-Partly fixed. A backup on Linux names each such folder, and each such file that it reads. The flags are still not saved.
+Fixed. The code for macOS and Windows compiles, and has never been run: there was no such machine.
 
-**How it showed.** An append-only log came back as a plain file, with exit 0 and no note.
+**How it showed.** An append-only log came back as a plain file, with exit 0 and no note. ACLs on macOS and Windows were not read at all.
 
-**Fix.** The backup asks `statx` about each file and folder that it opens. `chattr` moves the change time, so the next backup reads the file and names it. So does each first backup after a restart.
+**Fix.** The tree holds flags and those ACLs as reserved extended attributes. So its encoding is unchanged, unchanged files inherit them, and `diff` sees them. A restore sets them after all is in place, since an immutable entry can be neither renamed into place nor taken back at an erasure. It reads each flag back, and counts a refusal as it does for other metadata. Flags that work only on an empty file, such as `C` on btrfs, are also set when the file is made.
+
+Coverage rules went from 2 to 3, so the first backup after the upgrade reads every file. It would otherwise inherit entries without flags.
 
 | Rejected | Why |
 | --- | --- |
-| Save and restore the flags | The tree has no field for them. An immutable entry can be neither renamed into place nor taken back at an erasure, so they would have to be set after the last check, and lifted by a rollback. |
+| A warning at the backup, which was the first fix | Whoever restores does not see it, and the files are still wrong. |
 | Exit 7 | No content is missing, and one immutable `resolv.conf` would make every backup incomplete. |
-| Name unchanged files too | The walk would need `statx` in place of `fstatat`, which old kernels lack, or a second call for each file. |
+| A new field in the tree | Older clients could not read such a backup at all. On Linux they now restore it and name the attribute that they cannot set. |
+| Only the flags that `statx` reports | It lacks `A`, `C`, `S` and `D`, which databases use. |
+| Have a rollback lift flags | An older backup does not say that a file had none, and the flag is there to stop just such a change. |
 
-**Cost.** One more system call each time an open file or folder is looked at. It was not measured.
+**Cost.** None for an unchanged file. On Linux an opened file or folder takes `statx` and one `ioctl`, where it took `statx` and `fstat` since the first fix. The `ioctl` is left out where `statx` says that the file system has no flags, as on NFS. macOS and Windows make one more call for each opened entry.
 
-**Still open.** A restore cannot say what it lacks. Other `chattr` flags, and ACLs on macOS and Windows, are not named.
-
-**Test.** `TestABackupNamesWhatIsImmutableOrAppendOnly`, which needs root.
+**Tests.** `TestABackupSavesFlagsAndTheNextKeepsThem` and `TestFlagsComeBackAndDoNotHinderTheRestore` need root. `TestARestoreNamesTheFlagsAndACLsThatItCannotPutBack` and `TestAUserGetsTheFlagsThatNeedNoPrivilegeAndANoteOfTheRest` do not.

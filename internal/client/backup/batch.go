@@ -109,7 +109,6 @@ type file struct {
 	changed       bool
 	xattrs        []tree.Xattr
 	xattrErr      error
-	protected     bool
 	xattrsDropped bool // see holdAttributes
 }
 
@@ -202,7 +201,7 @@ func (f *file) compare(n *source.Node) {
 		f.note(err)
 		return
 	}
-	f.xattrs, f.xattrErr, f.protected = now.Xattrs, now.XattrErr, now.Protected
+	f.xattrs, f.xattrErr = now.Xattrs, now.XattrErr
 	if !source.SameVersion(&now.Entry, &n.Entry) || now.Device != n.Device {
 		f.note(io.EOF)
 	}

@@ -11,10 +11,7 @@ import (
 // coverageBytes is what a manifest may grow to with its coverage: more than maxManifestBytes, less than the servers' limit.
 const coverageBytes = 63 << 10
 
-const (
-	whyVanished  = "it was gone when its turn came"
-	whyProtected = "it is saved without its immutable or append-only flag: set that again with chattr after a restore"
-)
+const whyVanished = "it was gone when its turn came"
 
 // NoteKind says what became of an entry that is not in the backup as it is in the source.
 type NoteKind int
@@ -29,8 +26,7 @@ const (
 	Vanished
 	// Skipped is not for a backup, such as a socket or another file system.
 	Skipped
-	// Warning is about a pattern to exclude that does not do what it seems meant to, which is then its Path,
-	// or about an entry whose immutable or append-only flag is not saved.
+	// Warning is about a pattern to exclude that does not do what it seems meant to, which is then its Path.
 	Warning
 )
 
@@ -105,9 +101,6 @@ func (r *run) record(n *source.Node) error {
 		r.review.Vanished(n.Path)
 	} else if note.Kind != 0 {
 		r.tell(note)
-	}
-	if n.Protected && n.Kind != 0 {
-		r.tell(Note{Warning, r.Tree.Locate(n.Path), whyProtected})
 	}
 	if r.review != nil {
 		r.review.Add(n)

@@ -67,7 +67,7 @@ func (p *pipeline) recordFile(n *source.Node, f *file) (err error) {
 		return p.reread(n, f.old)
 	}
 	if n.Err = f.err; n.Err == nil {
-		n.Torn, n.Xattrs, n.XattrErr, n.Protected = f.changed, f.xattrs, f.xattrErr, f.protected
+		n.Torn, n.Xattrs, n.XattrErr = f.changed, f.xattrs, f.xattrErr
 		n.Err = n.CheckMetadata()
 	}
 	f.xattrs = nil

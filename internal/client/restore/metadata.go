@@ -65,7 +65,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	keep(t.setModTime(e.ModTime))
 	keep(t.checkModTime(e.ModTime))
 	for _, xattr := range xattrs {
-		if xattr.Name != tree.AccessACL {
+		if xattr.Name != tree.AccessACL && !xattr.IsReserved() {
 			keep(t.setXattr(xattr))
 		}
 	}
@@ -131,7 +131,7 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *target) bool {
 		return false
 	}
 	return err == nil && (j.lacksAttributes(e) || !hasOthers(names, e)) &&
-		!slices.ContainsFunc(xattrs, func(x tree.Xattr) bool { return !self.hasXattr(x) })
+		!slices.ContainsFunc(xattrs, func(x tree.Xattr) bool { return !x.IsReserved() && !self.hasXattr(x) })
 }
 
 // lacksAttributes reports whether the backup could not save all of an entry's. Those that it lacks are then left as they are.

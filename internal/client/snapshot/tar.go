@@ -298,7 +298,12 @@ func tarHeader(e *tree.Entry, accounts func(group bool, id uint32) string) *tar.
 	return header
 }
 
-func tarKey(xattr tree.Xattr) string { return "SCHILY.xattr." + tarKeyEscapes.Replace(xattr.Name) }
+func tarKey(xattr tree.Xattr) string {
+	if xattr.Name == tree.FileFlags {
+		return "SCHILY.fflags" // bsdtar sets these, and GNU tar warns that it does not
+	}
+	return "SCHILY.xattr." + tarKeyEscapes.Replace(xattr.Name)
+}
 
 // trim drops the last attributes until a header can be written, and reports whether it had to. ACLs stay.
 func trim(header *tar.Header, xattrs []tree.Xattr) (trimmed bool) {

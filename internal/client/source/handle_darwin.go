@@ -28,6 +28,3 @@ func (h handle) born(name string) (time.Time, error) {
 
 // WidenPipe does nothing on this system.
 func WidenPipe(syscall.Conn) {}
-
-// isProtected does not look at the flags of chflags.
-func (handle) isProtected() bool { return false }

@@ -77,13 +77,6 @@ func (h handle) refusesRenames() bool {
 	return err == nil && flags&(encryptedFlag|projectFlag) != 0
 }
 
-// isProtected reports whether chattr has made it immutable or append-only. It asks no file server.
-func (h handle) isProtected() bool {
-	var st unix.Statx_t
-	err := unix.Statx(int(h), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &st)
-	return err == nil && st.Attributes&(unix.STATX_ATTR_IMMUTABLE|unix.STATX_ATTR_APPEND) != 0
-}
-
 // WidenPipe lets a pipe's writer run further ahead of its reader, where the system allows it.
 func WidenPipe(pipe syscall.Conn) {
 	if raw, err := pipe.SyscallConn(); err == nil {

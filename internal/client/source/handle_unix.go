@@ -212,12 +212,7 @@ func (h handle) Stat(n *Node) (err error) {
 	n.Xattrs, n.XattrErr = readXattrs(
 		func(into []byte) (int, error) { return unix.Flistxattr(int(h), into) },
 		func(name string, into []byte) (int, error) { return unix.Fgetxattr(int(h), name, into) })
-	n.Protected = h.isProtected()
-	var st unix.Stat_t
-	if err = check(func() error { return unix.Fstat(int(h), &st) }); err == nil {
-		n.fill(&st)
-	}
-	return err
+	return h.statWithFlags(n)
 }
 
 func (h handle) target(name string) (string, error) {

@@ -40,7 +40,6 @@ func (h handle) ReadAt(into []byte, offset int64) (int, error) { return h.file.R
 func (handle) Data(offset, size int64) (int64, int64, error)   { return offset, size, nil }
 func (handle) subfolders() map[string]bool                     { return nil }
 func (handle) madeByKernel(string) bool                        { return false }
-func (h handle) Stat(n *Node) error                            { return n.fill(h.file.Stat()) }
 func statNamed(osPath string, n *Node) error                   { return n.fill(os.Stat(osPath)) }
 
 func (h handle) lstat(name string, n *Node) error {

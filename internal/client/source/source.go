@@ -30,8 +30,6 @@ type Node struct {
 	XattrErr error
 	// Skipped says why the entry, or a folder's contents, are not for a backup.
 	Skipped string
-	// Protected marks a file or folder that is immutable or append-only. Only the Stat of an open one sets this.
-	Protected bool
 	// Sparse marks a file that may have holes.
 	Sparse bool
 	// Unstamped marks a file that may change while its times do not. Opening it sets this.

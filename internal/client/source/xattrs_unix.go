@@ -38,17 +38,17 @@ func readXattrs(list func(into []byte) (int, error), get func(name string, into 
 		case errors.Is(err, errNoXattr) || errors.Is(err, unix.ENOTSUP) || name == "": // removed meanwhile, or only listed
 		case err != nil:
 			missing = cmp.Or(missing, fmt.Errorf("read %s: %w", name, err))
+		case tree.Xattr{Name: name}.IsReserved(): // root's restore would turn it into a flag that its owner may not set
+			missing = cmp.Or(missing, fmt.Errorf("the name %s is reserved", name))
 		case size > room || len(xattrs) == tree.MaxXattrs || len(name) > tree.MaxNameBytes:
 			missing = cmp.Or(missing, errTooManyXattrs)
 		default:
 			xattrs, room = append(xattrs, tree.Xattr{Name: name, Value: value}), room-size
 		}
 	}
-	slices.SortFunc(xattrs, func(a, b tree.Xattr) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(xattrs, byName)
 	return xattrs, missing
 }
-
-var errTooManyXattrs = fmt.Errorf("a backup holds at most %d, of %d MiB in all", tree.MaxXattrs, tree.MaxXattrBytes>>20)
 
 // sized asks for a value's size, and then for the value.
 func sized(read func(into []byte) (int, error)) (string, error) {

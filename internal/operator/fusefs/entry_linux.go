@@ -193,7 +193,9 @@ func (n *entryNode) Listxattr(_ context.Context, into []byte) (uint32, syscall.E
 	}
 	var names []byte
 	for _, x := range n.entry.Xattrs {
-		names = append(append(names, x.Name...), 0)
+		if !x.IsReserved() {
+			names = append(append(names, x.Name...), 0)
+		}
 	}
 	return fitInto(into, string(names))
 }

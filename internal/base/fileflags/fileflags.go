@@ -1,0 +1,69 @@
+// Package fileflags reads and sets the flags of chattr on Linux and of chflags on macOS.
+//
+// A list of flags is their names with commas between them, such as "nodump,schg". The names are those of
+// BSD's chflags and of bsdtar, so a list means the same on every system.
+package fileflags
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+type flag struct {
+	name string
+	bit  uint32
+}
+
+// Names lists those of this system's flags that users set. The rest, such as ext4's "e", are the file system's own.
+func Names(bits uint32) string {
+	var names []string
+	for _, f := range known {
+		if bits&f.bit != 0 {
+			names = append(names, f.name)
+		}
+	}
+	return strings.Join(names, ",")
+}
+
+// Only returns the wanted flags of a list.
+func Only(list string, wanted ...string) string {
+	unwanted := func(name string) bool { return !slices.Contains(wanted, name) }
+	return strings.Join(slices.DeleteFunc(strings.Split(list, ","), unwanted), ",")
+}
+
+// Add gives an open file or folder as many of the flags as it takes, in their order. The error names the others.
+func Add(fd int, list string) error {
+	var refused []string
+	var why error
+	for name := range strings.SplitSeq(list, ",") {
+		if err := add(fd, name); err != nil {
+			refused, why = append(refused, name), err
+		}
+	}
+	if why != nil {
+		return fmt.Errorf("set the flags %s: %w", strings.Join(refused, ","), why)
+	}
+	return nil
+}
+
+func add(fd int, name string) error {
+	at := slices.IndexFunc(known, func(f flag) bool { return f.name == name })
+	if at < 0 {
+		return errors.ErrUnsupported
+	}
+	bit := known[at].bit
+	bits, err := Get(fd)
+	if err != nil || bits&bit != 0 {
+		return err
+	}
+	if err := set(fd, bits|bit); err != nil {
+		return err
+	}
+	bits, err = Get(fd)
+	if err == nil && bits&bit == 0 { // some file systems drop a flag without an error
+		return errors.ErrUnsupported
+	}
+	return err
+}
