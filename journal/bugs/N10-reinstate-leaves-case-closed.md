@@ -33,10 +33,16 @@ Such a backup is adopted from the twin just as in any catching up, so the two mu
 | Keep a count or a digest of them | Backups expire, and tombstones have no source, so it could not be checked later. Nor would it name the backup. |
 | Reopen before the adoption, as `reinstate` does | Cell 0 cannot log at both sites while it is itself comparing, and a catching up must not wait for another cell. |
 
-`reinstate` keeps its own step. It reopens before the backup restores, and it serves cases that closed before there were cutoffs.
+`reinstate` keeps its own step. It reopens before the backup restores.
 
 The cost is a tick and a log entry in each cell for each attempt to close, and a pass over a cell's list after each comparison. The case looks closed from the return of the disks until the other site has caught up with them, as the backup is then at one site only.
 
-It misses a closing with no cutoff left at either site, since a rebuilt cell cannot say what was searched. A redacted copy counts by the date of its redaction, or else a catching up would reopen every older case whenever the twin had been rebuilt. So a copy is missed if the other history made it after the closing, for which both sites must change histories three times. A backup that the other history had reinstated is missed too. These are the known issue N10b.
-
 Tests: `TestABackupOfAPartedHistoryReopensTheCasesThatClosedWithoutIt`, which replaces the known bug's, and `TestASiteThatOnlyCatchesUpReopensNoCase`.
+
+**A further find (N10b).** That check began from a cell's own cutoffs, and so presumed a case sound where it had none. It missed four variants: a closing by 0.5.0, a closing in which neither site's present disks took part, a backup that the other history had reinstated, and a copy that it had redacted since the closing. The last two were exceptions, made so that a site which caught up from a rebuilt twin would not reopen every case.
+
+The burden of proof is now the other way round. Each cell's leader takes the list of closed cases from cell 0 at both sites, and asks its twin about every older backup for which it cannot vouch itself. If the twin vouches for all, the cell logs the cutoff anew. So the proof passes to a rebuilt site, and both exceptions could go. A closed case names its cutoff by date, so that a failed attempt in one history cannot stand for the closing in another. A tombstone is no proof, since the asker may have reinstated that backup: the cell asks again once the two agree.
+
+A closing by 0.5.0 gets its first cutoffs after the upgrade, if both sites have each older backup and neither ever copied one from the other. Those disks cannot tell a site that was rebuilt from two histories that met, so a cluster that did either under 0.5.0 has such cases reopened by the upgrade. Trusting them was weighed, and would have left the harm that 0.5.0 did unseen. A case is also reopened if one site is rebuilt and the other is lost in the seconds before the proof has passed.
+
+The cost is two small calls from each catalog cell every two minutes, and a pass over its list after each closing. The tests are in `heldback/returns_test.go`, one for each variant.

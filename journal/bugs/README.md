@@ -34,7 +34,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N7 | [A backup expired seconds after a cut in which its hold was refused](N7-expiry-after-a-cut.md) | Fixed |
 | N8 | [Disks that returned with a legal hold destroyed the last copy](N8-hold-lost-when-histories-meet.md) | Fixed |
 | N9 | [A held-back backup was called safe, and disk swaps lost its key](N9-held-back-called-safe.md) | Fixed |
-| N10 | [`reinstate` brought back a file of a closed case](N10-reinstate-leaves-case-closed.md) | Fixed, but for N10b |
+| N10 | [`reinstate` brought back a file of a closed case](N10-reinstate-leaves-case-closed.md) | Fixed |
 | N3 | [A clone's WAL replaced the real server's](N3-wal-from-a-clone.md) | Fixed |
 | N4 | [A gap in the WAL passed for its end](N4-wal-gap-ends-recovery.md) | Fixed |
 | N20 | [The recipe's base backup failed on a busy server](N20-base-backup-of-busy-server.md) | Fixed |

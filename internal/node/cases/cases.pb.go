@@ -193,10 +193,161 @@ func (x *Cutoff) GetTick() uint64 {
 	return 0
 }
 
+// Closing is what a cell must know of a case to check its backups against it.
+type Closing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without a tick, and without a date if the case is open.
+	Cutoff *Cutoff `protobuf:"bytes,1,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// A release up to 0.5.0 left the case closed on these disks.
+	Legacy        bool `protobuf:"varint,2,opt,name=legacy,proto3" json:"legacy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closing) Reset() {
+	*x = Closing{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closing) ProtoMessage() {}
+
+func (x *Closing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closing.ProtoReflect.Descriptor instead.
+func (*Closing) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Closing) GetCutoff() *Cutoff {
+	if x != nil {
+		return x.Cutoff
+	}
+	return nil
+}
+
+func (x *Closing) GetLegacy() bool {
+	if x != nil {
+		return x.Legacy
+	}
+	return false
+}
+
+type ClosingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingsRequest) Reset() {
+	*x = ClosingsRequest{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingsRequest) ProtoMessage() {}
+
+func (x *ClosingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingsRequest.ProtoReflect.Descriptor instead.
+func (*ClosingsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClosingsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type ClosingsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Closings      []*Closing             `protobuf:"bytes,1,rep,name=closings,proto3" json:"closings,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingsReply) Reset() {
+	*x = ClosingsReply{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingsReply) ProtoMessage() {}
+
+func (x *ClosingsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingsReply.ProtoReflect.Descriptor instead.
+func (*ClosingsReply) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClosingsReply) GetClosings() []*Closing {
+	if x != nil {
+		return x.Closings
+	}
+	return nil
+}
+
+func (x *ClosingsReply) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 // VouchRequest asks a cell's twin whether it had some backups when a closing searched it.
 type VouchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cutoff        *Cutoff                `protobuf:"bytes,1,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Closing       *Closing               `protobuf:"bytes,1,opt,name=closing,proto3" json:"closing,omitempty"`
 	Backups       [][]byte               `protobuf:"bytes,2,rep,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -204,7 +355,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +367,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,12 +380,12 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *VouchRequest) GetCutoff() *Cutoff {
+func (x *VouchRequest) GetClosing() *Closing {
 	if x != nil {
-		return x.Cutoff
+		return x.Closing
 	}
 	return nil
 }
@@ -249,14 +400,16 @@ func (x *VouchRequest) GetBackups() [][]byte {
 type VouchReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first that it cannot vouch for, if any.
-	Unsearched    []byte `protobuf:"bytes,1,opt,name=unsearched,proto3" json:"unsearched,omitempty"`
+	Unsearched []byte `protobuf:"bytes,1,opt,name=unsearched,proto3" json:"unsearched,omitempty"`
+	// It has removed one of them.
+	Removed       bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +421,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +434,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VouchReply) GetUnsearched() []byte {
@@ -289,6 +442,13 @@ func (x *VouchReply) GetUnsearched() []byte {
 		return x.Unsearched
 	}
 	return nil
+}
+
+func (x *VouchReply) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 // ReopenRequest tells the first site's cell 0 of a backup that is about to be reinstated.
@@ -306,7 +466,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +478,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +491,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReopenRequest) GetBackup() []byte {
@@ -379,15 +539,17 @@ type Review struct {
 	Date   int64    `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
 	Shares []*Share `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
 	// How many other names and other openings the case had when the shares began.
-	Names         uint32 `protobuf:"varint,130,opt,name=names,proto3" json:"names,omitempty"`
-	Rivals        uint32 `protobuf:"varint,180,opt,name=rivals,proto3" json:"rivals,omitempty"`
+	Names  uint32 `protobuf:"varint,130,opt,name=names,proto3" json:"names,omitempty"`
+	Rivals uint32 `protobuf:"varint,180,opt,name=rivals,proto3" json:"rivals,omitempty"`
+	// When the first step was taken.
+	Began         int64 `protobuf:"varint,400,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +561,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +574,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Review) GetNonce() uint64 {
@@ -457,6 +619,13 @@ func (x *Review) GetRivals() uint32 {
 	return 0
 }
 
+func (x *Review) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
 // Share is one cell's part of a review at one site: the backups that began there.
 type Share struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -481,7 +650,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +662,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +675,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Share) GetSite() uint32 {
@@ -597,7 +766,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +778,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +791,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShareRequest) GetSearch() *api.SearchRequest {
@@ -657,7 +826,7 @@ type NamesRequest struct {
 
 func (x *NamesRequest) Reset() {
 	*x = NamesRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +838,7 @@ func (x *NamesRequest) String() string {
 func (*NamesRequest) ProtoMessage() {}
 
 func (x *NamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +851,7 @@ func (x *NamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamesRequest.ProtoReflect.Descriptor instead.
 func (*NamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NamesRequest) GetBackup() []byte {
@@ -709,7 +878,7 @@ type HoldList struct {
 
 func (x *HoldList) Reset() {
 	*x = HoldList{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +890,7 @@ func (x *HoldList) String() string {
 func (*HoldList) ProtoMessage() {}
 
 func (x *HoldList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +903,7 @@ func (x *HoldList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldList.ProtoReflect.Descriptor instead.
 func (*HoldList) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldList) GetHolds() []*api.Hold {
@@ -756,7 +925,7 @@ type SealedHolds struct {
 
 func (x *SealedHolds) Reset() {
 	*x = SealedHolds{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +937,7 @@ func (x *SealedHolds) String() string {
 func (*SealedHolds) ProtoMessage() {}
 
 func (x *SealedHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +950,7 @@ func (x *SealedHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedHolds.ProtoReflect.Descriptor instead.
 func (*SealedHolds) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SealedHolds) GetRevision() uint64 {
@@ -817,7 +986,7 @@ type SearchTicket struct {
 
 func (x *SearchTicket) Reset() {
 	*x = SearchTicket{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +998,7 @@ func (x *SearchTicket) String() string {
 func (*SearchTicket) ProtoMessage() {}
 
 func (x *SearchTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1011,7 @@ func (x *SearchTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTicket.ProtoReflect.Descriptor instead.
 func (*SearchTicket) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchTicket) GetSearch() []byte {
@@ -870,7 +1039,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1051,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1064,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StandingRequest) GetReference() string {
@@ -929,15 +1098,24 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12\x12\n" +
-	"\x04tick\x18\x04 \x01(\x04R\x04tick\"Y\n" +
-	"\fVouchRequest\x12/\n" +
-	"\x06cutoff\x18\x01 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\x12\x18\n" +
-	"\abackups\x18\x02 \x03(\fR\abackups\",\n" +
+	"\x04tick\x18\x04 \x01(\x04R\x04tick\"R\n" +
+	"\aClosing\x12/\n" +
+	"\x06cutoff\x18\x01 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\x12\x16\n" +
+	"\x06legacy\x18\x02 \x01(\bR\x06legacy\"'\n" +
+	"\x0fClosingsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\"Y\n" +
+	"\rClosingsReply\x124\n" +
+	"\bclosings\x18\x01 \x03(\v2\x18.lockvault.cases.ClosingR\bclosings\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\\\n" +
+	"\fVouchRequest\x122\n" +
+	"\aclosing\x18\x01 \x01(\v2\x18.lockvault.cases.ClosingR\aclosing\x12\x18\n" +
+	"\abackups\x18\x02 \x03(\fR\abackups\"F\n" +
 	"\n" +
 	"VouchReply\x12\x1e\n" +
 	"\n" +
 	"unsearched\x18\x01 \x01(\fR\n" +
-	"unsearched\"\x89\x01\n" +
+	"unsearched\x12\x18\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremoved\"\x89\x01\n" +
 	"\rReopenRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1e\n" +
@@ -945,14 +1123,15 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"reinstated\x18\x03 \x01(\rR\n" +
 	"reinstated\x12\x18\n" +
 	"\aremoved\x18\x04 \x01(\x03R\aremoved\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"\xa8\x01\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"\xbf\x01\n" +
 	"\x06Review\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12.\n" +
 	"\x06shares\x18\x04 \x03(\v2\x16.lockvault.cases.ShareR\x06shares\x12\x15\n" +
 	"\x05names\x18\x82\x01 \x01(\rR\x05names\x12\x17\n" +
-	"\x06rivals\x18\xb4\x01 \x01(\rR\x06rivals\"\x9f\x02\n" +
+	"\x06rivals\x18\xb4\x01 \x01(\rR\x06rivals\x12\x15\n" +
+	"\x05began\x18\x90\x03 \x01(\x03R\x05began\"\x9f\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
@@ -998,46 +1177,51 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
 	(*Cutoff)(nil),            // 1: lockvault.cases.Cutoff
-	(*VouchRequest)(nil),      // 2: lockvault.cases.VouchRequest
-	(*VouchReply)(nil),        // 3: lockvault.cases.VouchReply
-	(*ReopenRequest)(nil),     // 4: lockvault.cases.ReopenRequest
-	(*Review)(nil),            // 5: lockvault.cases.Review
-	(*Share)(nil),             // 6: lockvault.cases.Share
-	(*ShareRequest)(nil),      // 7: lockvault.cases.ShareRequest
-	(*NamesRequest)(nil),      // 8: lockvault.cases.NamesRequest
-	(*HoldList)(nil),          // 9: lockvault.cases.HoldList
-	(*SealedHolds)(nil),       // 10: lockvault.cases.SealedHolds
-	(*SearchTicket)(nil),      // 11: lockvault.cases.SearchTicket
-	(*StandingRequest)(nil),   // 12: lockvault.cases.StandingRequest
-	(*api.Case)(nil),          // 13: lockvault.api.Case
-	(*requests.Request)(nil),  // 14: lockvault.requests.Request
-	(*api.Opening)(nil),       // 15: lockvault.api.Opening
-	(*api.Link)(nil),          // 16: lockvault.api.Link
-	(*api.SearchRequest)(nil), // 17: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 18: lockvault.api.Hold
+	(*Closing)(nil),           // 2: lockvault.cases.Closing
+	(*ClosingsRequest)(nil),   // 3: lockvault.cases.ClosingsRequest
+	(*ClosingsReply)(nil),     // 4: lockvault.cases.ClosingsReply
+	(*VouchRequest)(nil),      // 5: lockvault.cases.VouchRequest
+	(*VouchReply)(nil),        // 6: lockvault.cases.VouchReply
+	(*ReopenRequest)(nil),     // 7: lockvault.cases.ReopenRequest
+	(*Review)(nil),            // 8: lockvault.cases.Review
+	(*Share)(nil),             // 9: lockvault.cases.Share
+	(*ShareRequest)(nil),      // 10: lockvault.cases.ShareRequest
+	(*NamesRequest)(nil),      // 11: lockvault.cases.NamesRequest
+	(*HoldList)(nil),          // 12: lockvault.cases.HoldList
+	(*SealedHolds)(nil),       // 13: lockvault.cases.SealedHolds
+	(*SearchTicket)(nil),      // 14: lockvault.cases.SearchTicket
+	(*StandingRequest)(nil),   // 15: lockvault.cases.StandingRequest
+	(*api.Case)(nil),          // 16: lockvault.api.Case
+	(*requests.Request)(nil),  // 17: lockvault.requests.Request
+	(*api.Opening)(nil),       // 18: lockvault.api.Opening
+	(*api.Link)(nil),          // 19: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 20: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 21: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	13, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	14, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
-	15, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
+	16, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	17, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	18, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
 	1,  // 3: lockvault.cases.Command.cutoff:type_name -> lockvault.cases.Cutoff
-	1,  // 4: lockvault.cases.VouchRequest.cutoff:type_name -> lockvault.cases.Cutoff
-	6,  // 5: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
-	16, // 6: lockvault.cases.Share.links:type_name -> lockvault.api.Link
-	17, // 7: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
-	6,  // 8: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	17, // 9: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
-	18, // 10: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	17, // 11: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 4: lockvault.cases.Closing.cutoff:type_name -> lockvault.cases.Cutoff
+	2,  // 5: lockvault.cases.ClosingsReply.closings:type_name -> lockvault.cases.Closing
+	2,  // 6: lockvault.cases.VouchRequest.closing:type_name -> lockvault.cases.Closing
+	9,  // 7: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
+	19, // 8: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	20, // 9: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	9,  // 10: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
+	20, // 11: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	21, // 12: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	20, // 13: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -1051,7 +1235,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

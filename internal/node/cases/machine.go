@@ -118,7 +118,7 @@ func (c *Command) merge(store rsm.Writer, at *rsm.Entry, version byte) ([]byte, 
 		escrow.Redeem(store, escrowKey(sent))
 	}
 	if merged.Closed == 0 && closes {
-		merged.Closed, merged.ClosedBy = sent.Closed, sent.ClosedBy
+		merged.Closed, merged.ClosedBy, merged.Cutoff = sent.Closed, sent.ClosedBy, sent.Cutoff
 	}
 	if current && c.Request != nil && key != 0 && !idle {
 		merged.Tentative = key

@@ -38,7 +38,9 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		return nil, err
 	}
 	if c.Closed != 0 {
-		return s.merge(ctx, nil, &api.Case{Reference: c.Reference, Nonce: c.Nonce, Rivals: c.Rivals, Closed: c.Closed, ClosedBy: c.ClosedBy}) // one site may lack that
+		closed := &api.Case{Reference: c.Reference, Nonce: c.Nonce, Rivals: c.Rivals}
+		closed.Closed, closed.ClosedBy, closed.Cutoff = c.Closed, c.ClosedBy, c.Cutoff
+		return s.merge(ctx, nil, closed) // one site may lack that
 	}
 	if c.NeedsPaths && change.Close {
 		return nil, vault.Errorf(vault.Failed, "case %q stays open: it was reopened, and needs its paths again: see lockvault case include --help", c.Reference)
@@ -83,7 +85,7 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		if err := s.ReleaseLeftovers(ctx, c.Sources); err != nil {
 			return nil, vault.Errorf(vault.Unavailable, "case %q stays open: %v", c.Reference, err.Error())
 		}
-		outcome.Closed, outcome.ClosedBy = today, by
+		outcome.Closed, outcome.ClosedBy, outcome.Cutoff = today, by, r.Began
 	} else {
 		closing = nil
 	}
@@ -115,7 +117,7 @@ func (s *service) resume(c *api.Case, change *api.CaseChange, today int64) (r *R
 	r = new(Review)
 	fresh = s.unseal(sealsReview, change.Progress, r) != nil || r.Nonce != c.Nonce || r.Close != change.Close || today-r.Date > progressLife.Milliseconds()
 	if fresh {
-		r = &Review{Nonce: c.Nonce, Close: change.Close}
+		r = &Review{Nonce: c.Nonce, Close: change.Close, Began: today}
 		for _, cell := range s.Peers.Map().OpenCells() {
 			for at := range uint32(vault.Sites) {
 				r.Shares = append(r.Shares, &Share{Site: at, Cell: uint32(cell)})

@@ -65,7 +65,9 @@ type Case struct {
 	// Only in the first site's log: the key of an opening or closing that the second is not known to have.
 	Tentative uint64 `protobuf:"fixed64,181,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// Only in a reply: it was reopened after its paths had been dropped, and cannot close until they are given again.
-	NeedsPaths    bool `protobuf:"varint,230,opt,name=needs_paths,json=needsPaths,proto3" json:"needs_paths,omitempty"`
+	NeedsPaths bool `protobuf:"varint,230,opt,name=needs_paths,json=needsPaths,proto3" json:"needs_paths,omitempty"`
+	// When its closing began to search. A closing by a release up to 0.5.0 has none, until it is copied to other disks.
+	Cutoff        int64 `protobuf:"varint,400,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *Case) GetNeedsPaths() bool {
 		return x.NeedsPaths
 	}
 	return false
+}
+
+func (x *Case) GetCutoff() int64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
 }
 
 // Opening has the fields of a Case that tell one opening from another.
@@ -1941,7 +1950,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x8a\x06\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xa3\x06\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1968,7 +1977,8 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06rivals\x18\xb4\x01 \x03(\v2\x16.lockvault.api.OpeningR\x06rivals\x12\x1d\n" +
 	"\ttentative\x18\xb5\x01 \x01(\x06R\ttentative\x12 \n" +
 	"\vneeds_paths\x18\xe6\x01 \x01(\bR\n" +
-	"needsPaths\"\x83\x01\n" +
+	"needsPaths\x12\x17\n" +
+	"\x06cutoff\x18\x90\x03 \x01(\x03R\x06cutoff\"\x83\x01\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
 	"\fsealed_paths\x18\x02 \x01(\fR\vsealedPaths\x12\x1f\n" +

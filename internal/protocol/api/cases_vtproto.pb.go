@@ -42,6 +42,7 @@ func (m *Case) CloneVT() *Case {
 	r.Ticket = m.Ticket.CloneVT()
 	r.Tentative = m.Tentative
 	r.NeedsPaths = m.NeedsPaths
+	r.Cutoff = m.Cutoff
 	if rhs := m.Paths; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -814,6 +815,13 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cutoff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cutoff))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.NeedsPaths {
 		i--
@@ -2704,6 +2712,9 @@ func (m *Case) SizeVT() (n int) {
 	if m.NeedsPaths {
 		n += 3
 	}
+	if m.Cutoff != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cutoff))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3981,6 +3992,25 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsPaths = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cutoff", wireType)
+			}
+			m.Cutoff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cutoff |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8679,6 +8709,25 @@ func (m *Case) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsPaths = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cutoff", wireType)
+			}
+			m.Cutoff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cutoff |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

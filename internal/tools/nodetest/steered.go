@@ -47,7 +47,7 @@ type Proposal struct {
 	Command []byte
 }
 
-// BeforeProposals has hook see every command from now on. The command waits until hook returns.
+// BeforeProposals has hook see, and perhaps replace, every command from now on. The command waits until hook returns.
 func (s *Steered) BeforeProposals(hook func(*Proposal)) { s.beforeProposal.Store(&hook) }
 
 // HeldCall is a call from one node, to another or to any of a cell.
@@ -228,10 +228,11 @@ type steeredLog struct {
 }
 
 func (l steeredLog) Propose(ctx context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
+	proposal := &Proposal{l.rig.machine, machine, command}
 	if hook := l.rig.of.beforeProposal.Load(); hook != nil {
-		(*hook)(&Proposal{l.rig.machine, machine, command})
+		(*hook)(proposal)
 	}
-	return l.Cell.Propose(ctx, machine, command)
+	return l.Cell.Propose(ctx, machine, proposal.Command)
 }
 
 // UseRecords implements node.RecordsRig.
