@@ -86,7 +86,8 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 		out.RetainedUntil = dateOf(c.RetainedUntil)
 	}
 	for _, link := range c.Links {
-		if link.Inode == 0 && !link.RuledOut { // a name with an inode may lead to somebody else's files by now
+		// A name with an inode may lead to somebody else's files by now.
+		if link.Fingerprint == 0 && link.Inode == 0 && !link.RuledOut {
 			out.OtherNames = append(out.OtherNames, string(link.Path))
 		}
 	}

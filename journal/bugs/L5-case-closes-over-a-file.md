@@ -1,6 +1,6 @@
 # L5: A case closed while its file could still be restored
 
-Partly fixed. A case follows symlinks and keeps learning its files' other names, and backups record the symlinks that they were named through; one that a client up to 0.4.0 named through a link to the case's very folder can still be missed.
+Fixed. A case follows symlinks and keeps learning its files' other names, and backups record the symlinks that they were named through; one that a client up to 0.4.0 named through a link to the case's very folder is found by its files' fingerprints.
 
 **Who found it.** The review of 0.4.0.
 
@@ -54,5 +54,6 @@ It is not redacted on that evidence, since inode numbers repeat between volumes.
 **An earlier backup that no later one explains** is just what a backup of a real folder of that name would be. To match inodes across all of a source's backups would add a name for each version of each path,
 and cases would outgrow their limit. [N6](N6-case-closes-over-snapshots.md)'s rule finds it by the end of its path instead, and leaves the decision to an officer.
 
-**What is left.** If the link led to the case's very folder under another name, no path ends as the case's does. Nothing stored can tell, so give the case both paths.
-Test: `TestKnownBug_L5_ACaseMissesAnEarlierBackupThroughASymlinkToItsVeryFolder`.
+**A link to the case's very folder under another name** leaves no path that ends as the case's does. But the files behind it are the same, so N6's fingerprints find it.
+Test: `TestACaseFindsAnEarlierBackupThroughASymlinkToItsVeryFolder`. The known bug's test built its old backup by hand, with a chart that had neither the real one's size nor its times. It now has both, as a real client's would.
+If every file has changed since, nothing stored can tell: N6 has the proof.

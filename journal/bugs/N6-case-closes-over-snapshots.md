@@ -51,4 +51,23 @@ At first an unchanged entry was known by its inode, size and times alone. [A20](
 
 It costs a second pass over the trees that lack the paths, with the same memory of clean subtrees. That was not measured at scale.
 
-The known bug's test made its "snapshot" as another folder with another inode and other content, which shared only the name `4471`. That cannot be told from another person's folder, and is still missed. `TestASnapshotKeepsACaseOpenWhateverItsName` replaces it, and moves the real folder to five places. No real snapshot of btrfs or ZFS was tried. `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` guards the other side. What is left is the known issue N6d.
+The known bug's test made its "snapshot" as another folder with another inode and other content, which shared only the name `4471`. That cannot be told from another person's folder, and was still missed. `TestASnapshotKeepsACaseOpenWhateverItsName` replaces it, and moves the real folder to five places. No real snapshot of btrfs or ZFS was tried. `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` guards the other side. What was left is N6d.
+
+**Another (N6d).** The inode rule was wrong in both directions. It missed a snapshot if no backup held the case's own path, if the snapshot showed other inode numbers, or if a renamed folder's first seven entries had changed.
+It also made false lookalikes, which failed the short recorded check in CI: `case redact` exited 1 eight times. That workload deletes `patients/1` and creates `shared/1`, and a file system may give the new file the old one's inode number. The failed run's trees were not kept, so this cause is inferred, and a test shows the same symptom.
+
+Inode numbers now play no part. The same last name anywhere makes a lookalike, which replaces four rules about where it may lie. A fingerprint is now one of a file, and every file has one.
+
+| Rule | Result |
+| --- | --- |
+| The last name alone, and no fingerprints | Not chosen. A snapshot of the very folder, as snapper's `12/snapshot`, would be missed again, and so would L5. |
+| The last name, with no exception | Not chosen. A case on one patient's `scan` would have a lookalike for each patient in each backup, and could not be opened. So neighbours are exempt. |
+| A neighbour is anything at the same depth in the same root | Tried and dropped. In a backup of a whole machine it exempts `/snaps/12/4471`. A neighbour's folder must lie beside the path's own. |
+| The last names of the files in the case's folder | Not built. Every patient has a `scan`. |
+
+It costs more rulings for a case on a common name, and `case open` refuses one with over 10,000 lookalikes. Equal forms that were copied within one tick of the clock need a ruling too.
+
+**What cannot be found.** Take a backup with the folder `/x/y`, whose name differs from the case's, and in which no file equals one that any backup has under the case's path. It may be a snapshot of the person's folder whose files all changed, or another person's folder with those very entries. The stored bytes are the same in both worlds. That goes for inode numbers too, since they are reused. So a rule that holds the first case open holds every case open for every folder. The same goes for a neighbour, and for a file with equal bytes but another change time, which is what a blank form is. One more limit is of size alone: a case keeps fingerprints of 4,096 versions of files.
+
+Tests: `TestASnapshotSharesOnlyThePathsLastName` (N6c's removed test is its first case), `TestARenamedSnapshotIsFoundByItsLastUnchangedFile` and `TestAnotherFileWithTheSameNameAndInodeNumberIsNoLookalike`.
+In `TestASnapshotKeepsACaseOpenWhateverItsName` the officer now rules out the namesake `snaps/13/4471`, and its case with changed files moved to the first of those. The test of the blank form now waits until the two forms' change times differ.

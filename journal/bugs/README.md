@@ -30,7 +30,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N15a | [A restore lost metadata, or gave files to the wrong user, with exit 0](N15a-metadata-lost-with-exit-0.md) | Fixed |
 | N18 | [The report, the dashboard and `status` misled](N18-reports-misled.md) | Fixed |
 | N13 | [A share's stale times kept old bytes for good, and a long write was saved torn](N13-unproved-files-were-not-read.md) | Fixed |
-| N6 | [A case closed while backups of a snapshot held its file](N6-case-closes-over-snapshots.md) | Fixed, but for N6d |
+| N6 | [A case closed while backups of a snapshot held its file](N6-case-closes-over-snapshots.md) | Fixed |
 | N7 | [A backup expired seconds after a cut in which its hold was refused](N7-expiry-after-a-cut.md) | Fixed |
 | N8 | [Disks that returned with a legal hold destroyed the last copy](N8-hold-lost-when-histories-meet.md) | Fixed |
 | N9 | [A held-back backup was called safe, and disk swaps lost its key](N9-held-back-called-safe.md) | Fixed |
@@ -194,7 +194,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | L2 | [Replacing a policy expired what both the old and the new one kept](L2-policy-swap.md) | Fixed |
 | L3 | [A shrunk backup expired the only whole one](L3-shrunk-displaces-whole.md) | Fixed |
 | L4 | [`erase PREFIX --source` erased another backup, or called an unfinished erasure complete](L4-prefix-with-source.md) | Fixed |
-| L5 | [A case closed while its file could still be restored](L5-case-closes-over-a-file.md) | Partly fixed |
+| L5 | [A case closed while its file could still be restored](L5-case-closes-over-a-file.md) | Fixed |
 | L6 | [A case closed over a small backup that was running](L6-case-closes-over-small-backup.md) | Fixed |
 | L7 | [Erased bytes came out after the acknowledgement](L7-bytes-after-erasure.md) | Fixed |
 | L8 | [The client's clock shortened a lock given in months](L8-months-by-client-clock.md) | Fixed |

@@ -19,15 +19,8 @@ import (
 // redacted, until an officer has included it or ruled it out. A ruling covers one backup, since /snap may be another
 // disk on another day.
 //
-// The whole tree is searched for these lookalikes of /srv/patients/4471:
-//
-//   - what has the same last two names, as /snaps/1/patients/4471;
-//   - what has the same last name anywhere below the same folder, as /srv/patients/.zfs/snapshot/monday/4471.
-//
-// A root is a path that the backup was given. If the case's path neither lies in one nor contains it, the same last name
-// is also enough for the root itself, for a folder above it, and for an entry directly below it.
-//
-// So is, whatever its name, an entry that has a fingerprint of the case's files: see prints.go.
+// A path anywhere in a backup is a lookalike if it has the same last name as one of the case's, unless it is a neighbour's:
+// see isNeighbour. So is, whatever its name, a folder that holds one of the case's files unchanged: see prints.go.
 
 // maxLookalikes is how many one finding names. The rest show once those have been ruled on.
 const maxLookalikes = 64
@@ -43,22 +36,18 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 	for _, name := range ruledOut {
 		search.ruledOut[name] = true
 	}
-	roots := l.Named
-	if roots == nil {
-		roots = []string{""} // a stream, which does not say where it lay
-	}
-	for _, root := range roots {
-		if err := search.atRoot(root, wanted); err != nil {
-			return nil, err
-		}
-	}
+	search.aboveRoots(wanted)
 	if err := search.inTree(ctx, searcher, wanted); err != nil {
 		return nil, err
 	}
 	if err := search.byPrints(ctx, searcher, in.prints, b.Source); err != nil {
 		return nil, err
 	}
-	names := slices.Concat(append(slices.Collect(maps.Values(search.best)), search.same)...)
+	// The surer ones show first and alone, so that to include them takes no namesake along.
+	names := search.same
+	if len(names) == 0 {
+		names = slices.Concat(slices.Collect(maps.Values(search.best))...)
+	}
 	if len(names) == 0 {
 		return nil, nil
 	}
@@ -86,48 +75,32 @@ type lookalikeSearch struct {
 	same []string
 }
 
-// atRoot notes the lookalikes that share only their last name with a path, and lie at a root that is apart from it.
-func (s *lookalikeSearch) atRoot(root string, wanted []string) error {
-	top := ""
-	if s.Named != nil {
-		top, _ = s.Place("/" + root)
-	}
-	if entry, err := s.Entry(top); entry == nil {
-		return err
-	}
-	for _, name := range wanted {
-		if s.Named != nil && overlaps(name[1:], []string{root}) {
-			continue
-		}
-		below := tree.Join(top, path.Base(name))
-		entry, err := s.Entry(below)
-		if err != nil {
-			return err
-		}
-		if entry != nil {
-			s.note(name, s.Name(below))
-		}
+// aboveRoots notes the lookalikes among the paths that the backup was given, and the folders above those.
+func (s *lookalikeSearch) aboveRoots(wanted []string) {
+	for _, root := range s.Named {
 		for folder := root; folder != ""; folder, _ = tree.Split(folder) {
-			if path.Base(folder) == path.Base(name) {
-				s.note(name, "/"+folder)
+			for _, name := range wanted {
+				if path.Base(folder) == path.Base(name) && !overlaps(name[1:], []string{root}) {
+					s.note(name, "/"+folder)
+				}
 			}
 		}
 	}
-	return nil
 }
 
 // inTree notes the lookalikes that may lie anywhere. A search that does not finish is an error.
 func (s *lookalikeSearch) inTree(ctx context.Context, searcher *tree.Searcher, wanted []string) error {
-	index := indexEnds(wanted)
-	resembled := func(place string) []string {
-		if _, last := tree.Split(place); !index.lastNames[last] {
-			return nil
-		}
-		return index.resembledBy(s.Name(place))
+	byLastName := map[string][]string{}
+	for _, name := range wanted {
+		byLastName[path.Base(name)] = append(byLastName[path.Base(name)], name)
+	}
+	resembled := func(e *tree.Entry) []string {
+		_, last := tree.Split(e.Path)
+		return slices.DeleteFunc(slices.Clone(byLastName[last]), func(of string) bool { return s.isNeighbour(e, of) })
 	}
 	query := tree.Query{
-		ID:      sha256.Sum256(fmt.Appendf(nil, "%q %q", s.Name(""), wanted)),
-		Matches: func(e *tree.Entry) bool { return len(resembled(e.Path)) > 0 },
+		ID:      sha256.Sum256(fmt.Appendf(nil, "%q %q %q", s.Name(""), s.Named, wanted)),
+		Matches: func(e *tree.Entry) bool { return len(resembled(e)) > 0 },
 	}
 	count := 0
 	return searcher.Search(ctx, s.Tree, query, func(place string) error {
@@ -135,41 +108,30 @@ func (s *lookalikeSearch) inTree(ctx context.Context, searcher *tree.Searcher, w
 		if count > maxLinks {
 			return vault.Errorf(vault.Failed, "it holds over %d paths that end like the case's, which is more than a case can rule on", maxLinks)
 		}
-		for _, name := range resembled(place) {
+		entry, err := s.Tree.Lookup(place)
+		if err != nil {
+			return err
+		}
+		for _, name := range resembled(entry) {
 			s.note(name, s.Name(place))
 		}
 		return nil
 	})
 }
 
-// endIndex finds a case's absolute paths by how they end.
-type endIndex struct {
-	paths, lastNames map[string]bool
-	byLastTwo        map[string][]string
-}
-
-func indexEnds(paths []string) endIndex {
-	index := endIndex{map[string]bool{}, map[string]bool{}, map[string][]string{}}
-	for _, name := range paths {
-		index.paths[name], index.lastNames[path.Base(name)] = true, true
-		index.byLastTwo[lastTwo(name)] = append(index.byLastTwo[lastTwo(name)], name)
+// isNeighbour reports whether an entry with a path's last name lies in another folder beside the path's own, in one root.
+// Without this, a case on /srv/patients/4471/scan would need a ruling for every patient in every backup.
+func (s *lookalikeSearch) isNeighbour(e *tree.Entry, of string) bool {
+	name := s.Name(e.Path)
+	above, abovePath := path.Dir(path.Dir(name)), path.Dir(path.Dir(of))
+	inRoot := slices.ContainsFunc(s.Named, func(root string) bool { return tree.Within(above[1:], root) })
+	switch {
+	case !inRoot || sharedEnd(of, name) > 1:
+		return false
+	case above == abovePath: // as /srv/patients/4472/scan
+		return true
 	}
-	return index
-}
-
-func lastTwo(name string) string { return path.Base(path.Dir(name)) + "/" + path.Base(name) }
-
-// resembledBy returns the paths of which a name is a lookalike wherever it lies.
-func (index endIndex) resembledBy(name string) []string {
-	paths := slices.Clone(index.byLastTwo[lastTwo(name)])
-	folder, last := tree.Split(name)
-	for folder != "" {
-		folder, _ = tree.Split(folder)
-		if above := folder + "/" + last; index.paths[above] {
-			paths = append(paths, above)
-		}
-	}
-	return paths
+	return e.Kind != tree.Dir && sharedEnd(above, abovePath) > 0 // as /snap/patients/4472/scan
 }
 
 // note passes over a folder that the path itself lies in, since all its other files would go with it.

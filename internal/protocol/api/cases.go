@@ -40,7 +40,7 @@ var (
 // Key is the same for equal links, and is no path.
 func (l *Link) Key() string {
 	if l.Fingerprint != 0 {
-		return fmt.Sprintf("\x00%d %x %s", l.Inode, l.Fingerprint, l.Source)
+		return fmt.Sprintf("\x00%x %x %s", l.Fingerprint, l.Origin, l.Source)
 	}
 	return fmt.Sprintf("%s\x00%d %d %d %x %d %t %s",
 		l.Path, l.Size, l.Modified, l.Inode, l.Origin[:len(l.Origin)/2], l.BackupCreated, l.RuledOut, l.Source)

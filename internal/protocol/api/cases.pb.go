@@ -367,7 +367,8 @@ type Link struct {
 	BackupCreated int64 `protobuf:"varint,231,opt,name=backup_created,json=backupCreated,proto3" json:"backup_created,omitempty"`
 	// With that: an officer has said that it is not one of the case's files.
 	RuledOut bool `protobuf:"varint,230,opt,name=ruled_out,json=ruledOut,proto3" json:"ruled_out,omitempty"`
-	// If set, it has no path: an entry with the inode and this hash is a lookalike. With source, it counts only in that one.
+	// If set, it has no path: this hashes a file's size and modification time, and origin has the rest of its fingerprint.
+	// What holds such a file is a lookalike. With source, it counts only in that one.
 	Fingerprint   uint64 `protobuf:"fixed64,420,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

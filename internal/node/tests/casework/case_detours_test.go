@@ -15,7 +15,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -123,13 +122,17 @@ func TestABackupWithNoRoomForItsSymlinksKeepsACaseOpen(t *testing.T) {
 
 // backUpAsBefore saves a folder that holds a chart as clients up to 0.4.0 do, with no record of its symlinks.
 func (c clinic) backUpAsBefore(path string) client.BackupID {
+	return c.backUpChartAsBefore(path, nodetest.FileOf("9/chart", 0))
+}
+
+func (c clinic) backUpChartAsBefore(path string, chart tree.Entry) client.BackupID {
 	h, done := c.ByHand(nodetest.MachineNamed("s"))
 	defer done()
 	h.Begin()
 	var folder syscall.Stat_t
 	require.NoError(c, syscall.Stat(c.at(path+"/9"), &folder))
 	id, err := h.Commit(&api.Manifest{Paths: [][]byte{[]byte(c.at(path))}},
-		tree.Entry{Path: "9", Kind: tree.Dir, Mode: 0o700, Inode: folder.Ino}, nodetest.FileOf("9/chart", 0))
+		tree.Entry{Path: "9", Kind: tree.Dir, Mode: 0o700, Inode: folder.Ino}, chart)
 	require.NoError(c, err)
 	return id
 }
@@ -167,17 +170,24 @@ func TestAnEarlierBackupWhoseSymlinkNoLaterOneWasNamedThroughKeepsACaseOpen(t *t
 }
 
 // The link has another name than the folder that it leads to, so no path in the backup ends as the case's does.
-func TestKnownBug_L5_ACaseMissesAnEarlierBackupThroughASymlinkToItsVeryFolder(t *testing.T) {
-	var left []string
-	nodetest.InOffice(t, func(o nodetest.Office) {
-		c := newClinic(o, "ana/9/chart")
-		c.link("current", "ana")
-		c.backUpAsBefore("current")
-		c.backUp("s", "ana")
-		o.Opened("DSR", c.at("ana"))
-		if answer(o, "DSR") == nil {
-			left = found(o, "chart", "s")
-		}
-	})
-	knowntest.Expect(t, len(left) == 0, "a case closes only once its file is gone")
+func TestACaseFindsAnEarlierBackupThroughASymlinkToItsVeryFolder(t *testing.T) {
+	for _, hasChangeTime := range []bool{true, false} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			c := newClinic(o, "ana/9/chart")
+			c.link("current", "ana")
+			require.NoError(o, os.Truncate(c.at("ana/9/chart"), 0))
+			info, err := os.Stat(c.at("ana/9/chart"))
+			require.NoError(o, err)
+			chart := tree.Entry{Path: "9/chart", Kind: tree.File, ModTime: info.ModTime(), ChangeTime: tree.Unproved}
+			if hasChangeTime {
+				changed := changeTime(c, "ana/9/chart")
+				chart.ChangeTime = time.Unix(changed.Unix())
+			}
+			c.backUpChartAsBefore("current", chart)
+			c.backUp("s", "ana")
+			o.Opened("DSR", c.at("ana"))
+			requireIncluded(c, "current")
+			require.Empty(o, found(o, "chart", "s"))
+		})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -199,25 +200,20 @@ func TestAnotherPatientsFileOfTheSameNameIsNoLookalike(t *testing.T) {
 	})
 }
 
-// A rename stands for a snapshot here: it too shows the same inodes under another path.
+// A rename stands for a snapshot here: it too shows the same files and times under another path.
 func TestASnapshotKeepsACaseOpenWhateverItsName(t *testing.T) {
 	for name, snapshot := range map[string]struct {
 		of, at, root string
-		rewritten    bool
 	}{
-		"of the folder above":               {of: "srv/patients/4471", at: "snaps/12/4471", root: "snaps"},
-		"of the folder above, with changes": {of: "srv/patients/4471", at: "snaps/12/4471", root: "snaps", rewritten: true},
-		"of the very folder":                {of: "srv/patients/4471", at: "snaps/12/snapshot", root: "snaps"},
-		"of the very folder, as a root":     {of: "srv/patients/4471", at: "mnt/monday", root: "mnt/monday"},
-		"of one file":                       {of: liveScan, at: "snaps/12/scan", root: "snaps"},
+		"of the folder above":           {of: "srv/patients/4471", at: "snaps/12/4471", root: "snaps"},
+		"of the very folder":            {of: "srv/patients/4471", at: "snaps/12/snapshot", root: "snaps"},
+		"of the very folder, as a root": {of: "srv/patients/4471", at: "mnt/monday", root: "mnt/monday"},
+		"of one file":                   {of: liveScan, at: "snaps/12/scan", root: "snaps"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.InOffice(t, func(o nodetest.Office) {
 				c := newClinic(o, liveScan, "snaps/13/4471/notes")
 				c.backUp("s", "srv")
-				if snapshot.rewritten {
-					require.NoError(o, os.WriteFile(c.at(liveScan), []byte("another scan"), 0o600))
-				}
 				require.NoError(o, os.MkdirAll(filepath.Dir(c.at(snapshot.at)), 0o700))
 				require.NoError(o, os.Rename(c.at(snapshot.of), c.at(snapshot.at)))
 				c.backUp("proxy", snapshot.root)
@@ -227,7 +223,7 @@ func TestASnapshotKeepsACaseOpenWhateverItsName(t *testing.T) {
 				finding := undecided(o, "DSR")
 				require.Equal(o, []string{c.at(snapshot.at)}, finding.Lookalikes)
 				require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", finding))
-				require.NoError(o, answer(o, "DSR"))
+				require.NoError(o, answerRulingOut(o, "DSR"))
 				require.Subset(o, []string{"snaps/13/4471/notes"}, c.kept("proxy"))
 			})
 		})
@@ -242,8 +238,88 @@ func TestTheSameFormInAnotherPatientsFolderIsNoLookalike(t *testing.T) {
 			require.NoError(o, os.WriteFile(c.at(form), []byte("a blank form"), 0o600))
 			require.NoError(o, os.Chtimes(c.at(form), time.Unix(1e9, 0), time.Unix(1e9, 0)))
 		}
+		// Only the change times differ, as soon as the file system's clock has ticked.
+		for changeTime(c, forms[0]) == changeTime(c, forms[1]) {
+			require.NoError(o, os.Chmod(c.at(forms[1]), 0o600))
+		}
 		c.backUp("s", "srv")
 		o.Opened("DSR", c.at("srv/patients/4471"))
+		require.NoError(o, answer(o, "DSR"))
+	})
+}
+
+func changeTime(c clinic, path string) unix.Timespec {
+	var stat unix.Stat_t
+	require.NoError(c, unix.Stat(c.at(path), &stat))
+	return stat.Ctim
+}
+
+// requireIncluded demands that one lookalike keeps the case open, and that the case closes once it is included.
+func requireIncluded(c clinic, lookalike string) {
+	c.Helper()
+	require.ErrorIs(c, answer(c.Office, "DSR"), client.Failed)
+	finding := undecided(c.Office, "DSR")
+	require.Equal(c, []string{c.at(lookalike)}, finding.Lookalikes)
+	require.NoError(c, c.IncludeInCase(c.Ctx, "DSR", finding))
+	require.NoError(c, answer(c.Office, "DSR"))
+}
+
+// The snapshot is another folder here, so it shows other inode numbers, times and bytes.
+func TestASnapshotSharesOnlyThePathsLastName(t *testing.T) {
+	for name, roots := range map[string][]string{
+		"in another root":                     {"srv", "snaps"},
+		"in the same root":                    {"."},
+		"and no backup holds the case's path": {"snaps"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const snapshot = "snaps/12/4471"
+			nodetest.InOffice(t, func(o nodetest.Office) {
+				c := newClinic(o, liveScan, snapshot+"/scan")
+				for _, root := range roots {
+					c.backUp("s", root)
+				}
+				paths := []string{c.at("srv/patients/4471")}
+				_, err := o.OpenCaseAllowing(o.Ctx, client.AnyMayBeAbsent, "DSR", paths, []string{"*"}, time.Time{})
+				require.NoError(o, err)
+				requireIncluded(c, snapshot)
+				require.Empty(o, found(o, "scan", "s"))
+			})
+		})
+	}
+}
+
+func TestARenamedSnapshotIsFoundByItsLastUnchangedFile(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		var changed []string
+		for i := range 300 {
+			changed = append(changed, fmt.Sprint("srv/patients/4471/a", i))
+		}
+		c := newClinic(o, append(changed, "srv/patients/4471/z/scan", "snaps/12/info")...)
+		c.backUp("s", "srv")
+		for _, path := range changed {
+			require.NoError(o, os.WriteFile(c.at(path), []byte("changed"), 0o600))
+		}
+		// The snapshot's own folder is a new inode.
+		require.NoError(o, os.Mkdir(c.at("snaps/12/snapshot"), 0o700))
+		for _, path := range append(changed, "srv/patients/4471/z") {
+			require.NoError(o, os.Rename(c.at(path), c.at("snaps/12/snapshot/"+filepath.Base(path))))
+		}
+		c.backUp("proxy", "snaps")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		requireIncluded(c, "snaps/12/snapshot")
+		require.Equal(o, []string{"snaps/12/info"}, c.kept("proxy"))
+	})
+}
+
+// A file system may give a deleted file's inode number to the next new one. A rename and a write do so on any.
+func TestAnotherFileWithTheSameNameAndInodeNumberIsNoLookalike(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "srv/patients/1", "srv/shared/0")
+		c.backUp("s", "srv")
+		require.NoError(o, os.Rename(c.at("srv/patients/1"), c.at("srv/shared/1")))
+		require.NoError(o, os.WriteFile(c.at("srv/shared/1"), []byte("a price list"), 0o600))
+		c.backUp("s", "srv")
+		o.Opened("DSR", "patients/1")
 		require.NoError(o, answer(o, "DSR"))
 	})
 }
