@@ -168,13 +168,25 @@ func (r *caseRedaction) all(ctx context.Context, found []*client.Finding) (left 
 		if now.KnowsMoreThan(r.of) {
 			r.of = now
 		} else if !r.missed {
-			return slices.DeleteFunc(found, func(f *client.Finding) bool { return !r.refused[f.Backup.ID] && !cannotRedact(f) }), nil
+			return r.left(ctx, found)
 		}
 		if found, err = findings(ctx, r.Client, r.of); err != nil {
 			return nil, err
 		}
 	}
 	return nil, vault.Errorf(vault.Failed, "other changes keep replacing the case's backups: run it again")
+}
+
+// left returns those of the last round's findings that remain. A backup's lookalikes show only once the case's own
+// paths are gone from it, so it searches again if anything was redacted.
+func (r *caseRedaction) left(ctx context.Context, found []*client.Finding) ([]*client.Finding, error) {
+	left := slices.DeleteFunc(found, func(f *client.Finding) bool { return !r.refused[f.Backup.ID] && !cannotRedact(f) })
+	if r.done == 0 {
+		return left, nil
+	}
+	now, err := findings(ctx, r.Client, r.of)
+	undecided := slices.DeleteFunc(now, func(f *client.Finding) bool { return !cannotRedact(f) })
+	return append(redactable(left), undecided...), err
 }
 
 func (r *caseRedaction) one(ctx context.Context, id client.BackupID) error {

@@ -88,6 +88,16 @@ func redactWithoutOutput(c *e2e.Cluster) {
 func ruleOnSnapshots(c *e2e.Cluster) {
 	disk, err := filepath.EvalSymlinks(c.T.TempDir())
 	require.NoError(c.T, err)
+	// This lookalike shows only in the redacted copy.
+	e2e.WriteFile(c.T, disk+"/both/p/secret", []byte("live"))
+	e2e.WriteFile(c.T, disk+"/both/snap/p/secret", []byte("older"))
+	c.Backup(disk+"/both", "both")
+	c.OK("case", "open", "BOTH", "--path", "p/secret", "--sources", "both")
+	c.Fails(7, "case", "redact", "BOTH", "--yes")
+	c.OK("case", "include", "BOTH", "--all", "--yes")
+	c.OK("case", "redact", "BOTH", "--yes")
+	c.OK("case", "close", "BOTH")
+
 	ids := map[string]string{}
 	for _, root := range []string{"srv", "snap", "invoices"} {
 		e2e.WriteFile(c.T, filepath.Join(disk, root, "4471", "scan"), []byte(root))

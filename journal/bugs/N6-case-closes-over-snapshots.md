@@ -71,3 +71,5 @@ It costs more rulings for a case on a common name, and `case open` refuses one w
 
 Tests: `TestASnapshotSharesOnlyThePathsLastName` (N6c's removed test is its first case), `TestARenamedSnapshotIsFoundByItsLastUnchangedFile` and `TestAnotherFileWithTheSameNameAndInodeNumberIsNoLookalike`.
 In `TestASnapshotKeepsACaseOpenWhateverItsName` the officer now rules out the namesake `snaps/13/4471`, and its case with changed files moved to the first of those. The test of the blank form now waits until the two forms' change times differ.
+
+**Another (N6e).** `case redact` exited 0, not 7, for a backup that held both the case's path and a lookalike, since the lookalike shows only in the redacted copy. The case still could not close. The command now searches once more after it has redacted anything. Test: a step of `TestErasureRequests`.
