@@ -11,11 +11,14 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
-func (a *app) quotaCommand() *cobra.Command {
-	command := &cobra.Command{Use: "quota", Short: "Limit how much each source may store"}
-	add := func(use, short, example string, args int, run func(context.Context, *client.Client, []string) error) {
-		command.AddCommand(&cobra.Command{
-			Use: use, Short: short, Example: "  lockvault quota " + example, Args: cobra.ExactArgs(args),
+// clientRun is a subcommand that needs a client.
+type clientRun = func(ctx context.Context, c *client.Client, args []string) error
+
+// adderTo returns what gives a command such a subcommand, with so many arguments.
+func (a *app) adderTo(parent *cobra.Command) func(use, short, example string, args int, run clientRun) *cobra.Command {
+	return func(use, short, example string, args int, run clientRun) *cobra.Command {
+		command := &cobra.Command{
+			Use: use, Short: short, Example: "  lockvault " + parent.Use + " " + example, Args: cobra.ExactArgs(args),
 			RunE: func(command *cobra.Command, args []string) error {
 				c, err := a.connect()
 				if err != nil {
@@ -23,8 +26,15 @@ func (a *app) quotaCommand() *cobra.Command {
 				}
 				return run(command.Context(), c, args)
 			},
-		})
+		}
+		parent.AddCommand(command)
+		return command
 	}
+}
+
+func (a *app) quotaCommand() *cobra.Command {
+	command := &cobra.Command{Use: "quota", Short: "Limit how much each source may store"}
+	add := a.adderTo(command)
 	add("set PATTERN SIZE", "Give each source that matches a quota of its own", "set 'laptop-*' 2TiB", 2, a.setQuota)
 	add("remove PATTERN", "Remove a quota", "remove 'laptop-*'", 1, a.removeQuota)
 	add("list", "List the quotas", "list", 0, a.listQuotas)

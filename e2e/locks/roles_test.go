@@ -36,6 +36,8 @@ var whoMayCall = map[string]string{
 	"backup.receipt": "cu", "audit.read": "cu",
 	"case.open": "c", "case.export": "c", "case.change": "c", "case.search": "c", "case.list": "cua",
 	"backup.find": "src", "backup.cases": "sr", "case.closings": "s", "source.hold": "c", "source.holds": "cua",
+	"buckets.change": "s", "buckets.read": "s", "objects.change": "s", "objects.find": "sr", "objects.finish": "s", "objects.list": "sr",
+	"s3keys.change": "a", "s3keys.list": "ua",
 	"policy.change": "a", "policy.preview": "cua", "quota.list": "srcua", "quota.set": "a", "quota.usage": "sua",
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
 	"credential.register": "srcua", "credential.least-made": "srcua",
@@ -45,7 +47,7 @@ var whoMayCall = map[string]string{
 	"peers.doubt":      "srcua",
 
 	"hearsay.removed": "srcua", "rebuild.accept": "a",
-	"request.ticket": "srcua", "request.withdraw": "ca",
+	"request.ticket": "srcua", "request.withdraw": "sca",
 }
 
 // declaredCalls finds every call in the product's source, so that a new one cannot be left out of the table.

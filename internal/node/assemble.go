@@ -14,12 +14,14 @@ import (
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/buckets"
 	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/node/check"
 	"github.com/lockvault/lockvault/internal/node/cleanup"
 	"github.com/lockvault/lockvault/internal/node/details"
 	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/node/gateway"
+	"github.com/lockvault/lockvault/internal/node/objects"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/node/reshape"
@@ -47,6 +49,7 @@ const (
 	grantSigning = "grants"
 	casePaths    = "case paths"
 	indexNames   = "index names"
+	s3Keys       = "s3 keys"
 )
 
 const settingsDir = "settings"
@@ -64,6 +67,7 @@ type services struct {
 	packs     *packs.Service
 	repair    *repair.Service
 	twin      *twin.Service
+	objects   *objects.Service
 	cleaner   *cleanup.Service
 	enrol     *enrol.Service
 	status    *status.Service
@@ -275,6 +279,7 @@ func (n *node) openCatalog() (err error) {
 		ReopenCases: cases.Reopener(n.gated),
 		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
 		LockOwed:    func(ctx context.Context, source string) error { return keeper.LockOwed(ctx, source) },
+		HideOlder:   func(ctx context.Context, b *catalog.Backup) error { return n.objects.HideOlder(ctx, b) },
 		QuotaOf:     n.quotas().Of,
 		Admit:       n.revocations().Admit,
 	}); err != nil {
@@ -343,8 +348,17 @@ func (n *node) openGateway() error {
 		return err
 	}
 	n.reporters = append(n.reporters, quotas.Report)
+	n.objects = objects.New(objects.Config{
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, Keys: n.keys, Compared: n.rebuild.Compared,
+	})
+	n.start(n.objects.Run)
+	buckets.Register(buckets.Config{
+		Server: twinChecked{n}, Store: n.records, Map: n.peers.Map, Date: n.twin.OwnDate, CheckLock: n.twin.CheckLockOf,
+		Secret: n.config.Derive(s3Keys),
+	})
 	door, err := gateway.New(gateway.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
+		Objects: n.objects,
+		Peers:   n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning), Clock: &n.clock, Cleanup: n.cleaner,
 	})

@@ -46,6 +46,7 @@ type Cell interface {
 	rsm.Log
 	Run(context.Context) error
 	CaughtUp() <-chan struct{}
+	Announced() uint64
 	Confirm() error
 	Life() uint64
 	EndLife()

@@ -49,6 +49,8 @@ type Job struct {
 	CheckStream func() error
 	// Once commits the stream only if the source has no backup of its name.
 	Once bool
+	// Object is set if the stream is one.
+	Object *Object
 
 	Source     string
 	Keep, Lock *api.Span
@@ -87,11 +89,11 @@ type Result struct {
 func Run(ctx context.Context, job *Job) (*Result, error) {
 	noted, start := map[Note]bool{}, &outset{began: time.Now()}
 	defer start.dropStandIn()
-	small := job.Tree != nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
+	small := job.repeatable() && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
 	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted, outset: start})
 	// A small try may need an upload, and cleanup may take what an upload inherits from a parent that is erased meanwhile.
 	// The last try inherits nothing, and so sends again what one of the sites cannot read.
-	for tries := 0; tries < 2 && job.Tree != nil && vault.KindOf(err) == vault.Stale; tries++ {
+	for tries := 0; tries < 2 && job.repeatable() && vault.KindOf(err) == vault.Stale; tries++ {
 		first := cmp.Or(result, new(Result))
 		if result, hadParent, err = attempt(ctx, job, tactics{noParent: tries == 1, noted: noted, outset: start}); err == nil {
 			result.SentBytes, result.Retries = result.SentBytes+first.SentBytes, result.Retries+first.Retries
@@ -231,11 +233,18 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 	p := r.newPipeline(0)
 	if r.Tree != nil {
 		r.check(source.Walk(r.ctx, r.Tree, p.visit))
+	} else if r.Object != nil && len(r.Object.Stretches) > 0 {
+		r.check(r.join())
 	} else {
 		r.check(p.stream())
 	}
 	if err := p.finish(); err != nil {
 		return nil, err
+	}
+	if r.Object != nil {
+		if manifest.Object, err = r.Object.Describe(); err != nil {
+			return nil, err
+		}
 	}
 	r.finishReview(manifest)
 	if r.counts.Files == 0 && r.counts.Unreadable > 0 {

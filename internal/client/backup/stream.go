@@ -16,10 +16,13 @@ func (p *pipeline) stream() error {
 	if err != nil {
 		return vault.Errorf(vault.Failed, "no backup was made: %v", err)
 	}
-	root, now := source.ImpliedFolder(""), time.Now()
-	p.add(step{node: &root})
-	n := &source.Node{Entry: tree.Entry{Path: p.StreamName, Kind: tree.File, Mode: 0o600, ModTime: now, ChangeTime: now}}
-	n.Own()
+	for _, folder := range foldersTo(p.StreamName) {
+		p.add(step{node: &folder})
+	}
+	if p.Object != nil && p.Object.InMemory {
+		p.blockBytes = min(p.blockBytes, p.Object.Size+1)
+	}
+	n := p.streamNode()
 	old := p.parent.find(n.Path)
 	before, f := p.parent.earlier(p.ctx, old), &file{streamed: true}
 	defer before.close()
@@ -43,6 +46,13 @@ func (p *pipeline) stream() error {
 			return nil
 		}
 	}
+}
+
+func (r *run) streamNode() *source.Node {
+	now := time.Now()
+	n := &source.Node{Entry: tree.Entry{Path: r.StreamName, Kind: tree.File, Mode: 0o600, ModTime: now, ChangeTime: now}}
+	n.Own()
+	return n
 }
 
 // A stream that is silent for streamPause may stay so for long, so what it has given is sent off.

@@ -344,6 +344,12 @@ func listedIn(reply answer) []*api.Backup {
 		if reply.Backup != nil {
 			return []*api.Backup{reply.Backup}
 		}
+	case *api.ObjectsReply:
+		backups := make([]*api.Backup, len(reply.Objects))
+		for i, o := range reply.Objects {
+			backups[i] = o.Backup
+		}
+		return backups
 	}
 	return nil
 }

@@ -2,6 +2,8 @@ package remote
 
 import (
 	"crypto/sha256"
+	"math"
+	"math/rand/v2"
 
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -24,6 +26,12 @@ func (r Route) Gathered() Route {
 	return r
 }
 
+// Scattered returns a route whose lanes start at a random node, for a client that runs many jobs at once.
+func (r Route) Scattered() Route {
+	r.entry, r.offset = false, rand.N(math.MaxInt16)
+	return r
+}
+
 // Aside returns a route that starts at another node than this one does, and not at an entry node if this one does.
 func (r Route) Aside() Route {
 	r.aside = true
@@ -37,7 +45,7 @@ func (r Route) start(nodes []*site.Node) int {
 		return (r.start(nodes) + entryNodes) % len(nodes)
 	}
 	if r.lane > 0 || !r.entry || len(nodes) == 1 {
-		return (r.cluster.spread + r.lane) % len(nodes)
+		return (r.cluster.spread + r.offset + r.lane) % len(nodes)
 	}
 	count := min(entryNodes, len(nodes)-1)
 	if nodes[1].Host() == nodes[count].Host() {

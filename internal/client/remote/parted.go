@@ -57,9 +57,13 @@ type given struct {
 
 // findsBackups reports whether the answer is a listing of backups that are kept, or the newest of a name.
 func findsBackups(request wire.Message) bool {
-	list, lists := request.(*api.ListRequest)
-	_, byName := request.(*api.StreamRequest)
-	return lists && !list.Erased || byName
+	switch request := request.(type) {
+	case *api.ListRequest:
+		return !request.Erased
+	case *api.StreamRequest, *api.FindObjectRequest, *api.ListObjectsRequest:
+		return true
+	}
+	return false
 }
 
 // misses reports whether a restarted cell's listing comes from a log that lacks a commit or a removal which its twin knows both to

@@ -38,6 +38,9 @@ type Config struct {
 	Codec   *chunk.Codec
 	Cache   cache.Cache
 
+	// Serving says that an S3 endpoint reads an object, which it has just found at its nearer site.
+	Serving bool
+
 	Critical       bool
 	BytesPerSecond int64 // 0 for no limit
 }
@@ -52,6 +55,7 @@ type Snapshot struct {
 	root    vault.Pointer
 	cluster *remote.Cluster
 	chunks  fetch.Reader
+	serving bool
 
 	leases      [vault.Sites]atomic.Pointer[lease]
 	leasedUntil atomic.Int64 // by clock.Boot
@@ -74,7 +78,10 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	}
 	// Only the home restores a backup whose removal is unconfirmed (R6).
 	route := config.Cluster.Anywhere(id.Cell()).Prefer(id.Home())
-	s := &Snapshot{cluster: config.Cluster, chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
+	if config.Serving {
+		route = config.Cluster.Anywhere(id.Cell()).Scattered()
+	}
+	s := &Snapshot{serving: config.Serving, cluster: config.Cluster, chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
 	s.opening, s.renewing = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)
 	var reply *api.OpenReply
 	var opened vault.Site
@@ -104,7 +111,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 
 func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) (*api.OpenReply, error) {
 	sent, reply := clock.Boot(), new(api.OpenReply)
-	err := s.cluster.CallNode(ctx, site, node, api.Open.Spec, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical}, reply)
+	err := s.cluster.CallNode(ctx, site, node, api.Open.Spec, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical, Serving: s.serving}, reply)
 	if err == nil && reply.Uncopied {
 		err = s.cluster.CheckOpening(ctx, site, node, s.chunks.ID)
 	} else if err == nil && reply.Alone {

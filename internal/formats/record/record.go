@@ -24,6 +24,10 @@ const (
 	Quota Kind = 1
 	// Revocation has a serial or a site.NameKey as its key, and a site.Revocation as its value.
 	Revocation Kind = 2
+	// Bucket has a bucket's name as its key, and an api.Bucket as its value.
+	Bucket Kind = 3
+	// S3Key has an access key as its key, and a sealed api.S3Key as its value.
+	S3Key Kind = 4
 )
 
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.

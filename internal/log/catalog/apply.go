@@ -25,7 +25,7 @@ const plainVersion = 3
 const locksOnlyVersion = 4
 
 // Events of one byte tell the leader that it has work. An event of sixteen bytes
-// is the ID of a backup of which a secret may have closed. A longer one is a new backup's ID
+// is the ID of a backup of which a secret may have closed. For one of 21, see ObjectIn. A longer one is a new backup's ID
 // and, big-endian, the one secret of it that stays open at this site, and the nodes that should hold its shards.
 var (
 	workEvent  = []byte{'w'}

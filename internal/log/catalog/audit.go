@@ -112,6 +112,10 @@ func changeEvent(b *Backup, in *Intent, refusal *Refusal) *Event {
 		event.Detail = "until " + dateText(in.Lock.Until)
 	case in.Keep != nil:
 		event.Detail = "until " + dateText(in.Keep.Until)
+	case in.Amendment.GetHidden():
+		event.Detail = "hidden, to expire once no lock or hold is left"
+	case in.Amendment != nil:
+		event.Detail = "tags replaced"
 	case in.Hold != nil:
 		event.Detail = fmt.Sprintf("%q: %s", in.Hold.Name, in.Hold.Reason)
 	}

@@ -63,6 +63,9 @@ func Foresee(r rsm.Reader, planner *policy.Planner, source string, wait time.Dur
 }
 
 func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Backup) {
+	if HoldsObjects(r, source) { // no policy applies to a bucket
+		return nil, nil
+	}
 	now := Now(r)
 	for _, id := range slices.Collect(Listed(r, source, nil)) {
 		b := GetBackup(r, id)
@@ -92,8 +95,8 @@ func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (o
 
 func (b *Backup) facts(r rsm.Reader) policy.Backup {
 	return policy.Backup{
-		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil, OwnRetention: b.ownRetention(),
-		Series: b.Series,
+		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil,
+		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series,
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 	}

@@ -155,7 +155,7 @@ func changesOf(r rsm.Reader, b *Backup) *Backup {
 	return &Backup{
 		Sequence: b.Sequence, History: b.History, LastRefusal: b.LastRefusal, Gone: b.Gone.shared(), Reinstated: b.Reinstated,
 		Lock: b.Lock.remainder(r, Now(r)), Holds: b.Holds, Released: b.Released, ReplacedBy: b.ReplacedBy,
-		Keep: b.Keep.remainder(r, Now(r)), OpenEnded: b.OpenEnded,
+		Keep: b.Keep.remainder(r, Now(r)), OpenEnded: b.OpenEnded, Object: b.Object,
 	}
 }
 
@@ -166,7 +166,7 @@ func (m *machine) level(b, theirs *Backup) {
 	settled, _ := settledRecord(m, b.ID())
 	own, other := standingOf(settled, false), standingOf(theirs, false)
 	forked := b.Reinstated == theirs.Reinstated && (own.forksFrom(other) || b.History != nil && !theirs.History.includes(own))
-	longer := b.Lock.GetUntil() > theirs.Lock.GetUntil() || m.keptLonger(b, theirs)
+	longer := b.Lock.GetUntil() > theirs.Lock.GetUntil() || m.keptLonger(b, theirs) || b.Object.amendedBeyond(theirs.Object)
 	if forked || theirs.History != nil && longer {
 		theirs = theirs.CloneVT()
 		for _, hold := range b.Holds {

@@ -121,6 +121,9 @@ func (m *machine) unindexName(b *Backup) {
 //  3. Its log takes the commit only if the bucket is still as the gateway saw it.
 //
 // The second site needs only steps 2 and 3, since a commit of the first is either reserved there or in its bucket.
+//
+// A put of an object under a condition takes the same steps. But its rivals may have no condition, and those reserve nothing.
+// So it takes step 1 at either site, and every put of an object waits for reservations.
 
 // ReservesNames reports whether a site takes the first step.
 func ReservesNames(s vault.Site) bool { return s == 0 }
@@ -128,9 +131,11 @@ func ReservesNames(s vault.Site) bool { return s == 0 }
 // ToReserveName returns the command with which an open upload or group reserves a name's bucket at its twin.
 // Its result is the IDs, end to end, of the twin's commits to that bucket that this site may not have yet.
 func ToReserveName(upload vault.BackupID, source string, hash NameHash) *Command {
-	bucket := &Bucket{Source: source, Hash: hash[:bucketBytes]}
-	return &Command{Id: upload[:], Op: &Command_ReserveName{ReserveName: bucket}}
+	return &Command{Id: upload[:], Op: &Command_ReserveName{ReserveName: hash.In(source)}}
 }
+
+// In returns the name's bucket.
+func (h NameHash) In(source string) *Bucket { return &Bucket{Source: source, Hash: h[:bucketBytes]} }
 
 func (b *Bucket) reservationKey() key {
 	return append(nameReservationTable.key().name(b.Source), b.Hash...)
@@ -193,20 +198,29 @@ func membersOf(r rsm.Reader, source string, hash []byte) []byte {
 	return digest.Sum(nil)
 }
 
-// check refuses a commit as Busy if its gateway must look at the name again. o may be nil.
-func (o *Once) check(r rsm.Reader, u *Upload, hash []byte) error {
-	if o == nil {
+// isReserved reports whether an upload of the other site has reserved a name's bucket.
+func isReserved(r rsm.Reader, source string, hash []byte) bool {
+	for range rsm.ScanPrefix(r, (&Bucket{Source: source, Hash: hash[:bucketBytes]}).reservationKey()) {
+		return true
+	}
+	return false
+}
+
+// checkName refuses a commit as Busy if it must wait for a rival, or its gateway must look at the name again.
+func (m *machine) checkName(u *Upload, c *Commit) error {
+	o, hash := c.Once, c.Backup.NameHash
+	if o == nil && c.Backup.Object == nil {
 		return nil
 	}
 	if len(hash) < bucketBytes {
 		return malformed("commit")
 	}
-	bucket := &Bucket{Source: u.Source, Hash: hash[:bucketBytes]}
-	for range rsm.ScanPrefix(r, bucket.reservationKey()) {
+	goesFirst := o != nil && ReservesNames(m.at.Site) // its own reservation holds the rival back
+	if !goesFirst && isReserved(m, u.Source, hash) {
 		return vault.Errorf(vault.Busy, "the other site may be saving the same name of source %q", u.Source)
 	}
 	// In a new round the twin may have lost the reservation, or this cell may have copied older backups from it (R16).
-	if o.Round != u.Round || !bytes.Equal(o.Members, membersOf(r, u.Source, hash)) {
+	if o != nil && (o.Round != u.Round || !bytes.Equal(o.Members, membersOf(m, u.Source, hash))) {
 		return vault.Errorf(vault.Busy, "the same name of source %q may have been saved meanwhile", u.Source)
 	}
 	return nil

@@ -18,7 +18,7 @@ func protects(entry []byte) bool {
 	}
 	event, _ = event.Original() // a mark may know it by this number
 	switch event.Action {
-	case "lock", "keep", "hold", "release", "reinstate":
+	case "lock", "keep", "amend", "hold", "release", "reinstate":
 		return len(event.Backup) > 0
 	case "case open", "case close", "case reopen", "case include", "case rule-out":
 		return true

@@ -126,12 +126,12 @@ func Passed(r rsm.Reader, moment *Moment) bool {
 
 // NewPeriod returns the period that lasts for span from a date, or nil for no span.
 func NewPeriod(date int64, span *api.Span) *Period {
-	if span.GetYears() == 0 && span.GetNanos() == 0 {
+	if span.GetYears() == 0 && span.GetNanos() == 0 && span.GetUntil() == 0 {
 		return nil
 	}
 	from := time.UnixMilli(date).UTC()
 	end := span.End(from)
-	return &Period{Until: end.Add(time.Millisecond - 1).UnixMilli(), Length: int64(end.Sub(from))}
+	return &Period{Until: end.Add(time.Millisecond - 1).UnixMilli(), Length: int64(max(end.Sub(from), 0))}
 }
 
 // left returns what remains of the period's countdown, erring on the long side.

@@ -259,7 +259,7 @@ func (m *machine) admit(id vault.BackupID, u *Upload, c *Commit) (parts [][]byte
 	if packdir.ReachesLoss(m, parts...) {
 		return nil, vault.Errorf(vault.Damaged, "upload %s relies on chunks that have been lost since it began; back up again", id)
 	}
-	if err := c.Once.check(m, u, b.NameHash); err != nil {
+	if err := m.checkName(u, c); err != nil {
 		return nil, err
 	}
 	if err := b.Charge.settle(m, m.at.Site, u.Source); err != nil {

@@ -93,6 +93,8 @@ type Cell struct {
 	incoming incomingSnapshot
 	lending  sync.RWMutex // held for reading while the state is sent to a node that has asked for it
 
+	announced atomic.Uint64 // see Announced
+
 	mu       sync.Mutex // guards what follows, and is taken after a replica's
 	standing *Standing  // the answer to polls until the replica starts
 	heard    map[vault.NodeID]poller
@@ -145,6 +147,7 @@ func Open(config Config) (*Cell, error) {
 	}
 	c.standing = c.disk.standing(c.disk.hard.term, c.disk.hard.commit)
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
+	c.announced.Store(c.Applied())
 	c.leader.Store(&leadership{})
 	c.advanced.Store(new(make(chan struct{})))
 	c.commands = batch.New(commandLimits, c.proposeBatch)
@@ -285,6 +288,9 @@ func (c *Cell) setReign(term uint64) {
 		c.tasks.Go(func() { job(ctx, term) })
 	}
 }
+
+// Announced returns the index of the last entry whose events the watchers have had. It follows Applied closely.
+func (c *Cell) Announced() uint64 { return c.announced.Load() }
 
 // Watch implements rsm.Log.
 func (c *Cell) Watch(machine rsm.Machine, see func(event []byte)) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -62,7 +63,11 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
-	if request.Once { // before the quota, since a repeat adds nothing
+	if commit.Object.GetCondition() != nil {
+		if commit.Once, err = g.Objects.Judge(ctx, u.Upload, commit.Object); err != nil {
+			return nil, err
+		}
+	} else if request.Once { // before the quota, since a repeat adds nothing
 		verdict, err := g.judgeOnce(ctx, u, request.Manifest)
 		if err != nil {
 			return nil, err
@@ -104,7 +109,7 @@ func (g *Gateway) makeDurable(
 	ctx context.Context, u *upload, request *api.CommitRequest,
 ) (commit twin.Commit, parentRefs refset.Set, err error) {
 	manifest := request.Manifest
-	if err := checkManifest(manifest); err != nil {
+	if err := cmp.Or(checkManifest(manifest), manifest.GetObject().Check(u.Source)); err != nil {
 		return commit, nil, err
 	}
 	joined, err := g.join(ctx, u)
@@ -158,6 +163,7 @@ func (g *Gateway) makeDurable(
 		Refs:   summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameHash: g.Keys.StreamHash(u.Source, manifest),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
+		Object: manifest.Object,
 	}, rights.parent, err
 }
 

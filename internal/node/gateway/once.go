@@ -31,7 +31,7 @@ type onceVerdict struct {
 
 // judgeOnce waits a little for a rival or a change that is under way. The manifest must have its root.
 func (g *Gateway) judgeOnce(ctx context.Context, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
-	if g.Keys.StreamHash(u.Source, manifest) == nil {
+	if g.Keys.StreamHash(u.Source, manifest) == nil || manifest.Object != nil {
 		return verdict, vault.Errorf(vault.Invalid, "only a stream can be saved once")
 	}
 	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {

@@ -7,6 +7,7 @@ package quota
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -69,6 +70,9 @@ func (s *Service) limitOf(u *catalog.Upload) uint64 {
 // checkCell keeps a source from using its quota once in every cell.
 func (s *Service) checkCell(u *catalog.Upload) error {
 	belongs := s.config.Peers.Map().CellFor(u.Source) == u.ID().Cell()
+	if api.IsBucket(u.Source) { // it stays in the cell in which it was made, even while it is empty
+		belongs = slices.Contains(s.config.Peers.Map().CellsFor(u.Source), u.ID().Cell())
+	}
 	if !belongs {
 		s.config.Log.View(func(r rsm.Reader) { belongs = catalog.Newest(r, u.Source) != nil })
 	}

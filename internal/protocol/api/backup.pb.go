@@ -28,8 +28,10 @@ type Span struct {
 	Nanos int64                  `protobuf:"varint,2,opt,name=nanos,proto3" json:"nanos,omitempty"`
 	// Calendar months, which take the place of month_nanos of the nanoseconds. That part is the most
 	// that they can last, so a node of a release that knows neither field errs on the long side.
-	Months        uint32 `protobuf:"varint,160,opt,name=months,proto3" json:"months,omitempty"`
-	MonthNanos    int64  `protobuf:"varint,161,opt,name=month_nanos,json=monthNanos,proto3" json:"month_nanos,omitempty"`
+	Months     uint32 `protobuf:"varint,160,opt,name=months,proto3" json:"months,omitempty"`
+	MonthNanos int64  `protobuf:"varint,161,opt,name=month_nanos,json=monthNanos,proto3" json:"month_nanos,omitempty"`
+	// For a lock, in place of all these: the date on which it ends, in Unix milliseconds.
+	Until         int64 `protobuf:"varint,490,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *Span) GetMonths() uint32 {
 func (x *Span) GetMonthNanos() int64 {
 	if x != nil {
 		return x.MonthNanos
+	}
+	return 0
+}
+
+func (x *Span) GetUntil() int64 {
+	if x != nil {
+		return x.Until
 	}
 	return 0
 }
@@ -414,7 +423,9 @@ type Manifest struct {
 	// How many seconds that clock's zone was ahead of UTC at the start. Clients up to 0.5.0 leave it out.
 	ZoneOffset int32 `protobuf:"zigzag32,400,opt,name=zone_offset,json=zoneOffset,proto3" json:"zone_offset,omitempty"`
 	// Absent unless the backup is of paths, and was made by a program that records this.
-	Coverage      *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Coverage *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Absent unless the backup is an object of a bucket. Its one path is then that of its file in the tree.
+	Object        *Object `protobuf:"bytes,490,opt,name=object,proto3" json:"object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +505,13 @@ func (x *Manifest) GetZoneOffset() int32 {
 func (x *Manifest) GetCoverage() *Coverage {
 	if x != nil {
 		return x.Coverage
+	}
+	return nil
+}
+
+func (x *Manifest) GetObject() *Object {
+	if x != nil {
+		return x.Object
 	}
 	return nil
 }
@@ -1049,13 +1067,14 @@ var File_internal_protocol_api_backup_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\"m\n" +
+	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\x1a\"internal/protocol/api/object.proto\"\x84\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05years\x18\x01 \x01(\rR\x05years\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x17\n" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
-	"monthNanos\"\xd2\x03\n" +
+	"monthNanos\x12\x15\n" +
+	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xd2\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1087,7 +1106,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
-	"\asources\x18\x05 \x01(\tR\asources\"\xc6\x02\n" +
+	"\asources\x18\x05 \x01(\tR\asources\"\xf6\x02\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +
@@ -1098,7 +1117,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\vzone_offset\x18\x90\x03 \x01(\x11R\n" +
 	"zoneOffset\x123\n" +
 	"\bcoverage\x18\n" +
-	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x1a9\n" +
+	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x12.\n" +
+	"\x06object\x18\xea\x03 \x01(\v2\x15.lockvault.api.ObjectR\x06object\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x04\n" +
@@ -1173,23 +1193,25 @@ var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Account)(nil),   // 10: lockvault.api.Account
 	(*Mount)(nil),     // 11: lockvault.api.Mount
 	nil,               // 12: lockvault.api.Manifest.LabelsEntry
+	(*Object)(nil),    // 13: lockvault.api.Object
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
 	2,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
 	12, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
 	5,  // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	11, // 4: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	10, // 5: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
-	8,  // 6: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
-	7,  // 7: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
-	6,  // 8: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
-	9,  // 9: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 4: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
+	11, // 5: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	10, // 6: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	8,  // 7: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
+	7,  // 8: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
+	6,  // 9: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
+	9,  // 10: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -1197,6 +1219,7 @@ func file_internal_protocol_api_backup_proto_init() {
 	if File_internal_protocol_api_backup_proto != nil {
 		return
 	}
+	file_internal_protocol_api_object_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

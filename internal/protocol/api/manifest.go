@@ -4,7 +4,7 @@ import "bytes"
 
 // IsStream reports whether the backup is of a stream, which has a bare name where folders have absolute paths.
 func (m *Manifest) IsStream() bool {
-	return len(m.GetPaths()) == 1 && !bytes.ContainsAny(m.Paths[0], `/\`)
+	return m.GetObject() != nil || len(m.GetPaths()) == 1 && !bytes.ContainsAny(m.Paths[0], `/\`)
 }
 
 // TopFolder returns the absolute path of the folder that is the tree's root, with nothing at its end. So "/" is "".

@@ -27,7 +27,9 @@ type OpenRequest struct {
 	// Has other restores make way before the first read.
 	Critical bool `protobuf:"varint,2,opt,name=critical,proto3" json:"critical,omitempty"`
 	// Opens nothing, and only records that the caller restores it at the other site, which may not be able to copy its own entry.
-	Elsewhere     bool `protobuf:"varint,160,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere bool `protobuf:"varint,160,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// An S3 endpoint reads an object. The audit trail has one entry a day for all such reads of a bucket.
+	Serving       bool `protobuf:"varint,490,opt,name=serving,proto3" json:"serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +81,13 @@ func (x *OpenRequest) GetCritical() bool {
 func (x *OpenRequest) GetElsewhere() bool {
 	if x != nil {
 		return x.Elsewhere
+	}
+	return false
+}
+
+func (x *OpenRequest) GetServing() bool {
+	if x != nil {
+		return x.Serving
 	}
 	return false
 }
@@ -921,11 +930,12 @@ var File_internal_protocol_api_restore_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"`\n" +
+	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"{\n" +
 	"\vOpenRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x1a\n" +
 	"\bcritical\x18\x02 \x01(\bR\bcritical\x12\x1d\n" +
-	"\telsewhere\x18\xa0\x01 \x01(\bR\telsewhere\"\xd5\x01\n" +
+	"\telsewhere\x18\xa0\x01 \x01(\bR\telsewhere\x12\x19\n" +
+	"\aserving\x18\xea\x03 \x01(\bR\aserving\"\xd5\x01\n" +
 	"\tOpenReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x123\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x14\n" +

@@ -27,6 +27,7 @@ func (m *OpenRequest) CloneVT() *OpenRequest {
 	r := new(OpenRequest)
 	r.Critical = m.Critical
 	r.Elsewhere = m.Elsewhere
+	r.Serving = m.Serving
 	if rhs := m.Backup; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -356,6 +357,18 @@ func (m *OpenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Serving {
+		i--
+		if m.Serving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Elsewhere {
 		i--
@@ -1174,6 +1187,9 @@ func (m *OpenRequest) SizeVT() (n int) {
 	if m.Elsewhere {
 		n += 3
 	}
+	if m.Serving {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1568,6 +1584,26 @@ func (m *OpenRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Elsewhere = bool(v != 0)
+		case 490:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Serving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Serving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3555,6 +3591,26 @@ func (m *OpenRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Elsewhere = bool(v != 0)
+		case 490:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Serving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Serving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,9 @@ const day = int64(24 * time.Hour)
 
 // End returns when a span that starts on a date ends.
 func (s *Span) End(start time.Time) time.Time {
+	if s.GetUntil() != 0 {
+		return time.UnixMilli(s.Until)
+	}
 	return start.AddDate(int(s.GetYears()), int(s.GetMonths()), 0).Add(time.Duration(s.GetNanos() - s.GetMonthNanos()))
 }
 

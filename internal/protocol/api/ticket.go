@@ -12,7 +12,7 @@ const RequestIDBytes = 16
 var (
 	GetTicket = wire.NewMethod[TicketRequest, Ticket]("request.ticket", vault.AnyUser, wire.NeedsLeader)
 	// Withdraw keeps every copy of a request from acting, unless one has already.
-	Withdraw = wire.NewMethod[Ticket, Withdrawal]("request.withdraw", vault.RoleCompliance|vault.RoleAdmin, wire.Ordinary)
+	Withdraw = wire.NewMethod[Ticket, Withdrawal]("request.withdraw", vault.RoleSource|vault.RoleCompliance|vault.RoleAdmin, wire.Ordinary)
 )
 
 // Check refuses a ticket that is absent or malformed.

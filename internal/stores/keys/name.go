@@ -15,6 +15,9 @@ import (
 
 // NameOf returns what a backup was saved as, or nil if it has several paths.
 func NameOf(manifest *api.Manifest) []byte {
+	if manifest.Object != nil {
+		return manifest.Object.Name()
+	}
 	if len(manifest.Paths) != 1 {
 		return nil
 	}
@@ -29,10 +32,10 @@ func (s *Service) NameHash(source string, name []byte) catalog.NameHash {
 	return catalog.NameHash(mac.Sum(nil))
 }
 
-// StreamHash returns the NameHash of a stream's backup, and nil for any other.
+// StreamHash returns the NameHash of a stream or an object, and nil for any other.
 func (s *Service) StreamHash(source string, manifest *api.Manifest) *catalog.NameHash {
 	name := NameOf(manifest)
-	if !tree.ValidName(string(name)) { // a path has a slash
+	if manifest.Object == nil && !tree.ValidName(string(name)) { // a path has a slash
 		return nil
 	}
 	return new(s.NameHash(source, name))

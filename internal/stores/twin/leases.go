@@ -32,6 +32,15 @@ type Opening struct {
 // Open checks that a backup exists at this site now, takes a lease on it, and records the
 // restore in the audit trail. The caller has checked that from may read it.
 func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.BackupID) (*Opening, error) {
+	return s.open(ctx, from, id, false)
+}
+
+// Serve is Open for an S3 endpoint, whose reads of objects are not recorded one by one.
+func (s *Service) Serve(ctx context.Context, from *vault.Identity, id vault.BackupID) (*Opening, error) {
+	return s.open(ctx, from, id, true)
+}
+
+func (s *Service) open(ctx context.Context, from *vault.Identity, id vault.BackupID, serving bool) (*Opening, error) {
 	if view(s, func(r rsm.Reader) bool { return s.withheld(r, catalog.GetBackup(r, id)) }) {
 		return nil, vault.Errorf(vault.Unavailable, "this site has yet to hear that the other has backup %s", id)
 	}
@@ -43,6 +52,9 @@ func (s *Service) Open(ctx context.Context, from *vault.Identity, id vault.Backu
 	}
 	if err == nil {
 		b, err = s.Backup(ctx, id)
+	}
+	if err == nil && serving && servesObject(from, b) {
+		return &Opening{Backup: b, Lease: lease}, s.noteServing(ctx, from, b.Source)
 	}
 	if err == nil {
 		note := s.noteOf(from, &catalog.Event{Action: "restore", By: from.Name, Backup: b.Id, Source: b.Source})

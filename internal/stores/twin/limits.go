@@ -30,7 +30,12 @@ func spanLength(what string, span *api.Span) (time.Duration, error) {
 // CheckLock returns a lock's length, and refuses one that is past the cluster's limit.
 func (s *Service) CheckLock(span *api.Span) (time.Duration, error) {
 	length, err := spanLength("lock", span)
-	if span.GetMonths() > 0 {
+	if span.GetUntil() != 0 {
+		length = time.UnixMilli(span.Until).Sub(time.UnixMilli(s.OwnDate()))
+		if length <= 0 {
+			return 0, vault.Errorf(vault.Invalid, "the lock's date has passed already, by the cluster's clocks")
+		}
+	} else if span.GetMonths() > 0 {
 		start := time.UnixMilli(s.OwnDate()).UTC().AddDate(int(span.Years), 0, 0)
 		length += start.AddDate(0, int(span.Months), 0).Sub(start) - time.Duration(span.MonthNanos)
 	}
@@ -48,7 +53,15 @@ func (s *Service) checkBegin(from *vault.Identity, request *api.BeginRequest) er
 	if _, err := spanLength("retention", request.Keep); err != nil {
 		return err
 	}
-	length, err := s.CheckLock(request.Lock)
+	if request.Keep.GetUntil() != 0 {
+		return vault.Errorf(vault.Invalid, "only a lock can be given by its date")
+	}
+	return s.CheckLockOf(from, request.Lock)
+}
+
+// CheckLockOf refuses a lock that a credential may not set on a backup of its own.
+func (s *Service) CheckLockOf(from *vault.Identity, lock *api.Span) error {
+	length, err := s.CheckLock(lock)
 	if limit := time.Duration(s.settings().MaxSourceLock); err == nil && length > limit && !from.Has(vault.RoleCompliance) {
 		err = vault.Errorf(vault.Denied, "a lock longer than %s needs the compliance role", spanText(limit))
 	}

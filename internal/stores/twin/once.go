@@ -20,7 +20,7 @@ var committedCall = wire.NewMethod[Subject, api.Backup]("twin.committed", vault.
 // earlier backups of the name. The upload must be open at the twin.
 func (s *Service) ReserveName(ctx context.Context, u *catalog.Upload, hash catalog.NameHash) (err error) {
 	var undecided []byte
-	if catalog.ReservesNames(s.site) {
+	if catalog.ReservesNames(s.site) || api.IsBucket(u.Source) {
 		if undecided, err = s.relay(ctx, s.relays, catalog.ToReserveName(u.ID(), u.Source, hash)); err != nil {
 			return vault.NoEffect(err)
 		}
@@ -30,6 +30,9 @@ func (s *Service) ReserveName(ctx context.Context, u *catalog.Upload, hash catal
 	}
 	if !view(s, func(r rsm.Reader) bool { return catalog.AllEnded(r, undecided) }) {
 		return vault.Errorf(vault.Busy, "the other site may be saving the same name of source %q", u.Source)
+	}
+	if api.IsBucket(u.Source) { // a bucket never changes its cell
+		return nil
 	}
 	return s.checkOwnCell(ctx, u.Source)
 }
@@ -91,7 +94,7 @@ func (s *Service) Prolong(ctx context.Context, b *catalog.Backup, u *catalog.Upl
 	listing := view(s, catalog.GetSourceHolds).Listing(b)
 	for _, change := range changes {
 		change.Id, change.Intent.By = b.Id, u.By
-		reply, err := s.changeAtHome(ctx, b.ID(), change)
+		reply, err := s.ChangeAtHome(ctx, b.ID(), change)
 		switch refusal := vault.Kind(reply.GetRefused()); {
 		case err != nil:
 			return nil, vault.Errorf(vault.Unavailable, "backup %s has the same bytes, and its keep or lock may not have been extended: %v", b.ID(), err.Error())
@@ -107,8 +110,8 @@ func (s *Service) Prolong(ctx context.Context, b *catalog.Backup, u *catalog.Upl
 	return listing, nil
 }
 
-// changeAtHome asks for a change as a client would, under a new request ID.
-func (s *Service) changeAtHome(ctx context.Context, id vault.BackupID, change *Change) (_ *api.ChangeReply, err error) {
+// ChangeAtHome asks for a change as a client would, under a new request ID.
+func (s *Service) ChangeAtHome(ctx context.Context, id vault.BackupID, change *Change) (_ *api.ChangeReply, err error) {
 	home, request := s.config.Peers.Cell(id.Home(), id.Cell()), make([]byte, api.RequestIDBytes)
 	_, _ = rand.Read(request) // it never fails
 	if change.Ticket, err = ticketCall.Call(ctx, home, &api.TicketRequest{Request: request}); err != nil {

@@ -21,8 +21,8 @@ var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.pre
 // It calls other cells only for a source's first backup in this one, if the source may have had another cell or the backup is empty.
 func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error {
 	stream, allowEmpty, series := c.Stream, c.AllowEmpty, c.Series
-	if c.Once != nil { // its name is new, so a search for its series would be in vain
-		series = 0
+	if b.Independent { // it is compared with nothing, and only learns its source's age
+		allowEmpty, series = true, 0
 	}
 	p := view(s, func(r rsm.Reader) *catalog.Precedent { return catalog.PrecedentIn(r, b.Source, series) })
 	if p == nil {
@@ -38,6 +38,9 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error
 		}
 	}
 	noteSourceAge(b, p)
+	if b.Independent {
+		return nil
+	}
 	return p.Judge(b, stream, allowEmpty)
 }
 

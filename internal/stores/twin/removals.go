@@ -19,6 +19,11 @@ func (r request) prepareErasure(ctx context.Context, in *catalog.Intent, b *cata
 			return false, r.refuse(ctx, in, catalog.Refused(vault.KindOf(err), "%v", err))
 		}
 	}
+	if b.Object != nil && !r.Overwritten {
+		if err := r.config.HideOlder(ctx, b); err != nil {
+			return false, r.refuseOnceImpatient(ctx, in, err)
+		}
+	}
 	planner, err := m.Policies.Planner()
 	if err != nil || !planner.Locks(b.Source) {
 		return err == nil, err

@@ -72,6 +72,8 @@ type Config struct {
 	ConfirmMap func(context.Context) error
 	// LockOwed sets the locks that the policies owe this home's backups of a source, or with no source of all.
 	LockOwed func(ctx context.Context, source string) error
+	// HideOlder is called before an object is erased. It sees to it that none which that one has overwritten shows again.
+	HideOlder func(context.Context, *catalog.Backup) error
 	// ReopenCases is called before a backup is reinstated.
 	ReopenCases ReopenCases
 	// Stranded reports whether this node has no way to the twin, while a cellmate has.
@@ -138,6 +140,7 @@ func New(config Config) (*Service, error) {
 	committedCall.Handle(on, s.serveCommitted)
 	precedentCall.Handle(on, s.servePrecedent)
 	s.registerTickets()
+	finishRemovalsCall.Handle(on, s.serveFinishRemovals)
 	settledCall.Handle(on, s.serveSettled)
 	touchCall.Handle(on, s.serveTouch)
 	erasingCall.Handle(on, s.serveErasingHere)

@@ -64,7 +64,10 @@ func (s *Service) TicketFor(r rsm.Reader, request []byte) *api.Ticket {
 	return &api.Ticket{Request: request, Site: uint32(s.site), Cell: uint32(s.cell), Token: requests.Token(r), Issued: catalog.Now(r).RunTime}
 }
 
-func (s *Service) passWithdrawal(ctx context.Context, _ *vault.Identity, t *api.Ticket) (*api.Withdrawal, error) {
+func (s *Service) passWithdrawal(ctx context.Context, from *vault.Identity, t *api.Ticket) (*api.Withdrawal, error) {
+	if !from.Has(vault.RoleCompliance|vault.RoleAdmin) && !api.Serves(from, from.Source) { // it makes no change that it could withdraw
+		return nil, vault.Errorf(vault.Denied, "a source that is no S3 endpoint may not call %s", api.Withdraw.Name)
+	}
 	judge, err := s.judgeOf(t)
 	if err != nil {
 		return nil, err

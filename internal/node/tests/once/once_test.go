@@ -188,7 +188,8 @@ func TestR22_ARepeatGivesTheFirstItsKeepAndLock(t *testing.T) {
 
 func TestR22_APolicyWaitsForTheKeepOfARepeat(t *testing.T) {
 	withArchive(t, func(t *testing.T, a archive) {
-		kept := a.mustSave("east", "kept", segment(1), once)
+		independent := a.mustSave("east", "kept", segment(1), once)
+		kept := a.mustSave("east", "kept", segment(1), client.BackupOptions{})
 		a.mustSave("west", "kept", segment(1), keptFor(10*time.Minute))
 		a.mustSave("east", "kept", segment(1), client.BackupOptions{})
 		newest := a.mustSave("east", "kept", segment(1), client.BackupOptions{})
@@ -198,9 +199,9 @@ func TestR22_APolicyWaitsForTheKeepOfARepeat(t *testing.T) {
 		_, err = a.Client("").SetPolicy(t.Context(), seen, "p", rules)
 		require.NoError(t, err)
 		time.Sleep(5 * time.Minute)
-		a.requireListed(kept.ID, newest.ID)
+		a.requireListed(independent.ID, kept.ID, newest.ID)
 		time.Sleep(10 * time.Minute)
-		a.requireListed(newest.ID)
+		a.requireListed(independent.ID, newest.ID)
 	})
 }
 

@@ -1,0 +1,191 @@
+package objects
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Change locks, holds, releases or tags the object with an ID.
+func (b *Bucket) Change(ctx context.Context, id []byte, change *api.ObjectChange) error {
+	change.Backup, change.KeyName = id, b.session.Key.Name
+	return b.session.config.ChangeObject(ctx, vault.BackupID(id), change)
+}
+
+// erase counts another's erasure as its own. The home answers only once that is complete.
+func (b *Bucket) erase(ctx context.Context, id []byte) error {
+	return unlessGone(b.Change(ctx, id, &api.ObjectChange{Action: api.ObjectChange_ERASE}))
+}
+
+func unlessGone(err error) error {
+	if vault.KindOf(err) == vault.NotFound {
+		return nil
+	}
+	return err
+}
+
+// discard erases an upload or a part or, while it is held, hides it.
+func (b *Bucket) discard(ctx context.Context, id []byte) error {
+	err := b.erase(ctx, id)
+	if vault.KindOf(err) == vault.Locked {
+		return unlessGone(b.Change(ctx, id, &api.ObjectChange{Action: api.ObjectChange_HIDE}))
+	}
+	return err
+}
+
+// EndUpload removes a multipart upload. The cluster removes its parts within a minute, unless DropParts does so first.
+func (b *Bucket) EndUpload(ctx context.Context, upload []byte) error { return b.discard(ctx, upload) }
+
+// DropParts removes the parts of an upload that has ended.
+func (b *Bucket) DropParts(ctx context.Context, upload []byte) error {
+	parts, err := b.Parts(ctx, upload)
+	if err != nil {
+		return err
+	}
+	return forEach(parts, func(part *api.StoredObject) error { return b.discard(ctx, part.Backup.Id) })
+}
+
+// eraseVersion first removes what may be left of the upload that the version was made of, since that holds the same bytes.
+func (b *Bucket) eraseVersion(ctx context.Context, v *api.StoredObject, guard []byte) error {
+	if upload := v.Object.Upload; len(upload) > 0 {
+		if err := b.EndUpload(ctx, upload); err != nil {
+			return vault.NoEffect(err)
+		}
+		if err := b.DropParts(ctx, upload); err != nil {
+			return vault.NoEffect(err)
+		}
+	}
+	return b.Change(ctx, v.Backup.Id, &api.ObjectChange{Action: api.ObjectChange_ERASE, Guard: guard})
+}
+
+// Check is a condition on the version that a request would delete. It is not asked if there is none.
+type Check func(*api.StoredObject) error
+
+// DeleteVersion erases one version of a key, and returns it, or nil if there was none. check may be nil.
+func (b *Bucket) DeleteVersion(ctx context.Context, key, version []byte, check Check) (*api.StoredObject, error) {
+	name := (&api.Object{Key: key}).Name()
+	if string(version) == api.NullVersion {
+		return b.eraseUnversioned(ctx, name, check)
+	}
+	v, err := b.Find(ctx, name, version)
+	if err != nil {
+		return nil, err
+	}
+	if v == nil {
+		return nil, b.finishErasures(ctx, name)
+	}
+	if check != nil {
+		if err := check(v); err != nil {
+			return nil, err
+		}
+	}
+	return v, unlessGone(b.eraseVersion(ctx, v, nil))
+}
+
+// Delete erases a key's versions or, if the bucket has ever had versioning, adds a delete marker, which it returns.
+func (b *Bucket) Delete(ctx context.Context, key []byte, check Check) (marker *api.StoredObject, _ error) {
+	o := &api.Object{Key: key, DeleteMarker: true}
+	if b.Versioning == api.Bucket_NEVER {
+		_, err := b.eraseUnversioned(ctx, o.Name(), check)
+		return nil, err
+	}
+	if check != nil {
+		current, err := b.Find(ctx, o.Name(), nil)
+		o.Condition = &api.Condition{Absent: true}
+		if current != nil && !current.Object.DeleteMarker {
+			o.Condition, err = &api.Condition{Etag: current.Object.Etag}, check(current)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if b.Versioning == api.Bucket_ENABLED {
+		return b.Put(ctx, &Put{Object: o})
+	}
+	// With versioning suspended, the marker takes the place of the null version.
+	overwritten, err := b.findErasable(ctx, o.Name())
+	if err != nil {
+		return nil, err
+	}
+	if marker, err = b.Put(ctx, &Put{Object: o}); err != nil {
+		return nil, err
+	}
+	if err := b.eraseAll(ctx, overwritten.Objects); err != nil {
+		return nil, vault.Rekind(vault.Unknown, err)
+	}
+	return marker, nil
+}
+
+func (b *Bucket) eraseAll(ctx context.Context, versions []*api.StoredObject) error {
+	return forEach(versions, func(v *api.StoredObject) error { return unlessGone(b.eraseVersion(ctx, v, nil)) })
+}
+
+// findErasable returns a name's null version and all that it has overwritten. It fails as Locked if any of them is protected.
+func (b *Bucket) findErasable(ctx context.Context, name []byte) (*api.ObjectsReply, error) {
+	found, err := b.search(ctx, &api.FindObjectRequest{Name: name, Unversioned: true, All: true})
+	if found.GetProtected() != "" {
+		return nil, vault.Errorf(vault.Locked, "%s", found.Protected)
+	}
+	return found, err
+}
+
+// finishErasures returns once promise 3 holds for each version of a name that no longer shows because it is being erased.
+func (b *Bucket) finishErasures(ctx context.Context, name []byte) error {
+	route, err := b.route(ctx)
+	if err == nil {
+		_, err = api.FinishErasures.Call(ctx, route, &api.FindObjectRequest{Source: b.Source(), Name: name})
+	}
+	return err
+}
+
+// eraseUnversioned erases all that findErasable finds, the one that shows last, and returns that one.
+func (b *Bucket) eraseUnversioned(ctx context.Context, name []byte, check Check) (*api.StoredObject, error) {
+	var target *api.StoredObject
+	var outcome error
+	err := pace.Retry(ctx, remote.ElectionPatience, func() error {
+		target, outcome = b.tryErasing(ctx, name, check, target)
+		if kind := vault.KindOf(outcome); kind == vault.Busy || kind == vault.NotFound { // a rival came first
+			return vault.Rekind(vault.Busy, outcome)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if outcome != nil {
+		return nil, outcome
+	}
+	if err = b.finishErasures(ctx, name); err != nil && target != nil {
+		err = vault.Rekind(vault.Unknown, err)
+	}
+	return target, err
+}
+
+// tryErasing is one try of eraseUnversioned. earlier is the version that the last try went for, if any.
+func (b *Bucket) tryErasing(ctx context.Context, name []byte, check Check, earlier *api.StoredObject) (*api.StoredObject, error) {
+	found, err := b.findErasable(ctx, name)
+	if err != nil || len(found.Objects) == 0 {
+		return nil, err
+	}
+	newest, rest := found.Objects[0], found.Objects[1:]
+	if check != nil && !newest.Hidden {
+		if err := check(newest); err != nil {
+			return nil, err
+		}
+	}
+	if err := b.eraseAll(ctx, rest); err != nil {
+		return nil, vault.NoEffect(err) // those were hidden
+	}
+	// If a plain put has come since, the delete counts as made just before that. So a busy key cannot starve it.
+	if check == nil && earlier != nil && !bytes.Equal(newest.Backup.Id, earlier.Backup.Id) && newest.Object.Condition == nil {
+		return earlier, nil
+	}
+	if len(rest) > 0 {
+		return newest, vault.Errorf(vault.Busy, "the key is being written to all the time") // the guard is out of date
+	}
+	return newest, b.eraseVersion(ctx, newest, found.Guard)
+}

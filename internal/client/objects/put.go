@@ -1,0 +1,112 @@
+package objects
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/backup"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Put is an object to store.
+type Put struct {
+	// Object needs its kind, key and condition from the start.
+	Object     *api.Object
+	Keep, Lock *api.Span
+
+	// The bytes are those of Body, or of Joined end to end. With neither there are none.
+	// Nothing is stored unless Body ends with io.EOF, and its other errors are returned as they are.
+	Body   io.Reader
+	Joined []*api.StoredObject
+	// Size is what Body is expected to give. It bears only on speed.
+	Size int64
+	// Finish, if set, is called once, at the end of the bytes. It may complete Object, or fail the put with its own error.
+	Finish func() error
+}
+
+// Put returns once the object is durable at both sites. It fails with ErrCondition or ErrNoBucket, among others.
+func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
+	o, config := put.Object, b.session.config
+	o.Versioned = o.Kind == api.Object_UPLOAD || o.Kind == api.Object_VERSION && b.Versioning == api.Bucket_ENABLED
+	body := &body{reader: cmp.Or[io.Reader](put.Body, new(bytes.Reader)), finish: put.Finish}
+	job := &backup.Job{
+		Cluster: config.Cluster, Codec: config.Codec, Cache: config.Cache, Source: b.Source(), Keep: put.Keep, Lock: put.Lock,
+		StreamName: PathOf(o.Key), Paths: []string{PathOf(o.Key)},
+		Object: &backup.Object{Cell: vault.CellID(b.Cell), Conditional: o.Condition != nil, Stretches: b.stretches(put.Joined)},
+	}
+	job.Object.Describe = func() (*api.Object, error) { return o, body.end() }
+	if len(put.Joined) == 0 {
+		body.feed(job, put.Size)
+	}
+	if _, err := b.route(ctx); err != nil || body.failure != nil {
+		return nil, cmp.Or(body.failure, err)
+	}
+	made, err := backup.Run(ctx, job)
+	switch kind := vault.KindOf(err); {
+	case body.failure != nil:
+		return nil, body.failure
+	case kind == vault.Locked && o.Condition != nil:
+		return nil, ErrCondition
+	case err != nil:
+		return nil, err
+	}
+	return &api.StoredObject{Backup: made.Listing, Object: o}, b.keepOpen(ctx, made.ID[:])
+}
+
+// body keeps the caller's own error, which a backup would only quote.
+type body struct {
+	reader  io.Reader
+	finish  func() error
+	failure error
+}
+
+func (b *body) Read(into []byte) (int, error) {
+	n, err := b.reader.Read(into)
+	if err != nil && err != io.EOF {
+		b.failure = err
+	}
+	return n, err
+}
+
+func (b *body) end() error {
+	if b.finish != nil {
+		b.failure, b.finish = b.finish(), nil
+	}
+	return b.failure
+}
+
+// feed makes the body a job's stream. It reads a small one at once.
+func (b *body) feed(job *backup.Job, size int64) {
+	var head bytes.Buffer
+	if size <= backup.MaxSmallObject {
+		head.Grow(int(max(size, 0)) + bytes.MinRead)
+		_, _ = head.ReadFrom(io.LimitReader(b, backup.MaxSmallObject+1)) // b has kept the error
+		job.Object.InMemory, job.Object.Size = head.Len() <= backup.MaxSmallObject, head.Len()
+	}
+	job.Stream = func() (io.Reader, error) {
+		if job.Object.InMemory {
+			return bytes.NewReader(head.Bytes()), nil
+		}
+		return io.MultiReader(&head, b), nil
+	}
+}
+
+// PathOf returns the path of an object's file in its backup, by which restores and erasure cases know it.
+// That is its key, without empty names, and with "_" for what a name cannot be or hold.
+func PathOf(key []byte) string {
+	var names []string
+	for name := range strings.SplitSeq(strings.ReplaceAll(string(key), "\x00", "_"), "/") {
+		switch name {
+		case "":
+		case ".", "..":
+			names = append(names, "_")
+		default:
+			names = append(names, name)
+		}
+	}
+	return cmp.Or(strings.Join(names, "/"), "_")
+}

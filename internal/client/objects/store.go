@@ -1,0 +1,203 @@
+// Package objects is the client's side of buckets and their objects (R25).
+//
+// It remembers nothing between calls: each sees all that any client was told of before it. An error of kind
+// vault.Unknown says that a change may have been made. After any other, none that a reader could see was.
+package objects
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// The refusals that callers must tell from others of their kinds.
+var (
+	ErrNoBucket  = vault.Errorf(vault.NotFound, "there is no such bucket")
+	ErrNotEmpty  = vault.Errorf(vault.Locked, "the bucket is not empty")
+	ErrCondition = vault.Errorf(vault.Locked, "the condition on the object's present version does not hold")
+)
+
+// Config is what a Store needs.
+type Config struct {
+	Cluster *remote.Cluster
+	Codec   *chunk.Codec
+	Cache   cache.Cache
+	// These make a change under a ticket (R18), and return its final answer.
+	ChangeObject func(context.Context, vault.BackupID, *api.ObjectChange) error
+	ChangeBucket func(context.Context, *api.BucketChange) error
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config  Config
+	lookups *batch.Batcher[*api.BucketsRequest, *api.BucketsReply]
+}
+
+var lookupLimits = batch.Limits{InFlight: 2, BatchWeight: 1024, QueueWeight: 1 << 16}
+
+// New returns a Store.
+func New(config Config) *Store {
+	s := &Store{config: config}
+	s.lookups = batch.New(lookupLimits, s.lookUpAll)
+	return s
+}
+
+// lookUpAll makes one call for many requests, and gives each the whole answer.
+func (s *Store) lookUpAll(requests []*api.BucketsRequest) ([]*api.BucketsReply, error) {
+	all := new(api.BucketsRequest)
+	for _, r := range requests {
+		all.Buckets, all.AccessKeys = append(all.Buckets, r.Buckets...), append(all.AccessKeys, r.AccessKeys...)
+	}
+	slices.Sort(all.Buckets)
+	slices.Sort(all.AccessKeys)
+	all.Buckets, all.AccessKeys = slices.Compact(all.Buckets), slices.Compact(all.AccessKeys)
+	ctx, cancel := context.WithTimeout(context.Background(), remote.OverloadPatience)
+	defer cancel()
+	reply, err := s.read(ctx, all)
+	return slices.Repeat([]*api.BucketsReply{reply}, len(requests)), err
+}
+
+func (s *Store) read(ctx context.Context, request *api.BucketsRequest) (*api.BucketsReply, error) {
+	return api.ReadBuckets.Call(ctx, s.config.Cluster.Anywhere(0).With(remote.Query), request)
+}
+
+// Session acts for one S3 key. It is for one request, since it keeps what it has learnt of the key and of buckets.
+type Session struct {
+	*Store
+	Key   *api.S3Key
+	known []*api.Bucket
+}
+
+// Open returns nil if there is no such key. It looks a bucket up in the same call, if one is named.
+func (s *Store) Open(ctx context.Context, accessKey, bucket string) (*Session, error) {
+	reply, err := s.lookups.Do(ctx, &api.BucketsRequest{AccessKeys: []string{accessKey}, Buckets: []string{bucket}}, 1)
+	for _, key := range reply.GetKeys() {
+		if key.AccessKey == accessKey {
+			return &Session{Store: s, Key: key, known: reply.Buckets}, nil
+		}
+	}
+	return nil, vault.NoEffect(err)
+}
+
+func (s *Session) mayUse(bucket string) error {
+	if !vault.SourceMatches(s.Key.Buckets, bucket) {
+		return vault.Errorf(vault.Denied, "this key is only for the buckets %q", s.Key.Buckets)
+	}
+	return nil
+}
+
+// Bucket is one that a session may use.
+type Bucket struct {
+	*api.Bucket
+	session *Session
+}
+
+// Bucket fails with ErrNoBucket, or as Denied if the key is not for that name.
+func (s *Session) Bucket(ctx context.Context, name string) (*Bucket, error) {
+	if err := s.mayUse(name); err != nil {
+		return nil, err
+	}
+	if b := named(s.known, name); b != nil {
+		return &Bucket{b, s}, nil
+	}
+	return s.fetchBucket(ctx, name)
+}
+
+func (s *Session) fetchBucket(ctx context.Context, name string) (*Bucket, error) {
+	reply, err := s.lookups.Do(ctx, &api.BucketsRequest{Buckets: []string{name}}, 1)
+	if err != nil {
+		return nil, vault.NoEffect(err)
+	}
+	if b := named(reply.Buckets, name); b != nil {
+		return &Bucket{b, s}, nil
+	}
+	return nil, ErrNoBucket
+}
+
+func named(buckets []*api.Bucket, name string) *api.Bucket {
+	for _, b := range buckets {
+		if b.Name == name {
+			return b
+		}
+	}
+	return nil
+}
+
+// Buckets returns all that the key may use, in the order of their names.
+func (s *Session) Buckets(ctx context.Context) ([]*api.Bucket, error) {
+	reply, err := s.read(ctx, &api.BucketsRequest{Pattern: s.Key.Buckets})
+	return reply.GetBuckets(), err
+}
+
+// ChangeBucket fails with ErrNoBucket, or as Locked if the bucket's state forbids the change.
+func (s *Session) ChangeBucket(ctx context.Context, action api.BucketChange_Action, bucket *api.Bucket) error {
+	if err := s.mayUse(bucket.Name); err != nil {
+		return err
+	}
+	err := s.config.ChangeBucket(ctx, &api.BucketChange{Action: action, Bucket: bucket, KeyName: s.Key.Name})
+	if vault.KindOf(err) == vault.NotFound {
+		return ErrNoBucket
+	}
+	return err
+}
+
+// A bucket's record and its objects may be in different cells, so its deletion and a put must find each other. The deletion
+// marks the bucket as closing, looks for objects, and removes the record if the mark is still there. A put commits, looks
+// at the record, and takes the mark off. So either the deletion sees the object, or the put sees the mark.
+
+// Remove deletes the bucket, or fails with ErrNotEmpty. It gives up the multipart uploads that are open.
+func (b *Bucket) Remove(ctx context.Context) error {
+	mark := &api.Bucket{Name: b.Name, Closing: rand.Uint64() | 1}
+	if err := b.checkEmpty(ctx); err != nil {
+		return err
+	}
+	if err := b.session.ChangeBucket(ctx, api.BucketChange_SET_CLOSING, mark); err != nil {
+		return vault.NoEffect(err)
+	}
+	if err := b.checkEmpty(ctx); err != nil {
+		return err
+	}
+	uploads, err := b.all(ctx, (&api.Object{Kind: api.Object_UPLOAD}).Name())
+	if err != nil {
+		return err
+	}
+	err = b.session.ChangeBucket(ctx, api.BucketChange_DELETE, mark)
+	if vault.KindOf(err) == vault.Locked {
+		return ErrNotEmpty
+	}
+	if err == nil {
+		_ = forEach(uploads, func(u *api.StoredObject) error { return b.EndUpload(ctx, u.Backup.Id) }) // if not, they expire
+	}
+	return err
+}
+
+func (b *Bucket) checkEmpty(ctx context.Context) error {
+	page, err := b.List(ctx, &api.ListObjectsRequest{Prefix: new(api.Object).Name(), Versions: true, Limit: 1})
+	if len(page.GetObjects()) > 0 {
+		return ErrNotEmpty
+	}
+	return err
+}
+
+// keepOpen follows a put's commit, and takes that back if the bucket has been deleted.
+func (b *Bucket) keepOpen(ctx context.Context, put []byte) error {
+	now, err := b.session.fetchBucket(ctx, b.Name)
+	if err == nil && now.Created != b.Created {
+		err = ErrNoBucket
+	}
+	if err == nil && now.Closing != 0 {
+		err = b.session.ChangeBucket(ctx, api.BucketChange_SET_CLOSING, &api.Bucket{Name: b.Name})
+	}
+	if err == nil || errors.Is(err, ErrNoBucket) && b.erase(ctx, put) == nil {
+		return err
+	}
+	return vault.Errorf(vault.Unknown, "the object is saved, but its bucket may have been deleted: %v", err.Error())
+}

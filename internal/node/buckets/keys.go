@@ -1,0 +1,119 @@
+package buckets
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/record"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/records"
+	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+)
+
+const (
+	bucketPattern = `^([a-z0-9][a-z0-9.-]{1,61}[a-z0-9]|([a-z0-9][a-z0-9.-]{0,61})?\*)$`
+	keyText       = `^[A-Za-z0-9]{16,128}$`
+)
+
+// matches compiles its pattern each time: these calls are rare, and the program's start is not.
+func matches(pattern, text string) bool { return regexp.MustCompile(pattern).MatchString(text) }
+
+// keyIn returns nil unless the record holds a key. One that any history has revoked stays revoked.
+func (s *service) keyIn(r *record.Record) *api.S3Key {
+	values, key := r.Values(), new(api.S3Key)
+	if len(values) != 1 {
+		return nil
+	}
+	plain, err := keys.Unseal(&s.Secret, vault.BackupID{}, values[0])
+	if err != nil || key.UnmarshalVT(plain) != nil {
+		return nil
+	}
+	return key
+}
+
+func checkKey(key *api.S3Key) error {
+	if !matches(bucketPattern, key.Buckets) {
+		return vault.Errorf(vault.Invalid,
+			"%q is neither a bucket's name nor the start of some followed by *: a name has 3 to 63 small letters, digits, dots and hyphens", key.Buckets)
+	}
+	if !matches(keyText, key.AccessKey) || !matches(keyText, key.SecretKey) {
+		return vault.Errorf(vault.Invalid, "an access key and its secret have 16 to 128 letters and digits")
+	}
+	return catalog.CheckName("S3 key", key.Name)
+}
+
+func (s *service) changeKey(ctx context.Context, from *vault.Identity, change *api.S3KeyChange) (*api.Empty, error) {
+	request, err := requests.For(from, change)
+	if err != nil {
+		return nil, err
+	}
+	if change.Issue == nil {
+		return new(api.Empty), s.revoke(ctx, from, request, change.Revoke)
+	}
+	return new(api.Empty), s.issue(ctx, from, request, change.Issue)
+}
+
+// named returns the access keys of a name. Only histories that have parted can leave more than one.
+func (s *service) named(tx *records.Tx, name string) (accessKeys []string) {
+	for r := range tx.List(record.S3Key) {
+		if key := s.keyIn(r); key != nil && key.Name == name {
+			accessKeys = append(accessKeys, key.AccessKey)
+		}
+	}
+	return accessKeys
+}
+
+func (s *service) issue(ctx context.Context, from *vault.Identity, request *requests.Request, asked *api.S3Key) error {
+	if err := checkKey(asked); err != nil {
+		return err
+	}
+	if err := s.checkRoom(ctx, record.S3Key, "S3 keys"); err != nil {
+		return err
+	}
+	key := &api.S3Key{Name: asked.Name, AccessKey: asked.AccessKey, SecretKey: asked.SecretKey, Buckets: asked.Buckets, Issued: s.Date()}
+	plain, err := key.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return s.Store.Change(ctx, request, func(tx *records.Tx) error {
+		if len(s.named(tx, key.Name)) > 0 || tx.Get(record.S3Key, []byte(key.AccessKey)).Exists() {
+			return vault.Errorf(vault.Failed, "there is already an S3 key named %q: revoke it, or choose another name", key.Name)
+		}
+		tx.Put(record.S3Key, []byte(key.AccessKey), keys.Seal(&s.Secret, vault.BackupID{}, plain))
+		detail := fmt.Sprintf("%q, as %s, for the buckets %q", key.Name, key.AccessKey, key.Buckets)
+		request.Events = []*catalog.Event{{Action: "s3-key issue", By: from.Name, Detail: detail}}
+		return nil
+	})
+}
+
+func (s *service) revoke(ctx context.Context, from *vault.Identity, request *requests.Request, name string) error {
+	return s.Store.Change(ctx, request, func(tx *records.Tx) error {
+		accessKeys := s.named(tx, name)
+		if len(accessKeys) == 0 {
+			return vault.Errorf(vault.NotFound, "no S3 key is named %q", name)
+		}
+		for _, access := range accessKeys {
+			tx.Put(record.S3Key, []byte(access), nil)
+		}
+		request.Events = []*catalog.Event{{Action: "s3-key revoke", By: from.Name, Detail: fmt.Sprintf("%q", name)}}
+		return nil
+	})
+}
+
+func (s *service) listKeys(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.BucketsReply, error) {
+	reply := new(api.BucketsReply)
+	err := s.Store.Read(ctx, func(state rsm.Reader) error {
+		for r := range records.List(state, record.S3Key, nil) {
+			if key := s.keyIn(r); key != nil {
+				key.SecretKey, reply.Keys = "", append(reply.Keys, key)
+			}
+		}
+		return nil
+	})
+	return reply, vault.NoEffect(err)
+}

@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// overwriting has a Save or a Commit of an object go on to remove the version that it has overwritten.
+func overwriting[Request interface{ GetManifest() *api.Manifest }](
+	g *Gateway, commit func(context.Context, *vault.Identity, Request) (*api.CommitReply, error),
+) func(context.Context, *vault.Identity, Request) (*api.CommitReply, error) {
+	return func(ctx context.Context, from *vault.Identity, request Request) (*api.CommitReply, error) {
+		object := request.GetManifest().GetObject()
+		if object != nil && !api.Serves(from, from.Source) {
+			return nil, vault.Errorf(vault.Denied, "only an S3 endpoint's credential may put objects")
+		}
+		reply, err := commit(ctx, from, request)
+		if err == nil && object != nil {
+			g.Objects.Overwrite(ctx, vault.BackupID(reply.Backup.Id), object.Name())
+		}
+		return reply, err
+	}
+}

@@ -1,0 +1,165 @@
+package objects
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/names"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+)
+
+// versions yields the objects of a name that admits accepts, newest first. Before it shows or passes over
+// a change of the other site's, it waits for that site to settle it, unless it is away.
+func (s *Service) versions(
+	ctx context.Context, state rsm.Reader, source string, name []byte, admits func(*catalog.Backup) bool,
+) iter.Seq2[names.Stream, error] {
+	var failure error
+	query := names.Query{Source: source, Name: name, Admits: func(b *catalog.Backup) bool {
+		if b.Object == nil || !admits(b) {
+			return false
+		}
+		gone := false
+		if b.Leaving() && failure == nil {
+			gone, failure = s.Twin.AwaitHome(ctx, nil, b.Id)
+		}
+		return !gone // the search fails if it comes to one that is leaving
+	}}
+	return func(yield func(names.Stream, error) bool) {
+		for v, err := range s.names.Find(ctx, state, query) {
+			if err == nil && catalog.InDoubt(state, v.ID()) {
+				_, err = s.Twin.AwaitHome(ctx, v.Id, nil)
+			}
+			if !yield(v, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// first returns the first of some versions. Its Backup is nil if there is none.
+func first(versions iter.Seq2[names.Stream, error]) (names.Stream, error) {
+	for v, err := range versions {
+		if err != nil {
+			return names.Stream{}, err
+		}
+		return v, nil
+	}
+	return names.Stream{}, nil
+}
+
+func (s *Service) find(ctx context.Context, from *vault.Identity, request *api.FindObjectRequest) (*api.ObjectsReply, error) {
+	if err := checkReader(from, request.Source); err != nil {
+		return nil, err
+	}
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	listing := s.Twin.Lister(state)
+	admits := func(b *catalog.Backup) bool {
+		if len(request.Version) > 0 && (!bytes.Equal(b.Id, request.Version) || !b.Object.Versioned) {
+			return false
+		}
+		return (!request.Unversioned || !b.Object.Versioned) && listing(b) != nil
+	}
+	reply, overwritten := new(api.ObjectsReply), false
+	var found []*catalog.Backup
+	for v, err := range s.versions(ctx, state, request.Source, request.Name, admits) {
+		if err == nil {
+			err = s.readTags(ctx, v)
+		}
+		if err != nil {
+			return nil, err
+		}
+		hidden := v.Object.Hidden || overwritten && !v.Object.Versioned
+		overwritten = overwritten || !v.Object.Versioned
+		if hidden && !request.All {
+			continue
+		}
+		found = append(found, v.Backup)
+		reply.Objects = append(reply.Objects, &api.StoredObject{Backup: listing(v.Backup), Object: v.Manifest.Object, Hidden: hidden})
+		if !request.All {
+			return reply, nil
+		}
+	}
+	if request.All {
+		reply.Guard = catalog.GuardOf(state, request.Source, s.Keys.NameHash(request.Source, request.Name))
+	}
+	if slices.ContainsFunc(reply.Objects, func(o *api.StoredObject) bool { return o.Backup.LockedUntil != 0 || len(o.Backup.Holds) > 0 }) {
+		return reply, s.noteProtection(ctx, reply, found)
+	}
+	return reply, nil
+}
+
+// noteProtection lets a caller that must erase all of the backups or none find out beforehand.
+func (s *Service) noteProtection(ctx context.Context, reply *api.ObjectsReply, backups []*catalog.Backup) error {
+	protection, err := s.Twin.Protection(ctx)
+	if err != nil {
+		return vault.NoEffect(err)
+	}
+	for _, b := range backups {
+		if refusal := protection(b); refusal != nil {
+			reply.Protected = refusal.Reason
+			break
+		}
+	}
+	return nil
+}
+
+// readTags puts a version's present tags in its manifest.
+func (s *Service) readTags(ctx context.Context, v names.Stream) error {
+	if len(v.Object.SealedTags) == 0 {
+		return nil
+	}
+	key, err := s.Keys.StartRead(v.Backup).Key(ctx)
+	if err != nil {
+		return err
+	}
+	plain, err := keys.Unseal(&key, v.ID(), v.Object.SealedTags)
+	if err != nil {
+		return err
+	}
+	v.Manifest.Object.Tags = nil
+	return v.Manifest.Object.UnmarshalVT(plain)
+}
+
+// Judge returns the condition under which the log may commit an upload as an object. It fails as Locked if the object's
+// own condition does not hold. It waits a little for a rival or a change that is under way.
+func (s *Service) Judge(ctx context.Context, u *catalog.Upload, object *api.Object) (once *catalog.Once, err error) {
+	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
+		once, err = s.tryJudge(ctx, u, object)
+		return vault.NoEffect(err)
+	})
+	return once, err
+}
+
+func (s *Service) tryJudge(ctx context.Context, u *catalog.Upload, object *api.Object) (*catalog.Once, error) {
+	hash := s.Keys.NameHash(u.Source, object.Name())
+	if err := s.Twin.ReserveName(ctx, u, hash); err != nil {
+		return nil, err
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	if catalog.GetUpload(state, u.ID()) == nil { // an earlier try may have committed it
+		return nil, catalog.NoSuchUpload(u.ID())
+	}
+	current, err := first(s.versions(ctx, state, u.Source, object.Name(), func(b *catalog.Backup) bool { return !b.Object.Hidden }))
+	switch {
+	case err != nil:
+		return nil, err
+	case current.GetUnconfirmed():
+		return nil, vault.Errorf(vault.Busy, "backup %s has that name, and is being committed or removed", current.ID())
+	case !object.Condition.Holds(current.Manifest.GetObject()):
+		return nil, vault.Errorf(vault.Locked, "no backup was made: the condition on the object's present version does not hold")
+	}
+	return catalog.OnceIn(state, u.Source, hash, u.Round), nil
+}
