@@ -6,6 +6,8 @@ Fixed. The code for macOS and Windows compiles, and has never been run: there wa
 
 **Fix.** The tree holds flags and those ACLs as reserved extended attributes. So its encoding is unchanged, unchanged files inherit them, and `diff` sees them. A restore sets them after all is in place, since an immutable entry can be neither renamed into place nor taken back at an erasure. It reads each flag back, and counts a refusal as it does for other metadata. Flags that work only on an empty file, such as `C` on btrfs, are also set when the file is made.
 
+At first every refused flag failed the restore, so a VM image from btrfs, which has `C`, gave exit 1 on ext4. Flags that only tune storage now get just the note. The real program was tried by hand on ext4, XFS and btrfs.
+
 Coverage rules went from 2 to 3, so the first backup after the upgrade reads every file. It would otherwise inherit entries without flags.
 
 | Rejected | Why |

@@ -33,6 +33,12 @@ func Only(list string, wanted ...string) string {
 	return strings.Join(slices.DeleteFunc(strings.Split(list, ","), unwanted), ",")
 }
 
+// hints are the flags that only tune how one kind of file system stores a file. It needs none of them on another.
+var hints = []string{"compress", "nocompress", "nocow", "notail", "topdir", "dax", "noatime"}
+
+// ErrOnlyHints marks a refusal of nothing else.
+var ErrOnlyHints = errors.New("which only tune storage")
+
 // Add gives an open file or folder as many of the flags as it takes, in their order. The error names the others.
 func Add(fd int, list string) error {
 	var refused []string
@@ -42,10 +48,14 @@ func Add(fd int, list string) error {
 			refused, why = append(refused, name), err
 		}
 	}
-	if why != nil {
-		return fmt.Errorf("set the flags %s: %w", strings.Join(refused, ","), why)
+	names := strings.Join(refused, ",")
+	switch {
+	case why == nil:
+		return nil
+	case Only(names, hints...) == names:
+		return fmt.Errorf("set the flags %s, %w: %w", names, ErrOnlyHints, why)
 	}
-	return nil
+	return fmt.Errorf("set the flags %s: %w", names, why)
 }
 
 func add(fd int, name string) error {

@@ -56,9 +56,11 @@ func (j *job) setOwed() error {
 	var unsynced error
 	for _, o := range j.owed {
 		changed, err := o.setUnder(j.root, cmp.Or(o.path, "."))
+		e := &tree.Entry{Path: o.path, Kind: o.kind}
 		if err != nil {
-			e := &tree.Entry{Path: o.path, Kind: o.kind}
 			j.fallShort(&j.result.Attributes, e, err)
+		}
+		if err != nil && !errors.Is(err, fileflags.ErrOnlyHints) {
 			j.noteRefusal(e, err)
 		}
 		if changed != nil {

@@ -79,3 +79,11 @@ func TestAUserGetsTheFlagsThatNeedNoPrivilegeAndANoteOfTheRest(t *testing.T) {
 	require.ErrorContains(t, result.Attributes.Why, "set the flags sappnd")
 	require.Equal(t, "nodump", flagsOf(t, dest+"/log"))
 }
+
+func TestAStorageHintThatTheVolumeLacksIsOnlyNoted(t *testing.T) {
+	g := newGateways(t)
+	id := g.save(flagged(g.file("image", []byte("1")), "nocow,dax")) // no file system has both
+	result, err := g.client("").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{})
+	require.NoError(t, err)
+	require.ErrorIs(t, result.Attributes.Why, fileflags.ErrOnlyHints)
+}
