@@ -49,3 +49,10 @@ A shorter wait for a winner could leave more duplicates. On six contested cores,
 
 A refusal does not come of overload, and the transport's verdict already counted at the next tick, so no new reason to elect was added. Sixteen nodes and 4,096 clients on two contested cores, with a median backup
 of 9 to 27 s, elected nobody after the start in two runs, against one election in two runs before. Nobody was demoted. For 1,000 processes see [slow nodes](slow-nodes.md#overload-must-send-no-probes).
+
+## A node that is cut off from the other site
+
+The [recorded check](recorded-check.md#the-last-runs-of-060) saw small backups stall for 4.3 s when a leader lost touch with the other site. Leading had nothing to do with it: that node was also an entry node.
+A call to the twin tries one node after another, and each silence cost a second of its own. A suspicion already had the node ping its own cell, so that silences are waited for side by side. One of a node at the other site now has it ping that cell too.
+
+In simulated time, with the entry node or the leader cut off under load, the slowest backup took up to 6.0 s in six seeds before, and up to 1.56 s in twelve after. The test is `TestANodeThatIsCutFromTheOtherSiteStallsBackupsTwoSecondsAtMost`.

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -46,8 +47,13 @@ func (p *Peers) suspect(request *api.SuspectRequest, reported bool) {
 	if reported {
 		n.remote.Suspect(silence)
 	}
-	// Nodes often fail together, and two silences need not cost two waits either.
-	for _, member := range v.members {
+	// Nodes often fail together, and two silences need not cost two waits either. One at the other site
+	// may mean that this node is cut off from there, and its calls would then wait for each of the twin's nodes in turn.
+	neighbours := v.members
+	if suspect.Site != v.self.Site {
+		neighbours = slices.Concat(neighbours, v.siteMap.Members(suspect.SiteID(), suspect.CellID()))
+	}
+	for _, member := range neighbours {
 		p.alive(member.NodeID(), wire.SuspectAfter)
 	}
 	tell := func(to wire.Caller, spread api.SuspectRequest_Spread) {

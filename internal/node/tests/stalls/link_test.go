@@ -75,6 +75,27 @@ func breakUnderLoad(t *testing.T, seed uint64, oneEnd, otherEnd end, ways string
 	assert.LessOrEqual(t, slowest, nodetest.LongestStall)
 }
 
+func TestANodeThatIsCutFromTheOtherSiteStallsBackupsTwoSecondsAtMost(t *testing.T) {
+	for role, cut := range map[string]end{"leader": {1, theLeader}, "entry node": {0, 0}} {
+		for seed := *nodetest.First; seed < *nodetest.First+*nodetest.Seeds; seed++ {
+			t.Run(fmt.Sprint(role, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					c, _, leaders := nodetest.HealthyCluster(t)
+					defer c.Close()
+					load := startLoad(c, seed)
+					time.Sleep(time.Second + time.Duration(seed*170%1000)*time.Millisecond)
+					nodetest.Split([]*nodetest.Machine{cut.of(c, leaders)}, c.Site(1-cut.site))
+					time.Sleep(linkOutage)
+					slowest := load.finish()
+					t.Log("the slowest backup took", slowest)
+					assert.LessOrEqual(t, slowest, nodetest.LongestStall)
+				})
+			})
+		}
+	}
+}
+
 // The follower is the only node that the client can reach.
 func TestAFollowerThatIsCutFromItsLeaderServesEveryKindOfCall(t *testing.T) {
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
