@@ -25,17 +25,29 @@ class Dealer:
     def fault(self, name: str, site: str | None = None) -> Fault:
         return Fault(self.stage, self.rng, name, site)
 
+    def harm_to_cell_0(self, faults: list[Fault]) -> dict[str, dict[str, int]]:
+        """How many of its nodes at each site were restarted or replaced, and how many were out in any way."""
+        first, pids, found = faults[0], self.run.cluster.pids(), {}
+        for site in SITES:
+            nodes = first.cell_at(0, site)
+            restarted = {node for node in nodes if pids.get(node) != first.pids[node]}
+            harmed = {node for node in nodes if any(node in f.harmed for f in faults)}
+            found[site] = {"restarted": len(restarted), "out": len(restarted | harmed)}
+        return found
+
     def note(self, faults: list[Fault], began: float, counts: bool = True, **facts: object) -> None:
         spared = [site for site in SITES if sum(f.harm[site] for f in faults) <= SPARE]
         name = "+".join(f"{f.name}({f.site} {f.cell})" for f in faults)
         self.run.record.note(
             "fault",
             t0=began,
+            t1=now(),
             name=name,
             count=len(faults) if counts else 0,
             mild=len(spared) == len(SITES) and not any(f.cuts for f in faults),
             spared=spared,
             forgets=any(f.forgets for f in faults),
+            cell_0=self.harm_to_cell_0(faults),
             **facts,
         )
         print(f"{began - self.run.began:6.0f} s  {name}: {now() - began:.0f} s", flush=True)

@@ -34,7 +34,8 @@ class Fault:
         self.cluster = stage.run.cluster
         self.rng = random.Random(rng.getrandbits(64))
         self.site = site or self.rng.choice(SITES)
-        self.everyone = self.in_service(self.cluster.running())
+        self.pids = self.cluster.pids()  # before the fault
+        self.everyone = self.in_service(list(self.pids))
         self.cell = self.rng.choice((0, self.rng.choice(self.at(self.site)).cell))
         self.members = self.cell_at(self.cell, self.site)  # of the cell that is struck, in random order
         self.entries = self.members[1:3]  # the nodes that clients call first
@@ -42,6 +43,7 @@ class Fault:
         self.image = ""  # the folder of old disks to go back to
         # What the judge is told:
         self.harm = dict.fromkeys(SITES, 0)  # the most nodes of one cell that were out of service
+        self.harmed: set[Node] = set()  # all that were out of service at some time
         self.cuts = False  # whether the sites were kept apart
         self.forgets = False  # whether a cell may have lost its log
 
@@ -77,12 +79,13 @@ class Fault:
             for name in sorted(node.name for node in nodes):
                 stack.enter_context(self.stage.locks[name])
             if harms:
+                self.harmed.update(nodes)
                 for (site, _), count in collections.Counter((node.site, node.cell) for node in nodes).items():
                     self.harm[site] = max(self.harm[site], count)
             yield
 
-    def start(self, nodes: list[Node]) -> None:
-        for_each(self.in_service(nodes), self.cluster.start)
+    def start(self, nodes: list[Node], excuse: str | None = None) -> None:
+        for_each(self.in_service(nodes), lambda node: self.cluster.start(node, excuse))
 
     def signal(self, verb: str, nodes: list[Node]) -> None:
         """Kills, pauses or resumes nodes. A whole site takes one command, so that its nodes stop at one instant."""
@@ -93,8 +96,8 @@ class Fault:
         for_each(targets, lambda target: self.cluster.dev(verb, target))
 
     @contextlib.contextmanager
-    def down(self, nodes: list[Node], how: str = "kill") -> Iterator[None]:
-        """The nodes are killed or paused for the length of the block."""
+    def down(self, nodes: list[Node], how: str = "kill", excuse: str | None = None) -> Iterator[None]:
+        """The nodes are killed or paused for the length of the block. excuse is why they may then fail to start."""
         with self.own(nodes):
             since = now()
             self.signal(how, nodes)
@@ -103,11 +106,11 @@ class Fault:
             if nodes:
                 new_life = [site for site in SITES if how == "kill" and set(self.cell_at(0, site)) <= set(nodes)]
                 self.run.record.note("down", new_life=new_life, **facts)
-            self.bring_back(nodes, how)
+            self.bring_back(nodes, how, excuse)
 
-    def bring_back(self, nodes: list[Node], how: str) -> None:
+    def bring_back(self, nodes: list[Node], how: str, excuse: str | None = None) -> None:
         if how == "kill":
-            self.start(nodes)
+            self.start(nodes, excuse)
         else:
             self.signal("resume", nodes)
 

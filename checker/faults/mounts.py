@@ -7,7 +7,7 @@ import time
 
 from checker.faults.fault import Fault
 from checker.faults.outages import few, many
-from checker.rig.cluster import Node
+from checker.rig.cluster import ANY_FAILURE, Node
 from checker.rig.record import now, other
 from checker.rig.run import Run
 from checker.rig.threads import for_each
@@ -43,7 +43,8 @@ def fill(f: Fault, nodes: list[Node], restart: bool = False) -> None:
                 shrunk = resize(node, shutil.disk_usage(node.data_dir).used + slack)
         f.wait()
         if restart:
-            f.restart(nodes)
+            with f.down(nodes, excuse="no space left on device"):
+                pass
         f.wait()
         for node in nodes:
             resize(node, ROOMY)
@@ -72,7 +73,7 @@ def start_on_bare_mount_points(f: Fault, nodes: list[Node]) -> None:
             os.makedirs(node.data_dir + ".away", exist_ok=True)
             subprocess.run(["mount", "--move", node.data_dir, node.data_dir + ".away"], check=True)
         began = now()
-        for_each(nodes, lambda node: f.cluster.start(node, may_fail=True))
+        for_each(nodes, lambda node: f.cluster.start(node, excuse=ANY_FAILURE))
         f.wait()
         running = [node for node in f.cluster.running() if node in nodes]
         wrong = {node.name: os.listdir(node.data_dir) for node in nodes if node in running or os.listdir(node.data_dir)}

@@ -26,6 +26,7 @@ def later_cell(f: Fault) -> int:
 @contextlib.contextmanager
 def apart(f: Fault, harmed: list[Node], *pairs: Pair, both_ways: bool = True, match: str = "") -> Iterator[None]:
     """Keeps the two sides of each pair apart. The harmed nodes count as down when the judge weighs an error."""
+    f.harmed.update(harmed)
     for site in SITES:
         f.harm[site] = max(f.harm[site], sum(node.site == site for node in harmed))
     with f.stage.locks["network"]:

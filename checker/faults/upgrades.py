@@ -6,7 +6,7 @@ import time
 
 from checker.faults import outages
 from checker.faults.fault import Fault
-from checker.rig.cluster import Node
+from checker.rig.cluster import ANY_FAILURE, Node
 
 HOSTS_A_ROUND = 9
 
@@ -38,7 +38,7 @@ def try_old_release(f: Fault, old_binary: str) -> None:
     node = f.members[0]
     with f.down([node]):
         f.cluster.programs[node] = old_binary
-        f.cluster.start(node, may_fail=True)
+        f.cluster.start(node, excuse=ANY_FAILURE)
         time.sleep(8)
         runs = node in f.cluster.running()
         f.run.record.note("demand", kind="old-release-runs-after-upgrade", holds=not runs, text=node.name)

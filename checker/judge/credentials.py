@@ -8,10 +8,23 @@ import collections
 from checker.judge.history import History, command, done
 from checker.rig.record import Event
 
+QUORUM = 4  # sure voters that keep a life going: see docs/cells.md
+
+
+def may_begin_life(fault: Event, site: str) -> bool:
+    """A new life needs five voters that answer, of which fewer than four are sure.
+
+    So two at least have restarted, and with those that are paused or cut off, four at least are out.
+    """
+    if site in fault["spared"] or "cell_0" not in fault:
+        return False
+    nodes = fault["cell_0"][site]
+    return bool(nodes["restarted"] >= 2 and nodes["out"] >= QUORUM)
+
 
 def may_have_ended(h: History, e: Event) -> bool:
     faults = h.during({"t0": e["issue"]["t0"], "t1": e["t1"]})
-    return all(any(site not in f["spared"] for f in faults) for site in e["issue"]["sites"])
+    return all(any(may_begin_life(f, site) for f in faults) for site in e["issue"]["sites"])
 
 
 def must_have_ended(h: History, e: Event) -> bool:

@@ -1,5 +1,5 @@
 """No client sees an error while each cell lacks two nodes at most, and one whole site answers every read: M67, M79."""
-from checker.judge.history import History, command, may_have_acted, unknown
+from checker.judge.history import History, command, done, may_have_acted, stands_during, unknown
 from checker.rig.record import SITES, Event
 
 ONE_SITE_OPS = ("restore", "list", "latest", "find", "recover", "holds", "use", "recovery-issue")
@@ -8,10 +8,32 @@ POLICY_OPS = ("policy-set", "policy-remove", "policy-reg")
 SETTLED = 180  # seconds after which docs/promises.md calls an unknown outcome settled
 
 
+def doubted(e: Event) -> str:
+    return str(e["err"].partition("this site has removed backup ")[2][:32])
+
+
 def in_doubt(h: History, e: Event) -> bool:
     """Whether a site refused to read a backup whose removal it alone had logged, while the other site was away."""
-    id = e["err"].partition("this site has removed backup ")[2][:32]
+    id = doubted(e)
     return e["rc"] == 5 and id in h.origin and h.may_go(id) < e["t1"] and not h.only_mild_during(e)
+
+
+def is_guarded(h: History, id: str, e: Event) -> bool:
+    """Whether a lock or a hold stood from before a request until after it."""
+    made = h.origin[id]
+    lock_ends = [lock["t0"] + lock["length"] for lock in done(h.on["lock", id]) if lock["t1"] < e["t0"]]
+    lock_ends.append(made["t0"] + max(made["lock"] or 0, made.get("policy_lock", 0)))
+    return e["t1"] < max(lock_ends) or any(stands_during(hold, h.on["release", id], e) for hold in h.on["hold", id])
+
+
+def kind_of_doubt(h: History, e: Event) -> str:
+    """Only the last kind is a known limit. In the other two, the site logged a removal that must not happen."""
+    id = doubted(e)
+    if is_guarded(h, id, e):
+        return "guarded-backup-in-doubt"
+    if any(listing["t0"] > e["t1"] and row.state == "committed" for listing, row in h.shown[id]):
+        return "live-backup-refused-in-doubt"
+    return "read-refused-in-doubt"
 
 
 def had_a_rival(h: History, e: Event) -> bool:
@@ -41,7 +63,7 @@ def expected(h: History, e: Event) -> bool:
 
 def kind_of_error(h: History, e: Event) -> str | None:
     if in_doubt(h, e):
-        return "read-refused-in-doubt"
+        return kind_of_doubt(h, e)
     if expected(h, e):
         return None
     if "policies have changed meanwhile" in e["err"]:

@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 from checker.rig.record import Record
 
+ANY_FAILURE = ""  # as an excuse
+
 
 class Node(NamedTuple):
     name: str
@@ -39,16 +41,17 @@ class Cluster:
     def program(self, node: Node) -> str:
         return self.programs.get(node, self.binary)
 
-    def dev(self, verb: str, *argv: str, group: int | None = None, may_fail: bool = False, binary: str = "") -> str:
+    def dev(self, verb: str, *argv: str, group: int | None = None, excuse: str | None = None, binary: str = "") -> str:
+        """A failure is the checker's own, unless its message contains the excuse."""
         command = [binary or self.binary, "dev", verb, "--dir", self.dir, *argv]
         done = subprocess.run(command, capture_output=True, text=True, group=group)
-        if done.returncode and not may_fail:
+        if done.returncode and (excuse is None or excuse not in done.stderr):
             self.record.note("rig", err=f"dev {verb} {argv}: {done.stderr}")
         return done.stdout
 
-    def start(self, node: Node, may_fail: bool = False) -> None:
+    def start(self, node: Node, excuse: str | None = None) -> None:
         group = node.port if self.use_groups else None
-        self.dev("start", node.name, group=group, may_fail=may_fail, binary=self.program(node))
+        self.dev("start", node.name, group=group, excuse=excuse, binary=self.program(node))
 
     def pids(self) -> dict[Node, int]:
         """The process of each node that is up."""

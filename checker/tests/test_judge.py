@@ -37,6 +37,10 @@ def fault(name, t0, t1, spared=("east", "west"), **facts):
     }
 
 
+def east_fails(**in_cell_0):
+    return fault("east", 2, 4, spared=["west"], cell_0={"east": in_cell_0})
+
+
 def small_backup(t0, took=0.1):
     return request("save", t0, took=took, out={"id": str(t0), "logical_bytes": 1})
 
@@ -108,10 +112,31 @@ class Errors(unittest.TestCase):
     def test_a_recovery_credential_ends_with_its_sites_life(self):
         issue = {"t0": 0, "t1": 1, "sites": ["east"]}
         down = {"op": "down", "since": 2, "t0": 2, "t1": 3, "nodes": [], "new_life": ["east"]}
-        restart = fault("kill_site", 2, 4, spared=["west"]), down
+        restart = east_fails(restarted=8, out=8), down
         self.assertEqual(kinds(request("use", 9, 8, issue=issue)), {"recovery-credential-ended-early"})
         self.assertEqual(kinds(*restart, request("use", 9, 8, issue=issue)), set())
         self.assertEqual(kinds(*restart, request("use", 9, issue=issue)), {"credential-outlives-restart"})
+
+    def test_only_restarts_in_cell_0_excuse_a_refused_credential(self):
+        refused = request("use", 9, 8, issue={"t0": 0, "t1": 1, "sites": ["east"]})
+        for restarted, out in (0, 0), (0, 8), (1, 8), (3, 3):
+            found = kinds(east_fails(restarted=restarted, out=out), refused)
+            self.assertEqual(found, {"recovery-credential-ended-early"})
+        self.assertEqual(kinds(east_fails(restarted=2, out=4), refused), set())
+
+    def test_a_token_outlasts_the_restart_of_one_site(self):
+        refused = request("enrol", 9, 8, issue={"t0": 0, "t1": 1, "sites": ["east", "west"]})
+        self.assertEqual(kinds(east_fails(restarted=8, out=8), refused), {"unspent-token-refused"})
+
+    def test_a_read_in_doubt_is_the_known_limit_only_if_the_backup_goes(self):
+        doubt = fault("cut", 4, 8, spared=()), restore(6, 5, err=f"this site has removed backup {ID}")
+        due = backup(0, keep=3)
+        self.assertEqual(kinds(due, *doubt), {"read-refused-in-doubt"})
+        self.assertEqual(kinds(due, *doubt, listing(9)), {"live-backup-refused-in-doubt"})
+        self.assertEqual(kinds(backup(0, keep=3, lock=9), *doubt), {"guarded-backup-in-doubt"})
+        self.assertEqual(kinds(due, request("hold", 1, id=ID, name="h"), *doubt), {"guarded-backup-in-doubt"})
+        lock = request("lock", 1, id=ID, length=9, out={"locked_until": "2030"})
+        self.assertEqual(kinds(due, lock, *doubt), {"guarded-backup-in-doubt"})
 
 
 def once(t0, id, content, rc=0, keep=9):
