@@ -36,6 +36,15 @@ def vault(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
     return 12
 
 
+def redact_for_case(run: Run, name: str, path: str, site: str | None) -> None:
+    """The ward has no lookalike: shared/1 is only a neighbour of patients/1, even if it has taken over its inode."""
+    event = run.call("case-redact", "case", "redact", name, "--yes", who="compliance", site=site, path=path)
+    if event["rc"] in (1, 3, 7):
+        shown = run.show_case("change", name, site=site)
+        wrong = [backup for backup in shown["out"] or [] if backup[1] in ("lookalike", "unreadable")]
+        run.demand(not wrong and event["rc"] != 7, "false-lookalike", event, wrong)
+
+
 def cases(run: Run, rng: random.Random, ward: Ward) -> float:
     """Deletes a patient's file at the sources while backups that have read it may still run, and answers the case."""
     with ward.mutex:
@@ -49,7 +58,7 @@ def cases(run: Run, rng: random.Random, ward: Ward) -> float:
         if run.stop.wait(0.3):
             break
         if rng.random() < 0.8:
-            run.call("case-redact", "case", "redact", name, "--yes", who="compliance", site=rng.choice(ANY), path=path)
+            redact_for_case(run, name, path, rng.choice(ANY))
         closing = run.call("case-close", "case", "close", name, who="compliance", site=rng.choice(ANY), path=path)
         if closing["rc"] in (0, 4) or "is closed" in closing["err"] or "was closed" in closing["err"]:
             break

@@ -14,6 +14,11 @@ class Sighting(NamedTuple):
     row: Row
 
 
+class Violation(NamedTuple):
+    text: str
+    event: Event
+
+
 def unknown(e: Event) -> bool:
     """Whether a request may yet take effect, or may have done so unseen."""
     return bool(e["rc"] == 6 or e["rc"] < 0 or e.get("hung"))
@@ -64,7 +69,7 @@ def command(e: Event) -> str:
 
 class History:
     def __init__(self, events: list[Event]) -> None:
-        self.violations: dict[str, list[str]] = collections.defaultdict(list)  # by kind
+        self.violations: dict[str, list[Violation]] = collections.defaultdict(list)  # by kind
         self.figures: list[str] = []  # lines for the reader, which judge nothing
         self.by: dict[str, list[Event]] = collections.defaultdict(list)  # by op, in the order of their starts
         self.on: dict[tuple[str, str], list[Event]] = collections.defaultdict(list)  # by op and backup ID
@@ -128,7 +133,7 @@ class History:
         facts = [f"{e['op']} at {self.clock(e['t0'])}-{self.clock(e['t1'])}", f"site {e.get('site')}"]
         facts += [f"exit {e.get('rc')}", *([e["struck"]] if "struck" in e else [])]
         facts += ["during " + (" ".join(f["name"] for f in self.during(e)) or "no fault")]
-        self.violations[kind].append(f"{text} [{', '.join(facts)}] {e.get('err', '').strip()[-330:]!r}")
+        self.violations[kind].append(Violation(f"{text} [{', '.join(facts)}] {e.get('err', '').strip()[-600:]!r}", e))
 
     def ops(self, *ops: str) -> list[Event]:
         return [e for op in ops for e in self.by[op]]

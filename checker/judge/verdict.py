@@ -2,7 +2,7 @@
 import collections
 
 from checker.judge import answers, credentials, errors, holds, listings, lives, locks, once, pauses, redactions
-from checker.judge import restores, space, stalls, trail
+from checker.judge import evidence, restores, space, stalls, trail
 from checker.judge.history import History
 from checker.rig import record
 
@@ -27,8 +27,10 @@ def report(path: str, show: int, stall_limit: float) -> int:
         if events and "rc" in events[0]:
             print(f"{op:15} exits", dict(sorted(collections.Counter(e["rc"] for e in events).items())))
     print(*h.figures, sep="\n")
-    for kind, texts in h.violations.items():
-        print(f"VIOLATION {kind}: {len(texts)}", *texts[:show], sep="\n    ")
+    print("the run had", h.by["begin"][0].get("machine"))
+    for kind, found in h.violations.items():
+        print(f"VIOLATION {kind}: {len(found)}", *(violation.text for violation in found[:show]), sep="\n    ")
+        print("  around the first:", *evidence.explain(h, found[0], path), sep="\n    ")
     count = sum(map(len, h.violations.values()))
     print(f"{sum(f['count'] for f in h.by['fault'])} faults, {len(h.requests)} requests, {count} violations")
     return count

@@ -47,7 +47,7 @@ class Run:
         self.revoked: list[str] = []  # the credentials whose revocation was acknowledged
         self.kept_until = 0.0  # when the last --keep of a Source's backup ends
         self.skewed = False  # whether any clock has been wrong yet
-        self.record.note("begin", wall=time.time(), args=vars(args))
+        self.record.note("begin", wall=time.time(), args=vars(args), machine=describe_machine(work))
 
     def age(self) -> int:
         return int(now() - self.began)
@@ -151,6 +151,14 @@ class Run:
         flags = ["--source", source] if source else []
         return self.ask("find", "find", pattern, *flags, who="compliance", site=site, source=source, extract=extract)
 
+    def show_case(self, op: str, name: str, **more: Any) -> Event:
+        """The event's "out" has the ID, the status and the lookalikes of each backup that keeps the case open."""
+
+        def extract(out: Any) -> Any:
+            return sorted([backup["id"], backup["status"], backup["lookalikes"]] for backup in out["backups"])
+
+        return self.ask(op, "case", "show", name, who="compliance", extract=extract, **more)
+
     def holds(self, site: str, **more: Any) -> Event:
         return self.ask("holds", "holds", site=site, extract=lambda out: [hold["name"] for hold in out], **more)
 
@@ -216,6 +224,11 @@ class Run:
                 return event
             if self.stop.wait(1):
                 return event
+
+
+def describe_machine(work: str) -> str:
+    file_system = subprocess.check_output(["stat", "--file-system", "--format=%T", work], text=True).strip()
+    return f"{len(os.sched_getaffinity(0))} cores, Linux {os.uname().release}, user {os.geteuid()} and {file_system}"
 
 
 def parse_row(entry: dict[str, Any]) -> Row:
