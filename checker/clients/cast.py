@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from checker.clients import backups, chain, credentials, late_copies, officers, once, own_case, patients
-from checker.clients import policies, restores, settings, streams, watchers
+from checker.clients import policies, restores, settings, streams, views, watchers
 from checker.rig.record import SITES
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -12,7 +12,7 @@ from checker.rig.source import Source
 CROWD = 12
 # --no-removals leaves these out: the last two only for their size.
 REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late
-    limited governed repeated large_tree big resumed""".split()
+    mounted exported limited governed repeated large_tree big resumed""".split()
 
 
 class Client(NamedTuple):
@@ -77,6 +77,8 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(restores.roller, ("tree",))
     add(restores.roller, ("rec", "thin", "crowd", "pair"))
     add_each(restores.frozen, "frozen", 1)
+    add_each(views.mounted, "mount", 1)
+    add_each(views.exported, "nbd", 1)
     add(restores.ghosts)
     add(restores.newest)
     add(restores.recoverer, restores.Recovery())

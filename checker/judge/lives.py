@@ -42,7 +42,7 @@ def guards(h: History, id: str) -> list[tuple[str, float]]:
 
 def signs_of_absence(h: History, id: str) -> list[Event]:
     """The answers that say that a saved backup is gone, the first to end first."""
-    signs = [e for op in ("restore", "lock", "hold", "erase") for e in h.on[op, id] if e["rc"] == 4]
+    signs = [e for op in ("restore", "view", "lock", "hold", "erase") for e in h.on[op, id] if e["rc"] == 4]
     signs += [e for e in h.lists if id not in e["ids"]]
     searches = [e for e in h.finds if e["source"] == h.origin[id]["source"]]
     signs += [e for e in searches if id not in e["ids"] and h.may_go(id) > e["t1"]]
@@ -89,6 +89,9 @@ def stays_gone(h: History, id: str, first: Event, erased: float) -> None:
             h.violation("erased-data-restored", e, f"{id} was erased at {h.clock(erased)}")
         elif e.get("placed", 0) > erased:
             h.violation("erased-data-placed", e, f"{id} was erased at {h.clock(erased)}")
+    for e in done(h.on["view", id]):
+        if e["t0"] > erased:
+            h.violation(f"erased-data-read-by-{e['argv'][0]}", e, f"{id} was erased at {h.clock(erased)}")
     for e in h.finds:
         if e["t0"] > erased and id in e["ids"]:
             h.violation("erased-backup-found", e, id)

@@ -1,6 +1,6 @@
 """A restore gives the bytes that were saved, and either site gives them alone: B1, B2, M56 to M62."""
 from checker.judge.errors import in_doubt
-from checker.judge.history import History, is_original
+from checker.judge.history import History, command, done, is_original
 from checker.rig.record import Event
 
 
@@ -63,4 +63,10 @@ def contents(h: History) -> None:
             h.violation("files-missing", e, f"{e['id']} {sorted(lacking)[:5]}")
 
 
-CHECKS = (contents,)
+def views(h: History) -> None:
+    for e in done(h.by["view"]):
+        if not e["right"]:
+            h.violation("wrong-bytes", e, command(e))
+
+
+CHECKS = (contents, views)

@@ -28,7 +28,7 @@ def changes(h: History, trail: Event, entries: list[Entry]) -> None:
     for e in h.ops("hold", "hold-source"):
         if e["rc"] in (1, 3, 4, 5) and e["name"] in placed:
             h.violation("failed-change-audited", e, e["name"])
-    for e in done(h.by["restore"]):
+    for e in done(h.ops("restore", "view")):
         if e["t1"] < trail["t0"] - 2 and ("restore", e["id"], e["who"]) not in logged and not h.log_lost_after(e, 5):
             h.violation("restore-not-audited", e, e["id"])
 

@@ -88,6 +88,17 @@ class Lives(unittest.TestCase):
         self.assertEqual(kinds(*erased, restore(2)), {"erased-data-restored"})
         self.assertEqual(kinds(*erased, listing(2)), {"erased-backup-listed"})
 
+    def test_reads_through_a_mount(self):
+        def view(t0, rc=0, right=True):
+            return request("view", t0, rc, id=ID, argv=["mount"], right=right)
+
+        erased = backup(0), request("erase", 2, id=ID)
+        self.assertEqual(kinds(*erased, view(1), view(3, 4)), set())
+        self.assertEqual(kinds(*erased, view(3)), {"erased-data-read-by-mount"})
+        self.assertEqual(kinds(*erased, view(1, right=False)), {"wrong-bytes"})
+        self.assertEqual(kinds(*erased, view(1, 4)), {"saved-backup-missing"})
+        self.assertEqual(kinds(*erased, view(1, 5)), {"needless-error"})
+
     def test_wrong_bytes(self):
         self.assertEqual(kinds(backup(0), restore(1, files={"serial": "other"})), {"wrong-bytes", "files-missing"})
 
