@@ -3,7 +3,7 @@ import random
 from collections.abc import Callable
 from typing import NamedTuple
 
-from checker.clients import backups, chain, credentials, late_copies, officers, once, own_case, patients
+from checker.clients import backups, chain, credentials, late_copies, lookalikes, officers, once, own_case, patients
 from checker.clients import policies, restores, settings, streams, views, watchers
 from checker.rig.record import SITES
 from checker.rig.run import Run
@@ -12,7 +12,7 @@ from checker.rig.source import Source
 CROWD = 12
 # --no-removals leaves these out: the last two only for their size.
 REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late
-    mounted exported limited governed repeated large_tree big resumed""".split()
+    lookalikes mounted exported limited governed repeated large_tree big resumed""".split()
 
 
 class Client(NamedTuple):
@@ -96,6 +96,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
 
     add(chain.chain, count=3)
     add(own_case.own_case, count=2)
+    add(lookalikes.lookalikes)
     add(streams.by_name)
     add(streams.twice)
     add(once.archivers, count=2)

@@ -1,6 +1,7 @@
 """A solo client that follows one erasure case through its whole life: M51, M53, M54, M55."""
 import random
 import shutil
+from collections.abc import Callable
 from typing import Any
 
 from checker.clients.settings import Register
@@ -15,6 +16,7 @@ class Case(Solo):
 
     def __init__(self, run: Run, rng: random.Random) -> None:
         super().__init__(run, rng, "case")
+        self.path = "p/secret"
         self.ids: list[str] = []
         self.state = Register(run, "M1-case")
 
@@ -41,7 +43,7 @@ class Case(Solo):
         return True
 
     def open(self) -> bool:
-        return self.follow(self.command("open", "--path", "p/secret", "--sources", self.source), "open")
+        return self.follow(self.command("open", "--path", self.path, "--sources", self.source), "open")
 
     def look(self) -> bool:
         for _ in range(3):
@@ -83,10 +85,14 @@ class Case(Solo):
         return True
 
 
-def own_case(run: Run, rng: random.Random) -> float:
-    case = Case(run, rng)
-    for step in (case.back_up, case.open, case.look, case.close_too_soon, case.redact, case.close, case.export):
+def go_through(*steps: Callable[[], bool]) -> float:
+    for step in steps:
         goes_on = step()
         if not goes_on:
             return 1
     return 2
+
+
+def own_case(run: Run, rng: random.Random) -> float:
+    case = Case(run, rng)
+    return go_through(case.back_up, case.open, case.look, case.close_too_soon, case.redact, case.close, case.export)
