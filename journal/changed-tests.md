@@ -183,3 +183,18 @@ A reader who wrote none of them compared each with its parent (8191097f, d02f5b1
 | `TestR18_AnUnknownOutcomeIsSettledOnceItsTicketHasPerished` | **It was narrower:** its quota had been its only change to the map. It now holds up a hold on a source as well. |
 | `TestR16_AMergeKeepsWhatOnlyOneHistoryChanged`, the tests of roles and of stored releases | As strict, and for the stored releases stricter. |
 | The unit tests of `quota` and `enrol` | As strict. Four now revoke at cell 0, where they used another cell. As before, all their nodes read one copy, so they do not test the spreading. |
+
+## A second reading of the tests of repair and refill
+
+ae22c02d made these tests strict again, and nobody had checked that edit. A reader who wrote neither it nor the product compared each test with its first version (492e86e9, 811ae553).
+On 8291fbc0 each ran three times on four busy cores. The six plain tests passed every time, and N28a and N29a failed as expected every time.
+
+**The edit loosens nothing.** Every demand of its parent stands, or gives way to a stricter one. It does not undo all that had been changed before it:
+
+| Test | Verdict |
+| --- | --- |
+| `TestRepairLeavesRoomForBackups` | Stricter than its parent. It accepts a `status` that says that backups are refused, and then saves one. Since d2b31d4f these disks count as full from half, and not from two thirds as its comment says. So it does not show that a crowded cell becomes healthy again. |
+| The four tests of the reserve | Their first workload, of about forty large packs, is not back. N28a keeps the one failure that it had shown. Only that expected failure now has unevenly filled disks, so the large packs should return when it is fixed. |
+| `TestStatusWarnsWhileThereIsStillRoomToRepairAHost` | As strict. Its 70% now counts the logs, which is about 66% by the parent's measure, against that one's 65%. The first version asked for about 57%. |
+| `TestRepairBesideALightLoadKeepsHalfOfItsSpeed` | As strict as the first version, as long as both repairs make as many reads. Needless reads beside a load would raise its rate, where they would have lengthened the first version's time. |
+| The two tests of a refill | Stricter than any committed version: N29a demands the aim of the first backup too. Its demands on the bytes, the time and the restore are plain assertions, so the expected failure hides none of them. |
