@@ -17,7 +17,7 @@ BEFORE = 3  # seconds of the logs before the request
 
 
 def describe(h: History, e: Event) -> str:
-    answer = e["err"].strip()[-160:] or json.dumps(e.get("out", ""))[:400]
+    answer = e["err"].strip()[-160:] or json.dumps(e.get("out", ""))[:160]
     return f"{h.clock(e['t0'])}-{h.clock(e['t1'])} {e['site']} {command(e)[:110]}: exit {e['rc']} {answer!r}"
 
 
