@@ -92,6 +92,9 @@ type BackupOptions struct {
 	// Once saves a stream's name once in its source. If a backup has that name and the same bytes, none is added:
 	// that one gets the Keep and Lock, where it has less, and is the result. Other bytes fail as Locked.
 	Once bool
+	// Park keeps the backup at the site that answers, if the other is away. Backup then returns its result with an error
+	// of kind OneSite. The backup is not saved until both sites are back, and is then committed under the same ID.
+	Park bool
 	// Reread reads even the files whose size, times and inode have not changed.
 	Reread bool
 	// IgnoreInode is for file systems whose inode numbers change with each mount.
@@ -115,6 +118,8 @@ type BackupResult struct {
 	ID BackupID
 	// AlreadySaved says that Once has found the same bytes under that name, in the backup with this ID.
 	AlreadySaved bool
+	// Parked says that only one site has it. It has no lock and no retention yet.
+	Parked bool
 	Counts
 	// NewBytes is the plain size of the chunks that had to be sent, and SentBytes
 	// their size once compressed and encrypted.
@@ -142,7 +147,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache,
 		Source: options.Source, Keep: options.Keep.API(), Lock: options.Lock.API(), Labels: options.Labels,
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
-		Once: options.Once, Progress: options.Progress, Note: options.Note,
+		Once: options.Once, Park: options.Park, Progress: options.Progress, Note: options.Note,
 	}
 	done, err := input.open(job, &options, config.SecretFiles{Of: c.config})
 	if err != nil {
@@ -161,6 +166,10 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
 	result.KeepUntil, result.LockedUntil = dateOf(made.Listing.GetKeepUntil()), dateOf(made.Listing.GetLockedUntil())
 	result.ShrunkFrom, result.ReadBytes = made.Listing.GetShrunkFrom(), made.ReadBytes
+	if made.Listing.GetParked() {
+		result.Parked = true
+		return result, c.errParked(result)
+	}
 	result.AlreadySaved = made.AlreadySaved
 	if missed := made.Unreadable + made.Torn; missed > 0 {
 		return result, vault.Errorf(vault.Incomplete, "backup %s is committed but incomplete: %d of its paths could not be read whole", result.ID, missed)

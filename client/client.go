@@ -37,6 +37,8 @@ type Client struct {
 	codec   *chunk.Codec
 	cache   Cache
 	browsed *browse.Cache // shared by all that OpenFS returns
+	// only, if set, keeps a copy of the client to one site.
+	only *vault.Site
 	// life ends with Close.
 	life context.Context
 	end  context.CancelCauseFunc
@@ -79,6 +81,9 @@ func (c *Client) siteOf(id vault.NodeID) (vault.Site, bool) {
 
 // anywhere reaches a cell at any site that the client may talk to, and waits out an election there.
 func (c *Client) anywhere(cell vault.CellID) remote.Route {
+	if c.only != nil {
+		return c.cluster.Cell(*c.only, cell).With(remote.Change)
+	}
 	return c.cluster.Anywhere(cell).With(remote.Change)
 }
 

@@ -35,10 +35,20 @@ type ListOptions struct {
 	Labels []string
 	// Details asks for those of each backup that the credential may read, and whose key is within reach.
 	Details bool
+	// Parked lists the parked backups in place of the others. Unless the client keeps to one site, it lists those of
+	// both, or of the one that is within reach.
+	Parked bool
 }
 
 // Backups is List with filters.
 func (c *Client) Backups(ctx context.Context, options ListOptions) iter.Seq2[*Listing, error] {
+	if options.Parked {
+		return c.fromEachSite(ctx, func(there *Client) iter.Seq2[*Listing, error] { return there.backups(ctx, options) })
+	}
+	return c.backups(ctx, options)
+}
+
+func (c *Client) backups(ctx context.Context, options ListOptions) iter.Seq2[*Listing, error] {
 	return func(yield func(*Listing, error) bool) {
 		request, err := c.listRequest(ctx, options)
 		if err != nil {
@@ -58,7 +68,7 @@ func (c *Client) Backups(ctx context.Context, options ListOptions) iter.Seq2[*Li
 }
 
 func (c *Client) listRequest(ctx context.Context, options ListOptions) (*api.ListRequest, error) {
-	request := &api.ListRequest{Source: options.Source, Since: milliOf(options.Since), Until: milliOf(options.Until)}
+	request := &api.ListRequest{Source: options.Source, Since: milliOf(options.Since), Until: milliOf(options.Until), Parked: options.Parked}
 	switch own := c.OwnSource(); {
 	case request.Until != 0 && request.Since > request.Until:
 		return nil, vault.Errorf(Invalid, "the dates end before they begin")

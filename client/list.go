@@ -22,6 +22,13 @@ type Listing struct {
 	Source string
 	// Unconfirmed means that the site which answered has yet to hear that the other has committed or removed it too.
 	Unconfirmed bool
+	// Parked means that only the site where it began has it, so it is not saved. AwaitsOfficer means that it stays so
+	// until it is admitted or erased, since the other site had revoked its credential.
+	Parked, AwaitsOfficer bool
+	// Unparked is when it was committed, if it had been parked.
+	Unparked time.Time
+	// Clashes means that it was parked to be saved once, and that another backup has other bytes under its name.
+	Clashes bool
 	// Alone means that the site which answered was out of touch with the other.
 	Alone bool
 	// Copying means that it is saved, and that the site which answered has yet to copy its key or its data, or to copy them again.
@@ -77,6 +84,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
 		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series,
+		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 	}
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))

@@ -39,6 +39,8 @@ type ReadOptions struct {
 	Critical bool
 	// BytesPerSecond limits the traffic, if it is not 0.
 	BytesPerSecond int64
+	// ParkedWAL lets WriteWAL read a file that is only parked. Without it, that fails as Unavailable.
+	ParkedWAL bool
 	// Opened, if set, gets the backup's listing before anything is read. It may be Incomplete.
 	Opened func(*Listing)
 }

@@ -41,6 +41,7 @@ const (
 	Full        = vault.Full        // no space or quota left
 	Busy        = vault.Busy        // nothing changed: try again after a pause
 	Damaged     = vault.Damaged     // stored bytes are missing or fail their checks
+	OneSite     = vault.OneSite     // done at one site only; the other gets it when it returns
 )
 
 // KindOf returns an error's kind: 0 for nil, and Failed if it has none.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -27,7 +28,9 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	if KindOf(err) != NotFound || !wal.IsSegment(name) && !wal.IsHistory(name) {
 		return err
 	}
-	stored, listErr := c.streamNames(ctx, source)
+	parked, parkedErr := c.parkedNames(ctx, source) // first, since they may be committed meanwhile
+	stored, listErr := c.streamNames(ctx, &api.ListRequest{Source: source})
+	stored, listErr = append(stored, parked...), cmp.Or(listErr, parkedErr)
 	if listErr != nil {
 		return vault.Errorf(Unavailable, "WAL file %s is not stored, and later ones cannot be ruled out: %v", name, listErr.Error())
 	}
@@ -54,7 +57,7 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 
 // writeOnce writes the one content of a name. If it fails as NotFound, it has written nothing.
 func (c *Client) writeOnce(ctx context.Context, to io.Writer, source, name string, options ReadOptions) error {
-	saved, err := c.Newest(ctx, NewestOptions{Source: source, Stream: name, Once: true})
+	saved, err := c.Newest(ctx, NewestOptions{Source: source, Stream: name, Once: true, Parked: options.ParkedWAL})
 	if err != nil {
 		return err
 	}
@@ -66,8 +69,8 @@ func (c *Client) writeOnce(ctx context.Context, to io.Writer, source, name strin
 }
 
 // streamNames returns the names of all of a source's streams, or fails if one cannot be read.
-func (c *Client) streamNames(ctx context.Context, source string) (names []string, _ error) {
-	for l, err := range c.merge(ctx, &api.ListRequest{Source: source}, c.detailedPage(true)) {
+func (c *Client) streamNames(ctx context.Context, request *api.ListRequest) (names []string, _ error) {
+	for l, err := range c.merge(ctx, request, c.detailedPage(true)) {
 		if err != nil {
 			return nil, err
 		}

@@ -66,6 +66,9 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	// Gains a name that no other bytes can take. Off, since a nightly dump uses its name again. Turn it on when each name
 	// is written once, as in a database's archived log. See journal/saving-a-name-once.md.
 	flags.BoolVar(&f.Once, "once", false, "save the --stdin-name once: the same bytes again add no backup, and others exit 3")
+	// Gains a copy at one site while the other is away. Off, since such a backup is not saved, and a scheduler must know
+	// exit 9. Turn it on where one copy is better than none. See journal/parking.md.
+	flags.BoolVar(&f.Park, "park", false, "if one site is away, keep the backup at the other and exit 9; it is saved once both are back")
 	// Gains a backup of a writer that cannot be run after "--". Off, since a writer that dies leaves a cut-off backup and
 	// exit 0. Turn it on when the caller checks the writer itself. See journal/bugs/N2-failed-pipe-is-committed.md.
 	flags.BoolVar(&f.trustPipe, "trust-pipe", trustsPipes(),
@@ -149,6 +152,7 @@ type noteJSON struct {
 // backupJSON is the result of a backup. That of a dry run has no ID.
 type backupJSON struct {
 	ID           *client.BackupID `json:"id"`
+	State        string           `json:"state,omitempty"`
 	AlreadySaved bool             `json:"already_saved"`
 	LogicalBytes uint64           `json:"logical_bytes"`
 	NewBytes     uint64           `json:"new_bytes"`
@@ -221,7 +225,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		return cmp.Or(f.withheld.refusal(), err) // a command may have failed for want of its input
 	}
 	summary.setCounts(result.Counts)
-	summary.AlreadySaved = result.AlreadySaved
+	summary.AlreadySaved, summary.State = result.AlreadySaved, stateOf(&client.Listing{Parked: result.Parked})
 	summary.ID, summary.NewBytes, summary.SentBytes = &result.ID, result.NewBytes, result.SentBytes
 	summary.ReadBytes = result.ReadBytes
 	summary.KeepUntil, summary.LockedUntil = dateOrNull(result.KeepUntil), dateOrNull(result.LockedUntil)
@@ -229,7 +233,10 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		a.note("this backup has shrunk to %s, from %s: check that its source is whole", human.Bytes(result.LogicalBytes), human.Bytes(result.ShrunkFrom))
 	}
 	a.printDone(summary, func(w io.Writer) {
-		if result.AlreadySaved {
+		if result.Parked {
+			human.Printf(w, "Backup %s is parked at one site, and not saved yet: %s of %s\n",
+				result.ID, human.Count(result.Files, "file"), human.Bytes(result.LogicalBytes))
+		} else if result.AlreadySaved {
 			human.Printf(w, "Backup %s already has these bytes under that name, at both sites\n", result.ID)
 		} else {
 			human.Printf(w, "Backup %s is saved at both sites: %s of %s, with %s of new data and metadata\n",

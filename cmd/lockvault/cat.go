@@ -26,6 +26,7 @@ func (a *app) catCommand() *cobra.Command {
 	// Gains exit 3 for a name with two contents. Off, since a nightly dump has many. Turn it on when the name was to be
 	// saved once. See journal/saving-a-name-once.md.
 	command.Flags().BoolVar(&source.Once, "once", false, "as --by-name, but exit 3 if that name is stored with two contents")
+	parkedFlag(command, &source.Parked)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if *byName || source.Once {
 			source.Stream = args[1]

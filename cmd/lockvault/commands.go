@@ -26,6 +26,7 @@ func (a *app) commands() []commandGroup {
 			a.releaseCommand(), a.holdsCommand(),
 			a.eraseCommand(),
 			a.reinstateCommand(),
+			a.admitCommand(),
 			a.redactCommand(),
 			a.caseCommand(),
 			a.receiptCommand(),

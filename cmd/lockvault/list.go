@@ -28,6 +28,10 @@ type listingJSON struct {
 	Damaged      bool            `json:"damaged"`
 	Shrunk       bool            `json:"shrunk"`
 	Holds        []holdJSON      `json:"holds"`
+	// These appear only for a backup that is or was parked.
+	Unparked      time.Time `json:"unparked,omitzero"`
+	AwaitsOfficer bool      `json:"awaits_officer,omitempty"`
+	Clashes       bool      `json:"clashes,omitempty"`
 	// These are null where they cannot be read.
 	Top    *string           `json:"top"`
 	Paths  []string          `json:"paths"`
@@ -51,19 +55,29 @@ func dateOrNull(date time.Time) *time.Time {
 	return &date
 }
 
+const stateCommitted = "committed"
+
+func stateOf(l *client.Listing) string {
+	switch {
+	case l.Parked:
+		return "parked"
+	case l.Unconfirmed:
+		return "unconfirmed"
+	case l.Copying:
+		return "copying"
+	}
+	return stateCommitted
+}
+
 func listingAsJSON(l *client.Listing) *listingJSON {
 	if l == nil {
 		return nil
 	}
 	out := &listingJSON{
-		ID: l.ID, Source: l.Source, State: "committed", LogicalBytes: l.LogicalBytes,
+		ID: l.ID, Source: l.Source, State: stateOf(l), LogicalBytes: l.LogicalBytes,
 		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: l.Created,
 		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Shrunk: l.ShrunkFrom > 0, Holds: []holdJSON{}, listing: l,
-	}
-	if l.Unconfirmed {
-		out.State = "unconfirmed"
-	} else if l.Copying {
-		out.State = "copying"
+		Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes,
 	}
 	for _, hold := range l.Holds {
 		out.Holds = append(out.Holds, holdJSON(hold))
@@ -117,6 +131,7 @@ A source's credential sees only its own. Paths and labels are shown to those who
 	flags.Var(&since, "since", "list only backups made at this time or later")
 	flags.Var(&until, "until", "list only backups made at this time or earlier")
 	flags.StringArrayVar(&labels, "label", nil, "list only backups with this label, as `NAME=VALUE` or NAME; may be repeated")
+	flags.BoolVar(&options.Parked, "parked", false, "list the backups that only one site has, in place of those that are saved")
 	// Gains a quicker listing (0.11 s for 10,200 backups, against 0.21 s: docs/figures.md). Off, since it leaves out paths and labels. Turn
 	// it on when a program needs neither. It has no journal entry.
 	flags.BoolVar(&brief, "brief", false, "leave out paths and labels, which take a read of each backup's key")
@@ -140,10 +155,14 @@ func (j *listingJSON) String() string {
 // remarks says what is unusual about a backup.
 func remarks(l *client.Listing) string {
 	var all []string
-	if l.Unconfirmed {
-		all = append(all, "unconfirmed")
-	} else if l.Copying {
-		all = append(all, "copying")
+	if state := stateOf(l); state != stateCommitted {
+		all = append(all, state)
+	}
+	if l.AwaitsOfficer {
+		all = append(all, "awaits an officer")
+	}
+	if l.Clashes {
+		all = append(all, "its name clashes")
 	}
 	if l.Incomplete {
 		all = append(all, "incomplete")

@@ -52,10 +52,15 @@ func (a *app) run(ctx context.Context, args []string) int {
 	return exitCode(err)
 }
 
+// exitOneSite is the only exit code that is not its kind's number.
+const exitOneSite = 9
+
 func exitCode(err error) int {
 	switch kind := vault.KindOf(err); {
 	case kind == vault.Full || kind == vault.Busy || kind == vault.Failed && errors.Is(err, syscall.ENOSPC):
 		return int(vault.Unavailable)
+	case kind == vault.OneSite:
+		return exitOneSite
 	case kind > vault.Denied:
 		return int(vault.Failed)
 	default:

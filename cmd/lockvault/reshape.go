@@ -96,6 +96,9 @@ func (a *app) reshaping(command *cobra.Command, adds bool, intend func(m *site.M
 		if err == nil && adds {
 			err = r.addNodes(ctx, m, want)
 		}
+		if err == nil && want.change.Lost {
+			a.noteParkedAt(ctx, c, m, want.change.Add[0].SiteID())
+		}
 		if err == nil && want.question != "" && !*r.yes {
 			err = a.confirm(ctx, want.question)
 		}

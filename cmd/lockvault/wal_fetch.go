@@ -11,13 +11,15 @@ func (a *app) walFetchCommand() *cobra.Command {
 		Use:   "wal-fetch FILE [--source NAME]",
 		Short: "Write one file of PostgreSQL's archived WAL to standard output",
 		Long: `For PostgreSQL's restore_command. It exits 4 only if the archive ends before FILE. It exits 1
-if FILE is missing and later WAL is stored, or none at all, and 3 if FILE is stored with two contents.`,
+if FILE is missing and later WAL is stored, or none at all, and 3 if FILE is stored with two contents.
+It exits 5 if FILE is only parked, unless --parked is given.`,
 		Example: `  lockvault wal-fetch 000000010000000A000000F3 --source wal-records > segment`,
 		Args:    cobra.MatchAll(cobra.ExactArgs(1), a.refuseJSON),
 	}
 	source := command.Flags().String("source", "", "the `NAME` of the source that holds the WAL (default: the credential's own)")
 	var options client.ReadOptions
 	a.readFlags(command, &options)
+	parkedFlag(command, &options.ParkedWAL)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, err := a.connect()
 		if err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/node/objects"
+	"github.com/lockvault/lockvault/internal/node/parking"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/node/reshape"
@@ -361,11 +362,17 @@ func (n *node) openGateway() error {
 		Peers:   n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning), Clock: &n.clock, Cleanup: n.cleaner,
+		ClaimsAlone: claims.Alone(), MarkAlone: n.rebuild.MarkAlone,
 	})
 	if err != nil {
 		return err
 	}
 	n.gateway.Store(door)
+	parked := parking.New(parking.Config{
+		Peers: n.gated, Log: n.rebuild.Opened(), Logger: n.logger, Twin: n.twin, Keys: n.keys, Claims: claims, Names: door.Names,
+		GiveTwin: n.rebuild.GiveTwin, HearRevocations: n.settings.ConfirmAtBothSites, RevokedAlone: n.revocations().RevokedAlone,
+	})
+	n.reporters = append(n.reporters, parked.Report)
 	logHolds := cases.Register(cases.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), Credential: n.config.Credential, ReleaseLeftovers: n.cleaner.ReleaseLeftovers,

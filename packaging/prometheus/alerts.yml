@@ -68,6 +68,11 @@ groups:
         expr: max by (site, cell) (lockvault_cell_held_back_backups) > 0
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} has the only copy of a protected backup. Run lockvault status, and reinstate it.'}
+      - alert: LockvaultBackupsParked
+        expr: sum by (site) (max by (site, cell) (lockvault_cell_parked_backups)) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: '{{ $labels.site }} has the only copy of {{ $value }} parked backups. Run lockvault status.'}
       - alert: LockvaultCleanupStalled
         # An idle site runs no cycles, so an old one is no fault by itself.
         expr: max by (site) (lockvault_cell_cleanup_age_seconds) > 3600 and max by (site) (lockvault_cell_cleanup_held_up) == 1

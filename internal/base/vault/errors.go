@@ -24,12 +24,14 @@ const (
 	Busy        Kind = 10 // pushback: nothing changed, try again after a pause
 	Damaged     Kind = 11 // stored bytes are missing or fail their checks
 	Stale       Kind = 12 // what an upload builds on no longer holds: upload again
+	OneSite     Kind = 13 // done at one site only; the other gets it when it returns
 )
 
 var kindNames = [...]string{
 	Failed: "failed", Invalid: "invalid", Locked: "locked", NotFound: "not found",
 	Unavailable: "unavailable", Unknown: "outcome unknown", Incomplete: "incomplete",
 	Denied: "denied", Full: "full", Busy: "busy", Damaged: "damaged", Stale: "stale",
+	OneSite: "kept at one site",
 }
 
 func (k Kind) Error() string {

@@ -89,8 +89,24 @@ type PackID [16]byte
 
 // NewPackID makes an ID from a time in Unix milliseconds and 64 random bits.
 func NewPackID(cell CellID, unixMilli int64, random uint64) PackID {
-	return newID(cell, uint64(unixMilli), random)
+	id := PackID(newID(cell, uint64(unixMilli), random))
+	if id.IsLone() { // by chance
+		id[8] = 0
+	}
+	return id
 }
+
+// loneMark takes the place of the first of a lone pack's random bytes.
+const loneMark = "\xff\xff\xfe"
+
+// Lone returns the ID marked as that of a pack which is written at one site only, for a backup that is to be parked.
+func (id PackID) Lone() PackID {
+	copy(id[8:], loneMark)
+	return id
+}
+
+// IsLone reports whether the ID has that mark. The other site may have copied the pack since.
+func (id PackID) IsLone() bool { return id == id.Lone() }
 
 // urgentMark takes the place of the first of an urgent pack's random bytes.
 const urgentMark = "\xff\xff\xff"

@@ -51,6 +51,8 @@ type Job struct {
 	Once bool
 	// Object is set if the stream is one.
 	Object *Object
+	// Park lets the site that answers keep the backup alone, if the other is away. The Result's listing then says so.
+	Park bool
 
 	Source     string
 	Keep, Lock *api.Span
@@ -91,6 +93,9 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	defer start.dropStandIn()
 	small := job.repeatable() && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
 	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted, outset: start})
+	if job.Park && job.repeatable() && result != nil && vault.KindOf(err) == vault.Unavailable { // the site that has gone may be its own
+		result, hadParent, err = attempt(ctx, job, tactics{noted: noted, outset: start})
+	}
 	// A small try may need an upload, and cleanup may take what an upload inherits from a parent that is erased meanwhile.
 	// The last try inherits nothing, and so sends again what one of the sites cannot read.
 	for tries := 0; tries < 2 && job.repeatable() && vault.KindOf(err) == vault.Stale; tries++ {
@@ -105,6 +110,9 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if result.Listing.GetParked() {
+		return result, nil
 	}
 	if !result.AlreadySaved || !job.Cluster.SavedSince(job.Source, result.ID.Cell(), result.Listing.GetCreated()) {
 		job.Cluster.NoteSaved(job.Source, result.Listing)

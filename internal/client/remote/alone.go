@@ -44,6 +44,7 @@ type hearsay struct {
 	removed                  map[string]bool
 	settled                  bool // some node knows that a home has logged one of those removals too
 	live                     bool // some node has one of the backups
+	parked                   bool // or has parked one
 	newestMap                wire.Caller
 }
 
@@ -77,7 +78,7 @@ func (c *Cluster) hear(ctx context.Context, nodes []*site.Node, about *api.Backu
 				h.mapVersion, h.newestMap = reply.MapVersion, node
 			}
 			h.records = h.records.With(reply.Records.GetDots()...)
-			h.live = h.live || len(reply.Live) > 0
+			h.live, h.parked = h.live || len(reply.Live) > 0, h.parked || reply.Parked
 			h.settled = h.settled || len(reply.Removed) > len(reply.InDoubt)
 			for _, id := range reply.Removed {
 				h.removed[string(id)] = true
@@ -167,6 +168,9 @@ func (c *Cluster) CallNode(ctx context.Context, s vault.Site, node wire.Caller, 
 	h, untrue := c.hearOfTwin(ctx, s, node, id.Cell(), [][]byte{id[:]})
 	if untrue == nil && h.live && len(h.removed) == 0 && c.hasMissed(ctx, node, id) {
 		untrue = c.errBehind(s)
+	}
+	if untrue == nil && h.parked && s != id.Home() && len(h.removed) == 0 {
+		untrue = vault.Errorf(vault.Unavailable, "backup %s is parked at %s, and only that site has it", id, c.Map().Sites[id.Home()].Name)
 	}
 	if untrue != nil {
 		reply.Reset()

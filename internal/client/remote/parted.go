@@ -59,8 +59,10 @@ type given struct {
 func findsBackups(request wire.Message) bool {
 	switch request := request.(type) {
 	case *api.ListRequest:
-		return !request.Erased
-	case *api.StreamRequest, *api.FindObjectRequest, *api.ListObjectsRequest:
+		return !request.Erased && !request.Parked
+	case *api.StreamRequest:
+		return !request.Parked
+	case *api.FindObjectRequest, *api.ListObjectsRequest:
 		return true
 	}
 	return false

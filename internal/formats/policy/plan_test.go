@@ -131,3 +131,10 @@ func TestAZoneDoesNotDependOnFoldersThatOnlySomeSystemsHave(t *testing.T) {
 		require.Equal(t, "Europe/London", zone.String())
 	}
 }
+
+func TestR24_ABackupThatWasParkedDisplacesNoneThatAPolicyKeeps(t *testing.T) {
+	backups := append(series(march, time.Hour, 4), Backup{Created: march.Add(day)})
+	backups[0].Unparked = march.Add(150 * time.Minute)
+	backups[1].Unparked = backups[0].Unparked
+	require.Equal(t, []int{0, 2, 4}, kept(t, backups, rules("UTC", 7)))
+}

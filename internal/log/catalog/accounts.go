@@ -213,8 +213,26 @@ func (m *machine) charge(b *Backup) {
 	if account != nil && account.covers(b.Position()) {
 		l := ledger{m, account, b.Source}
 		l.enter(b)
+		if b.Unparked != 0 {
+			l.rebaseNext(b)
+		}
 		l.save()
 	}
+}
+
+// rebaseNext is for a backup that may be filed after a newer one, which would go on counting the chunks that they share.
+func (l ledger) rebaseNext(b *Backup) {
+	next := b.next(l.machine)
+	if next == nil || !l.covers(next.Position()) {
+		return
+	}
+	share := l.take(next.Position())
+	if bytes.Equal(next.Charge.GetParent(), b.Id) {
+		l.enter(next)
+		return
+	}
+	l.rebase(next.Position(), share)
+	l.put(next.Position(), share)
 }
 
 // discharge takes a backup's share off its account, and finds other bases for those that had it as theirs.

@@ -211,6 +211,18 @@ func (m *machine) runAtHome(id vault.BackupID, c *Command) ([]byte, error) {
 		return nil, m.commitUnderTicket(id, op.Commit)
 	case *Command_CommitGroup:
 		return m.commitGroup(id, op.CommitGroup)
+	case *Command_GoAlone:
+		return m.goAlone(id)
+	case *Command_Park:
+		return nil, m.park(id, op.Park)
+	case *Command_Unpark:
+		return nil, m.unpark(id, op.Unpark)
+	case *Command_AwaitOfficer:
+		m.awaitOfficer(id, op.AwaitOfficer)
+		return nil, nil
+	case *Command_DropParked:
+		m.dropParked(id, op.DropParked.GetAborted())
+		return nil, nil
 	case *Command_Intend:
 		return nil, m.intendUnder(c.Ticket, id, op.Intend)
 	case *Command_Refuse:
@@ -229,6 +241,8 @@ func (m *machine) runAtTwin(id vault.BackupID, c *Command) ([]byte, error) {
 	switch op := c.Op.(type) {
 	case *Command_Join:
 		return m.join(id, op.Join)
+	case *Command_Expect:
+		return m.expect(id, op.Expect)
 	case *Command_ReserveName:
 		return m.reserveName(id, op.ReserveName)
 	case *Command_Decide:

@@ -67,6 +67,12 @@ type Command struct {
 	//	*Command_AdoptPart
 	//	*Command_RecoverTrail
 	//	*Command_MoveFence
+	//	*Command_GoAlone
+	//	*Command_Park
+	//	*Command_Unpark
+	//	*Command_AwaitOfficer
+	//	*Command_DropParked
+	//	*Command_Expect
 	//	*Command_Release
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -428,6 +434,60 @@ func (x *Command) GetMoveFence() uint64 {
 	return 0
 }
 
+func (x *Command) GetGoAlone() *GoAlone {
+	if x != nil {
+		if x, ok := x.Op.(*Command_GoAlone); ok {
+			return x.GoAlone
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPark() *Commit {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Park); ok {
+			return x.Park
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUnpark() *Unpark {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Unpark); ok {
+			return x.Unpark
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAwaitOfficer() *audit.Event {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AwaitOfficer); ok {
+			return x.AwaitOfficer
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDropParked() *DropParked {
+	if x != nil {
+		if x, ok := x.Op.(*Command_DropParked); ok {
+			return x.DropParked
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetExpect() *Expect {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Expect); ok {
+			return x.Expect
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRelease() *Release {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Release); ok {
@@ -582,6 +642,33 @@ type Command_MoveFence struct {
 	MoveFence uint64 `protobuf:"fixed64,33,opt,name=move_fence,json=moveFence,proto3,oneof"`
 }
 
+type Command_GoAlone struct {
+	// At the home of a backup that is parked, or will be (R24).
+	GoAlone *GoAlone `protobuf:"bytes,460,opt,name=go_alone,json=goAlone,proto3,oneof"`
+}
+
+type Command_Park struct {
+	Park *Commit `protobuf:"bytes,461,opt,name=park,proto3,oneof"`
+}
+
+type Command_Unpark struct {
+	Unpark *Unpark `protobuf:"bytes,462,opt,name=unpark,proto3,oneof"`
+}
+
+type Command_AwaitOfficer struct {
+	// The audit event that says why.
+	AwaitOfficer *audit.Event `protobuf:"bytes,463,opt,name=await_officer,json=awaitOfficer,proto3,oneof"`
+}
+
+type Command_DropParked struct {
+	DropParked *DropParked `protobuf:"bytes,464,opt,name=drop_parked,json=dropParked,proto3,oneof"`
+}
+
+type Command_Expect struct {
+	// At its twin.
+	Expect *Expect `protobuf:"bytes,465,opt,name=expect,proto3,oneof"`
+}
+
 type Command_Release struct {
 	// At either, from cleanup.
 	Release *Release `protobuf:"bytes,70,opt,name=release,proto3,oneof"`
@@ -652,6 +739,18 @@ func (*Command_AdoptPart) isCommand_Op() {}
 func (*Command_RecoverTrail) isCommand_Op() {}
 
 func (*Command_MoveFence) isCommand_Op() {}
+
+func (*Command_GoAlone) isCommand_Op() {}
+
+func (*Command_Park) isCommand_Op() {}
+
+func (*Command_Unpark) isCommand_Op() {}
+
+func (*Command_AwaitOfficer) isCommand_Op() {}
+
+func (*Command_DropParked) isCommand_Op() {}
+
+func (*Command_Expect) isCommand_Op() {}
 
 func (*Command_Release) isCommand_Op() {}
 
@@ -2872,11 +2971,216 @@ func (x *Release) GetSources() []string {
 	return nil
 }
 
+// GoAlone has an upload go on without the twin. Its result is the Upload.
+type GoAlone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GoAlone) Reset() {
+	*x = GoAlone{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GoAlone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GoAlone) ProtoMessage() {}
+
+func (x *GoAlone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GoAlone.ProtoReflect.Descriptor instead.
+func (*GoAlone) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
+}
+
+// Expect opens an upload for a parked backup, and makes all of its refs roots. Its result is the Upload.
+type Expect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Refs          *Parts                 `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expect) Reset() {
+	*x = Expect{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expect) ProtoMessage() {}
+
+func (x *Expect) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expect.ProtoReflect.Descriptor instead.
+func (*Expect) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Expect) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Expect) GetRefs() *Parts {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+// Unpark is the intent to commit a parked backup, whose packs and key the twin has.
+type Unpark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Date          int64                  `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	TwinsWrap     *Wrap                  `protobuf:"bytes,2,opt,name=twins_wrap,json=twinsWrap,proto3" json:"twins_wrap,omitempty"`
+	Once          *Once                  `protobuf:"bytes,3,opt,name=once,proto3" json:"once,omitempty"`
+	Clashes       bool                   `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unpark) Reset() {
+	*x = Unpark{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unpark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unpark) ProtoMessage() {}
+
+func (x *Unpark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
+func (*Unpark) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Unpark) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *Unpark) GetTwinsWrap() *Wrap {
+	if x != nil {
+		return x.TwinsWrap
+	}
+	return nil
+}
+
+func (x *Unpark) GetOnce() *Once {
+	if x != nil {
+		return x.Once
+	}
+	return nil
+}
+
+func (x *Unpark) GetClashes() bool {
+	if x != nil {
+		return x.Clashes
+	}
+	return false
+}
+
+// DropParked deletes the record of a parked backup whose ID has become a backup or a tombstone.
+type DropParked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the twin has logged the abort of its upload. This site then does so too, and records this event.
+	Aborted       *audit.Event `protobuf:"bytes,1,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropParked) Reset() {
+	*x = DropParked{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropParked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropParked) ProtoMessage() {}
+
+func (x *DropParked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropParked.ProtoReflect.Descriptor instead.
+func (*DropParked) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *DropParked) GetAborted() *audit.Event {
+	if x != nil {
+		return x.Aborted
+	}
+	return nil
+}
+
 var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xd7\x0e\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xb2\x11\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12.\n" +
@@ -2920,7 +3224,14 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"adopt_part\x18\x1f \x01(\v2\x18.lockvault.catalog.StageH\x00R\tadoptPart\x12@\n" +
 	"\rrecover_trail\x18  \x01(\v2\x19.lockvault.catalog.MirrorH\x00R\frecoverTrail\x12\x1f\n" +
 	"\n" +
-	"move_fence\x18! \x01(\x06H\x00R\tmoveFence\x126\n" +
+	"move_fence\x18! \x01(\x06H\x00R\tmoveFence\x128\n" +
+	"\bgo_alone\x18\xcc\x03 \x01(\v2\x1a.lockvault.catalog.GoAloneH\x00R\agoAlone\x120\n" +
+	"\x04park\x18\xcd\x03 \x01(\v2\x19.lockvault.catalog.CommitH\x00R\x04park\x124\n" +
+	"\x06unpark\x18\xce\x03 \x01(\v2\x19.lockvault.catalog.UnparkH\x00R\x06unpark\x12>\n" +
+	"\rawait_officer\x18\xcf\x03 \x01(\v2\x16.lockvault.audit.EventH\x00R\fawaitOfficer\x12A\n" +
+	"\vdrop_parked\x18\xd0\x03 \x01(\v2\x1d.lockvault.catalog.DropParkedH\x00R\n" +
+	"dropParked\x124\n" +
+	"\x06expect\x18\xd1\x03 \x01(\v2\x19.lockvault.catalog.ExpectH\x00R\x06expect\x126\n" +
 	"\arelease\x18F \x01(\v2\x1a.lockvault.catalog.ReleaseH\x00R\areleaseB\x04\n" +
 	"\x02opB\b\n" +
 	"\x06_fence\"?\n" +
@@ -3073,7 +3384,20 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\aRelease\x12\x17\n" +
 	"\x06counts\x18\x82\x01 \x01(\bR\x06counts\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
-	"\asources\x18\x02 \x03(\tR\asourcesB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
+	"\asources\x18\x02 \x03(\tR\asources\"\t\n" +
+	"\aGoAlone\"N\n" +
+	"\x06Expect\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12,\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\x9b\x01\n" +
+	"\x06Unpark\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\x03R\x04date\x126\n" +
+	"\n" +
+	"twins_wrap\x18\x02 \x01(\v2\x17.lockvault.catalog.WrapR\ttwinsWrap\x12+\n" +
+	"\x04once\x18\x03 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\x12\x18\n" +
+	"\aclashes\x18\x04 \x01(\bR\aclashes\">\n" +
+	"\n" +
+	"DropParked\x120\n" +
+	"\aaborted\x18\x01 \x01(\v2\x16.lockvault.audit.EventR\aabortedB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
 
 var (
 	file_internal_log_catalog_commands_proto_rawDescOnce sync.Once
@@ -3087,7 +3411,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),     // 0: lockvault.catalog.Command
 	(*Batch)(nil),       // 1: lockvault.catalog.Batch
@@ -3124,33 +3448,37 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Adopt)(nil),       // 32: lockvault.catalog.Adopt
 	(*Settled)(nil),     // 33: lockvault.catalog.Settled
 	(*Release)(nil),     // 34: lockvault.catalog.Release
-	(*api.Ticket)(nil),  // 35: lockvault.api.Ticket
-	(*Intent)(nil),      // 36: lockvault.catalog.Intent
-	(*Upload)(nil),      // 37: lockvault.catalog.Upload
-	(*Bucket)(nil),      // 38: lockvault.catalog.Bucket
-	(*SourceHolds)(nil), // 39: lockvault.catalog.SourceHolds
-	(*Backup)(nil),      // 40: lockvault.catalog.Backup
-	(*Size)(nil),        // 41: lockvault.catalog.Size
-	(*Refusal)(nil),     // 42: lockvault.catalog.Refusal
-	(*History)(nil),     // 43: lockvault.catalog.History
-	(*Wrap)(nil),        // 44: lockvault.catalog.Wrap
-	(*audit.Event)(nil), // 45: lockvault.audit.Event
-	(*audit.Seal)(nil),  // 46: lockvault.audit.Seal
+	(*GoAlone)(nil),     // 35: lockvault.catalog.GoAlone
+	(*Expect)(nil),      // 36: lockvault.catalog.Expect
+	(*Unpark)(nil),      // 37: lockvault.catalog.Unpark
+	(*DropParked)(nil),  // 38: lockvault.catalog.DropParked
+	(*api.Ticket)(nil),  // 39: lockvault.api.Ticket
+	(*Intent)(nil),      // 40: lockvault.catalog.Intent
+	(*Upload)(nil),      // 41: lockvault.catalog.Upload
+	(*Bucket)(nil),      // 42: lockvault.catalog.Bucket
+	(*SourceHolds)(nil), // 43: lockvault.catalog.SourceHolds
+	(*audit.Event)(nil), // 44: lockvault.audit.Event
+	(*Backup)(nil),      // 45: lockvault.catalog.Backup
+	(*Size)(nil),        // 46: lockvault.catalog.Size
+	(*Refusal)(nil),     // 47: lockvault.catalog.Refusal
+	(*History)(nil),     // 48: lockvault.catalog.History
+	(*Wrap)(nil),        // 49: lockvault.catalog.Wrap
+	(*audit.Seal)(nil),  // 50: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	35, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	39, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	36, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	40, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
 	20, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
 	23, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
 	25, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
 	17, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	37, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	38, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
+	41, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	42, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
 	21, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 14: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 15: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
@@ -3162,52 +3490,62 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	14, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
 	15, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
 	31, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	39, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	43, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
 	11, // 25: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
 	32, // 26: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
 	8,  // 27: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
 	30, // 28: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	34, // 29: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	0,  // 30: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 31: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	37, // 32: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 33: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	40, // 34: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 35: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	35, // 36: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	13, // 37: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
-	12, // 38: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
-	41, // 39: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
-	16, // 40: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	18, // 41: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 42: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	42, // 43: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	36, // 44: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	42, // 45: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	36, // 46: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	40, // 47: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 48: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	22, // 49: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	40, // 50: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	40, // 51: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	42, // 52: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	43, // 53: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	40, // 54: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	44, // 55: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	45, // 56: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	29, // 57: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	46, // 58: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	40, // 59: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 60: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	45, // 61: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	36, // 62: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	45, // 63: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	33, // 64: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	35, // 29: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
+	10, // 30: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
+	37, // 31: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
+	44, // 32: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
+	38, // 33: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
+	36, // 34: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
+	34, // 35: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	0,  // 36: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 37: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	41, // 38: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 39: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	45, // 40: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 41: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	39, // 42: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	13, // 43: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	12, // 44: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
+	46, // 45: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	16, // 46: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	18, // 47: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 48: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	47, // 49: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	40, // 50: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	47, // 51: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	40, // 52: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	45, // 53: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 54: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	22, // 55: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	45, // 56: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	45, // 57: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	47, // 58: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	48, // 59: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	45, // 60: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	49, // 61: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	44, // 62: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	29, // 63: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	50, // 64: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	45, // 65: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 66: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	44, // 67: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	40, // 68: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	44, // 69: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	33, // 70: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	7,  // 71: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
+	49, // 72: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
+	13, // 73: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
+	44, // 74: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -3250,6 +3588,12 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_AdoptPart)(nil),
 		(*Command_RecoverTrail)(nil),
 		(*Command_MoveFence)(nil),
+		(*Command_GoAlone)(nil),
+		(*Command_Park)(nil),
+		(*Command_Unpark)(nil),
+		(*Command_AwaitOfficer)(nil),
+		(*Command_DropParked)(nil),
+		(*Command_Expect)(nil),
 		(*Command_Release)(nil),
 	}
 	file_internal_log_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{
@@ -3264,7 +3608,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

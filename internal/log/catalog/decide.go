@@ -25,7 +25,11 @@ func (m *machine) decide(id vault.BackupID, c *Decide) (decision *Decision, err 
 			m.bury(id, GetUpload(m, id))
 		}
 	default:
-		err = m.decideChange(id, c, decision)
+		if in.GetParked() {
+			decision.Refusal, err = m.decideParked(id, c)
+		} else {
+			err = m.decideChange(id, c, decision)
+		}
 	}
 	return decision, err
 }
@@ -62,7 +66,7 @@ func (m *machine) decideChange(id vault.BackupID, c *Decide, decision *Decision)
 func (m *machine) judge(b *Backup, c *Decide) (refusal *Refusal) {
 	id, in := b.ID(), c.Intent
 	if c.Cancel || CopyLost(m, in) {
-		refusal = &Refusal{Kind: uint32(vault.Unavailable), Reason: "the change was interrupted", Cancelled: true}
+		refusal = cancelled()
 	} else if in.Action != Action_LOCK {
 		refusal = check(m, m.meta.now(), b, in)
 	}
@@ -96,4 +100,8 @@ func (m *machine) accept(id vault.BackupID, c *Decide) error {
 
 func notHeld(id vault.BackupID) error {
 	return vault.Errorf(vault.Unavailable, "the other site does not hold backup %s", id)
+}
+
+func cancelled() *Refusal {
+	return &Refusal{Kind: uint32(vault.Unavailable), Reason: "the change was interrupted", Cancelled: true}
 }

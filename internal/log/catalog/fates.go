@@ -94,9 +94,13 @@ func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (o
 }
 
 func (b *Backup) facts(r rsm.Reader) policy.Backup {
+	var unparked time.Time
+	if b.Unparked != 0 {
+		unparked = time.UnixMilli(b.Unparked)
+	}
 	return policy.Backup{
 		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil,
-		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series,
+		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series, Unparked: unparked,
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 	}

@@ -73,8 +73,13 @@ func (m *machine) noteReleases(b *Backup, digests ...uint64) {
 	b.Released = b.Released[max(len(b.Released)-keptReleases, 0):]
 }
 
-// Kept returns the record of a backup whose key this site must keep: one that is live or held back. Otherwise it is nil.
-func Kept(r rsm.Reader, id vault.BackupID) *Backup { return storedBackup(r, id).kept() }
+// Kept returns the record of a backup whose key this site must keep: one that is live, held back or parked. Otherwise it is nil.
+func Kept(r rsm.Reader, id vault.BackupID) *Backup {
+	if b := storedBackup(r, id); b != nil {
+		return b.kept()
+	}
+	return ParkedRecord(r, id)
+}
 
 func (b *Backup) kept() *Backup {
 	if b.GetGone() != nil {
@@ -85,6 +90,10 @@ func (b *Backup) kept() *Backup {
 
 // putKept stores a record that Kept has returned.
 func (m *machine) putKept(id vault.BackupID, b *Backup) {
+	if b.Parking != nil {
+		m.putParked(b)
+		return
+	}
 	if ended := storedBackup(m, id); ended.Gone != nil {
 		ended.Gone.HeldBack = b
 		b = ended

@@ -66,7 +66,7 @@ func leftovers(r rsm.Reader) iter.Seq[*leftover] {
 			if l.heading = len(rest) == idSize; l.heading {
 				l.source, l.released = string(source), int64(numberIn(l.value))
 				fate := FateOf(r, vault.BackupID(rest))
-				l.open, l.outdated = fate == StillOpen, fate == Live || fate == Removed || !bytes.Equal(l.value[8:], headOf(r, l.source))
+				l.open, l.outdated = fate == StillOpen, fate == Live || fate == Removed || fate == StillParked || !bytes.Equal(l.value[8:], headOf(r, l.source))
 			}
 			if !yield(&l) {
 				return

@@ -22,7 +22,10 @@ func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (co
 	}
 	decide := &Decide{Intent: in, Name: in.name(), Cancel: cancel, Members: membersToDecide(r, in), HomeLacks: !packdir.SiteWhole(r)}
 	in.Members = nil
-	if in.undecidedChange() {
+	if in.Parked {
+		// No record would outrank a tombstone that the twin had logged on disks which it has lost, and may get back.
+		decide.Cancel = false
+	} else if in.undecidedChange() {
 		b, _ := settledRecord(r, id)
 		decide.Standing = changesOf(r, b)
 	}
@@ -92,7 +95,7 @@ type Progress struct {
 // Advance reads where a request stands at the backup's home. Any node may act on it, any
 // number of times. Only "no such backup" needs the state to be current.
 func Advance(r rsm.Reader, id vault.BackupID, request []byte) Progress {
-	b, in, verdict := GetBackup(r, id), GetIntent(r, id), GetVerdict(r, id, request)
+	b, in, verdict := GetReadable(r, id), GetIntent(r, id), GetVerdict(r, id, request)
 	switch {
 	case verdict.GetRefusal() != nil:
 		return Progress{Step: StepAnswer, Refusal: verdict.Refusal}

@@ -53,9 +53,13 @@ func (m *machine) intendUnder(t *api.Ticket, id vault.BackupID, in *Intent) erro
 // commitUnderTicket is commit. The upload's own end is its verdict, which a home may forget, and which may never be logged.
 func (m *machine) commitUnderTicket(id vault.BackupID, c *Commit) error {
 	if t := c.GetTicket(); t != nil && storedUpload(m, id) != nil && !requests.Valid(m, t, int64(m.meta.runTime)) {
-		return vault.Errorf(vault.Unavailable, "the commit of upload %s took too long to arrive, or its cell has restarted since it was sent", id)
+		return errLateCommit(id)
 	}
 	return m.commit(id, c)
+}
+
+func errLateCommit(id vault.BackupID) error {
+	return vault.Errorf(vault.Unavailable, "the commit of upload %s took too long to arrive, or its cell has restarted since it was sent", id)
 }
 
 // refuseEvenAbsent is refuse, also for an ID that is no backup. It may yet become one while a copy of the request is on its way.

@@ -136,6 +136,8 @@ func Pinned(r rsm.Reader, id vault.BackupID) *Pins {
 	if len(u.Parent) > 0 {
 		if b := liveBackup(r, vault.BackupID(u.Parent)); b != nil {
 			pins.Parent = b.EncodedRefs(r)
+		} else if b := ParkedRecord(r, vault.BackupID(u.Parent)); b != nil {
+			pins.Parent = b.EncodedRefs(r)
 		} else {
 			pins.Parent = values(r, retiredTable.key().id(vault.BackupID(u.Parent)))
 		}
@@ -163,7 +165,7 @@ func Epoch(r rsm.Reader) vault.Cycle { return vault.Cycle(readMeta(r).epoch) }
 // UploadsBefore returns the open uploads that hold an epoch before this one. Cleanup waits for them (R9).
 func UploadsBefore(r rsm.Reader, epoch vault.Cycle) (ids []vault.BackupID) {
 	for u := range Uploads(r) {
-		if vault.Cycle(u.Epoch) < epoch {
+		if vault.Cycle(u.Epoch) < epoch && !u.Expected {
 			ids = append(ids, u.ID())
 		}
 	}

@@ -12,7 +12,10 @@ import (
 func SecretOpen(r rsm.Reader, s vault.Site, id vault.BackupID, secret uint64) bool {
 	b := storedBackup(r, id)
 	if b == nil {
-		return storedUpload(r, id) != nil || r.Get(groupKey(r, uint32(secret>>32))) != nil
+		if storedUpload(r, id) != nil || r.Get(groupKey(r, uint32(secret>>32))) != nil {
+			return true
+		}
+		b = ParkedRecord(r, id)
 	}
 	b = b.kept()
 	return b != nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)

@@ -6,7 +6,7 @@ import "github.com/lockvault/lockvault/internal/log/rsm"
 type Undecided struct {
 	Commits  uint64 // Totals counts these backups already
 	Removals uint64
-	Copies   uint64 // the backups that redactions among the removals will make
+	Copies   uint64 // the backups that redactions among the removals will make, and the parked ones among those removed
 }
 
 // CountUndecided reads every outstanding intent.
@@ -17,7 +17,7 @@ func CountUndecided(r rsm.Reader) (count Undecided) {
 		case in.Action == Action_COMMIT:
 			count.Commits++
 		case in.Action.removes():
-			if count.Removals++; in.Copy != nil {
+			if count.Removals++; in.Copy != nil || in.Parked {
 				count.Copies++
 			}
 		}

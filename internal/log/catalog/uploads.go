@@ -22,7 +22,9 @@ func storedUpload(r rsm.Reader, id vault.BackupID) []byte {
 }
 
 // Known reports whether the ID has been opened at this site, whatever has become of it since.
-func Known(r rsm.Reader, id vault.BackupID) bool { return storedUpload(r, id) != nil || Ended(r, id) }
+func Known(r rsm.Reader, id vault.BackupID) bool {
+	return storedUpload(r, id) != nil || Ended(r, id) || ParkedRecord(r, id) != nil
+}
 
 // Uploads yields the open uploads of both homes.
 func Uploads(r rsm.Reader) iter.Seq[*Upload] {
@@ -46,7 +48,7 @@ func (m *machine) putUpload(u *Upload) []byte {
 // opened returns the stored upload if the ID is open, an error if it has ended, and neither if it is new.
 func (m *machine) opened(id vault.BackupID) ([]byte, error) {
 	raw := storedUpload(m, id)
-	if raw == nil && Ended(m, id) {
+	if raw == nil && (Ended(m, id) || ParkedRecord(m, id) != nil) {
 		return nil, NoSuchUpload(id)
 	}
 	return raw, nil
@@ -72,6 +74,10 @@ func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
 		u.Source, u.Parent, u.Replaces = original.Source, original.Id, asked.Replaces
 	} else {
 		m.chooseParent(u, c.NoParent)
+	}
+	u.MayPark, u.Alone = asked.MayPark, asked.Alone
+	if u.Alone {
+		m.chooseParkedParent(u, c.NoParent)
 	}
 	m.at.Emit(workEvent)
 	return m.putUpload(u), nil
@@ -114,6 +120,7 @@ const (
 	StillOpen
 	Live
 	Removed // after its commit
+	StillParked
 )
 
 // FateOf reads an upload's fate at its home.
@@ -121,6 +128,8 @@ func FateOf(r rsm.Reader, id vault.BackupID) Fate {
 	switch b := storedBackup(r, id); {
 	case b == nil && GetUpload(r, id) != nil:
 		return StillOpen
+	case b == nil && ParkedRecord(r, id) != nil:
+		return StillParked
 	case b != nil && b.Gone == nil:
 		return Live
 	case b.GetSequence() > FirstSequence:
@@ -158,14 +167,20 @@ func (m *machine) checkpoint(id vault.BackupID, c *Checkpoint) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	m.addCheckpoint(u, parts)
+	u.CheckpointNonce = c.Refs.GetNonce()
+	return m.putUpload(u), nil
+}
+
+// addCheckpoint logs the upload's next one. The caller stores the upload.
+func (m *machine) addCheckpoint(u *Upload, parts [][]byte) {
+	u.Checkpoints, u.Epoch, u.Heard = u.Checkpoints+1, m.meta.epoch, m.meta.now()
 	for i, part := range parts {
-		m.Set(checkpointTable.key().id(id).u32(c.Number).u32(uint32(i)), part)
+		m.Set(checkpointTable.key().id(u.ID()).u32(u.Checkpoints).u32(uint32(i)), part)
 	}
-	m.keepLeftovers(u, c.Number, parts)
+	m.keepLeftovers(u, u.Checkpoints, parts)
 	m.dropStaged(u)
 	m.at.Emit(workEvent) // cleanup may be waiting for the old epoch
-	u.Checkpoints, u.CheckpointNonce, u.Epoch, u.Heard = c.Number, c.Refs.GetNonce(), m.meta.epoch, m.meta.now()
-	return m.putUpload(u), nil
 }
 
 // StaleCheckpoint is the error for a request that was made before an upload's latest checkpoint.
@@ -177,8 +192,8 @@ func StaleCheckpoint(id vault.BackupID) error {
 func (m *machine) abort(id vault.BackupID, silence int64) error {
 	u := GetUpload(m, id)
 	if u == nil {
-		if silence == 0 && liveBackup(m, id) != nil {
-			return vault.Errorf(vault.Failed, "abort upload %s: it has been committed", id)
+		if silence == 0 && changeable(m, id) != nil {
+			return vault.Errorf(vault.Failed, "abort upload %s: it has been committed or parked", id)
 		}
 		return nil
 	}
@@ -223,6 +238,8 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 		return NoSuchUpload(id)
 	case u.Group != nil:
 		return malformed("commit")
+	case u.Alone:
+		return vault.Errorf(vault.Busy, "upload %s has gone on without the other site", id)
 	}
 	parts, err := m.admit(id, u, c)
 	if err != nil {

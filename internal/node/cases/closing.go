@@ -29,7 +29,11 @@ func (s *service) checkClosings(ctx context.Context, from *vault.Identity, reque
 	if !from.Owns(request.Source) {
 		return nil, vault.Errorf(vault.Denied, "the credential %q is not that of source %q", from.Name, request.Source)
 	}
-	today, err := s.Twin.Today(ctx)
+	date := s.Twin.Today
+	if s.Twin.TwinAway(ctx) { // a backup that is to be parked asks too
+		date = s.Twin.TodayAlone
+	}
+	today, err := date(ctx)
 	if err == nil {
 		err = s.Log.Barrier(ctx)
 	}

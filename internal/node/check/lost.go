@@ -50,7 +50,7 @@ func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (l
 // reachedBy returns the refs of all the cell's backups.
 func reachedBy(state rsm.Reader) refset.Set {
 	all := refset.Set{}
-	for b := range catalog.Backups(state) {
+	for b := range catalog.Readable(state) {
 		for _, part := range b.EncodedRefs(state) {
 			_ = all.MergeEncoded(part) // an unreadable refset is reported with its backup
 		}

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -44,6 +45,17 @@ func (r Revocations) date() int64 { return r.Map().GetCredentials().GetDate() }
 // revokes reports whether a credential is revoked, by its name or by its serial.
 func (r Revocations) revokes(name, serial string, made int64) bool {
 	return made < r.leastMade(name) || r.of(serial) != nil
+}
+
+// RevokedAlone returns the date at which a site revoked a credential without the other, or 0.
+func (r Revocations) RevokedAlone(at vault.Site, id *vault.Identity) (date int64) {
+	if named := r.of(site.NameKey(id.Name)); named != nil && id.Made <= named.Before {
+		date = named.MadeAlone[uint32(at)]
+	}
+	if bySerial := r.of(id.Serial).GetMadeAlone()[uint32(at)]; bySerial != 0 {
+		date = min(bySerial, cmp.Or(date, bySerial))
+	}
+	return date
 }
 
 // leastMade returns the lowest Identity.Made that the revocations of a name so far leave in force.

@@ -63,6 +63,11 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
+	charged := quota.Backup{Upload: u.Upload, Refs: commit.Refs, ParentRefs: parentRefs, ManifestBytes: request.Manifest.SizeVT()}
+	if u.Alone {
+		commit.Ticket = ticket()
+		return g.park(ctx, from, request, commit, charged)
+	}
 	if commit.Object.GetCondition() != nil {
 		if commit.Once, err = g.Objects.Judge(ctx, u.Upload, commit.Object); err != nil {
 			return nil, err
@@ -77,7 +82,6 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		}
 		commit.Once = verdict.condition
 	}
-	charged := quota.Backup{Upload: u.Upload, Refs: commit.Refs, ParentRefs: parentRefs, ManifestBytes: request.Manifest.SizeVT()}
 	if commit.Charge, err = g.Quotas.Charge(ctx, charged); err != nil {
 		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
@@ -92,6 +96,9 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 
 // commitAgain answers a commit whose upload has ended, perhaps by this very commit.
 func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vault.BackupID) (*api.CommitReply, error) {
+	if parked := g.shownParked(id); parked != nil {
+		return g.answerParked(ctx, from, parked)
+	}
 	backup, err := g.Twin.Outcome(ctx, id)
 	if err != nil {
 		return nil, err
@@ -121,7 +128,7 @@ func (g *Gateway) makeDurable(
 		return commit, nil, err
 	}
 	key := keys.NewKey()
-	writing := g.Keys.Write(u.id, &key)
+	writing := g.writeKey(u, &key)
 	rights, err := g.grants.Rights(g.Twin, u.id, request.Grants, joined)
 	if err != nil {
 		return commit, nil, err
@@ -134,7 +141,7 @@ func (g *Gateway) makeDurable(
 	if err != nil {
 		return commit, nil, err
 	}
-	word := g.Claims.Confirm(summary.Refs, site.CallTimeout) // but for a root that is being stored just now
+	word := g.claimsOf(u).Confirm(summary.Refs, site.CallTimeout) // but for a root that is being stored just now
 	wraps, err := writing.Wait(ctx)
 	if err != nil {
 		return commit, nil, err

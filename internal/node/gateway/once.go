@@ -23,6 +23,12 @@ import (
 //
 // In the last two the upload stays open, so that a repeat of the commit gets the same answer. The client ends it.
 
+var errNoStream = vault.Errorf(vault.Invalid, "only a stream can be saved once")
+
+func errOtherBytes(b *catalog.Backup) error {
+	return vault.Errorf(vault.Locked, "no backup was made: source %q has other bytes under that name, in backup %s", b.Source, b.ID())
+}
+
 // onceVerdict has one of its fields set.
 type onceVerdict struct {
 	condition *catalog.Once
@@ -32,7 +38,7 @@ type onceVerdict struct {
 // judgeOnce waits a little for a rival or a change that is under way. The manifest must have its root.
 func (g *Gateway) judgeOnce(ctx context.Context, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
 	if g.Keys.StreamHash(u.Source, manifest) == nil || manifest.Object != nil {
-		return verdict, vault.Errorf(vault.Invalid, "only a stream can be saved once")
+		return verdict, errNoStream
 	}
 	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
 		verdict, err = g.tryOnce(ctx, u, manifest)
@@ -75,7 +81,7 @@ func (g *Gateway) standBy(ctx context.Context, u *upload, manifest *api.Manifest
 	case err != nil:
 		return nil, err
 	case !bytes.Equal(fingerprint, saved.Fingerprint):
-		return nil, vault.Errorf(vault.Locked, "no backup was made: source %q has other bytes under that name, in backup %s", u.Source, earlier.ID())
+		return nil, errOtherBytes(earlier)
 	case earlier.Damaged:
 		return nil, vault.Errorf(vault.Damaged,
 			"no backup was made: backup %s has the same name and bytes, and is damaged: erase it, or save this copy without --once", earlier.ID())

@@ -38,7 +38,7 @@ func (g *Gateway) awaitReadable(ctx context.Context, u *upload, word func(contex
 			}
 			return vault.Errorf(kind, "upload %s relies on %d chunks that one of the sites cannot read now; see lockvault status", u.id, unreadable.Len())
 		}
-		word = g.Claims.Confirm(unreadable, site.CallTimeout)
+		word = g.claimsOf(u).Confirm(unreadable, site.CallTimeout)
 	}
 }
 

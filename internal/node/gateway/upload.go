@@ -115,7 +115,7 @@ func (g *Gateway) claimAll(ctx context.Context, u *upload, refs refset.Set, epoc
 	if len(refs) == 0 {
 		return nil
 	}
-	missed, err := g.Claims.Claim(ctx, refs, epochs)
+	missed, err := g.claimsOf(u).Claim(ctx, refs, epochs)
 	if err != nil || len(missed) == 0 {
 		return vault.NoEffect(err)
 	}

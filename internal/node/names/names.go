@@ -6,6 +6,7 @@ package names
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -38,6 +39,8 @@ func NewFinder(keys *keys.Service, chunks tree.Fetch) *Finder {
 type Query struct {
 	Source string
 	Name   []byte
+	// Parked counts the backups that this site has parked too, as the newest.
+	Parked bool
 	// Admits, if set, says which backups count.
 	Admits func(*catalog.Backup) bool
 }
@@ -59,6 +62,9 @@ func (f *Finder) Find(ctx context.Context, state rsm.Reader, q Query) iter.Seq2[
 	return func(yield func(Stream, error) bool) {
 		hash, old := f.keys.NameHash(q.Source, q.Name), f.searchTags(q.Name)
 		ids := catalog.MaybeNamed(state, q.Source, hash)
+		if q.Parked {
+			ids = append(ids, catalog.ParkedMaybeNamed(state, q.Source, hash)...)
+		}
 		for most := firstKeys; len(ids) > 0; most = min(2*most, mostKeys) {
 			var batch []candidate
 			for ; len(ids) > 0 && len(batch) < most; ids = ids[:len(ids)-1] {
@@ -67,6 +73,9 @@ func (f *Finder) Find(ctx context.Context, state rsm.Reader, q Query) iter.Seq2[
 					continue
 				}
 				b := catalog.GetShown(state, id)
+				if q.Parked {
+					b = cmp.Or(catalog.ShownParked(state, id), b)
+				}
 				fits := b.Indexed && hash.Fits(b) || !b.Indexed && old.fits(b)
 				if fits && (q.Admits == nil || q.Admits(b)) {
 					batch = append(batch, f.startRead(b))

@@ -52,7 +52,7 @@ func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error)
 }
 
 func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
-	elsewhere, err := s.usedElsewhere(ctx, b.Source)
+	elsewhere, _, err := s.usedBesideAccount(ctx, b.Source)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *
 	}
 	var roughRoom uint64
 	record := max(recordBytes, uint64(b.ManifestBytes+len(b.Refs.Encode())))
-	if now.Backups < maxRoughBackups && b.Refs.Len() <= maxRoughChunks {
+	if now.Backups < maxRoughBackups && b.Refs.Len() <= maxRoughChunks && !b.Alone { // nothing refines a parked one's
 		roughRoom = limit/2 - min(limit/2, now.AtMost+elsewhere.Bytes+record)
 	}
 	charge, err := s.chargeChunks(ctx, b, roughRoom, limit)
@@ -126,6 +126,9 @@ func (s *Service) baseOf(b Backup) (found base, err error) {
 		parentID, _ := vault.ID16[vault.BackupID](b.Parent) // no backup has the zero ID
 		if parent := catalog.GetBackup(r, parentID); parent != nil {
 			found = base{id: b.Parent, refs: b.ParentRefs, whole: catalog.WholeOf(r, parent)}
+		} else if parked := catalog.GetParked(r, parentID); parked.GetCharge() != nil {
+			whole := &catalog.Size{Bytes: parked.Charge.Whole, Precision: catalog.Precision_EXACT}
+			found = base{id: b.Parent, refs: b.ParentRefs, whole: whole}
 		} else if newest := catalog.Newest(r, b.Source); newest != nil {
 			found, encoded = base{id: newest.Id, whole: catalog.WholeOf(r, newest)}, newest.EncodedRefs(r)
 		} else {

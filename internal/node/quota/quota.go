@@ -113,7 +113,7 @@ func (s *Service) serveUsage(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, err
 	}
-	elsewhere, err := s.usedElsewhere(ctx, request.Source)
+	elsewhere, _, err := s.usedBesideAccount(ctx, request.Source)
 	if err != nil {
 		return nil, err
 	}

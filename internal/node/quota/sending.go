@@ -118,7 +118,7 @@ func (from *sender) heard(id vault.BackupID) *sent {
 func (s *Service) recount(source string, from *sender) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	from.counted, from.stored = time.Now(), catalog.GetAccount(state, source).AtLeast
+	from.counted, from.stored = time.Now(), catalog.GetAccount(state, source).AtLeast+catalog.ParkedBytes(state, source)
 	from.open, from.wasted, from.logged = 0, 0, 0
 	for id, upload := range from.uploads {
 		switch {
@@ -131,7 +131,7 @@ func (s *Service) recount(source string, from *sender) {
 		}
 		// What a backup sent beyond its own chunks is waste too.
 		kept := uint64(0)
-		if b := catalog.GetBackup(state, id); b != nil {
+		if b := catalog.GetReadable(state, id); b != nil {
 			kept = 2*b.Charge.GetWhole() + recordBytes // a batch may have been sent twice
 			upload.logged = 0
 		}

@@ -42,6 +42,7 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 			return nil, err
 		}
 		reply.LacksBackup = reply.LacksBackup || !catalog.Ended(state, id) && !catalog.Swapping(state, id)
+		reply.Parked = reply.Parked || catalog.ShownParked(state, id) != nil
 		if catalog.GetBackup(state, id) != nil && !catalog.Withheld(state, id) {
 			reply.Live = append(reply.Live, id[:])
 		}

@@ -52,7 +52,7 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 		}
 	case len(command) == 1+8 && command[0] == acceptCommand:
 		store.Set(acceptedKey, command)
-	case (len(command) == 1+highwater.LevelBytes || len(command) == 1+highwater.EarlierLevelBytes) && command[0] == pardonCommand:
+	case highwater.IsLevelSize(len(command)-1) && command[0] == pardonCommand:
 		store.Set(pardonKey, command)
 	case len(command) == 1 && command[0] == endPardonCommand:
 		store.Delete(pardonKey)

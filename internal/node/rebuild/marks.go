@@ -48,7 +48,7 @@ func (s *Service) registerMarks() {
 			return &Marks{Current: true, Fence: catalog.Fence(state)}, nil
 		}
 		level, members, err := s.cellsMarks(ctx)
-		level.Packs = level.Beyond(view(s, levelOf)).Packs
+		level.Packs, level.Alone = level.Beyond(view(s, levelOf)).Packs, 0
 		marks := marksAt(level).withNames(s.wantedNames(members))
 		marks.Fence, marks.Milestones = catalog.Fence(state), view(s, members.missedIn)
 		return marks, err
@@ -69,12 +69,13 @@ func (s *Service) registerMarks() {
 }
 
 func marksAt(l highwater.Level) *Marks {
-	return &Marks{Removed: l.Removed, Committed: l.Committed, Packs: l.Packs, Founded: l.Founded, Protected: l.Protected[:], Era: l.Era}
+	return &Marks{Removed: l.Removed, Committed: l.Committed, Packs: l.Packs, Founded: l.Founded, Protected: l.Protected[:], Era: l.Era, Alone: l.Alone}
 }
 
 func (m *Marks) level() highwater.Level {
 	level := highwater.Level{Removed: m.GetRemoved(), Committed: m.GetCommitted(), Packs: m.GetPacks(), Founded: m.GetFounded(), Era: m.GetEra()}
 	copy(level.Protected[:], m.GetProtected())
+	level.Alone = m.GetAlone()
 	return level
 }
 
@@ -83,7 +84,7 @@ func levelOf(r rsm.Reader) highwater.Level {
 	backups, removed := catalog.Totals(r)
 	return highwater.Level{
 		Removed: removed, Committed: backups + removed, Packs: packCount(r),
-		Founded: established(r), Era: numberAt(r, eraKey),
+		Founded: established(r), Era: numberAt(r, eraKey), Alone: catalog.GetAloneTotals(r).Stamp,
 	}
 }
 
@@ -222,6 +223,9 @@ func describeLack(lack highwater.Level) string {
 	if lack.Era > 0 {
 		return "is on disks from before an operator's accept-old, which lack all that was done since"
 	}
+	if lack.Committed+lack.Removed == 0 && lack.Alone > 0 {
+		return "is on old disks, which lack " + takenAlone
+	}
 	if lack.Committed+lack.Removed == 0 && lacksProtections(lack) {
 		return "is on old disks, which lack changes to locks, legal holds or cases"
 	}
@@ -231,6 +235,9 @@ func describeLack(lack highwater.Level) string {
 	text := fmt.Sprintf("is on old disks, which lack %d backups and %d erasures or expiries", lack.Committed, lack.Removed)
 	if lacksProtections(lack) {
 		text += ", and changes to locks, legal holds or cases"
+	}
+	if lack.Alone > 0 {
+		text += ", and " + takenAlone
 	}
 	return text
 }

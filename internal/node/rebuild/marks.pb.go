@@ -39,7 +39,9 @@ type Marks struct {
 	// From a cell to its twin: the fence that its log has now.
 	Fence uint64 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	// A node gives its own. A cell gives its twin those that it lacks.
-	Milestones    []*Milestone `protobuf:"bytes,240,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	Milestones []*Milestone `protobuf:"bytes,240,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	// Only between the nodes of one cell.
+	Alone         uint64 `protobuf:"varint,460,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *Marks) GetMilestones() []*Milestone {
 		return x.Milestones
 	}
 	return nil
+}
+
+func (x *Marks) GetAlone() uint64 {
+	if x != nil {
+		return x.Alone
+	}
+	return 0
 }
 
 // Milestone is a highwater.Milestone.
@@ -443,7 +452,7 @@ var File_internal_node_rebuild_marks_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xbd\x02\n" +
+	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xd4\x02\n" +
 	"\x05Marks\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\x04R\aremoved\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -456,7 +465,8 @@ const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\x05fence\x18\t \x01(\x04R\x05fence\x12=\n" +
 	"\n" +
 	"milestones\x18\xf0\x01 \x03(\v2\x1c.lockvault.rebuild.MilestoneR\n" +
-	"milestones\"c\n" +
+	"milestones\x12\x15\n" +
+	"\x05alone\x18\xcc\x03 \x01(\x04R\x05alone\"c\n" +
 	"\tMilestone\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +

@@ -31,6 +31,7 @@ func (m *Marks) CloneVT() *Marks {
 	r.Current = m.Current
 	r.Era = m.Era
 	r.Fence = m.Fence
+	r.Alone = m.Alone
 	if rhs := m.Protected; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -207,6 +208,13 @@ func (m *Marks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Alone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Alone))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Milestones) > 0 {
 		for iNdEx := len(m.Milestones) - 1; iNdEx >= 0; iNdEx-- {
@@ -602,6 +610,9 @@ func (m *Marks) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Alone != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Alone))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1013,6 +1024,25 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			m.Alone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Alone |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1921,6 +1951,25 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			m.Alone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Alone |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

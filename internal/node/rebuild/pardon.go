@@ -96,7 +96,7 @@ func (s *Service) endPardon(ctx context.Context, _ uint64) {
 		own, members, err := s.cellsMarks(ctx)
 		twins := askMarks(ctx, s, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), markCall, &Nothing{})
 		theirs := twins.highest()
-		theirs.Packs = 0
+		theirs.Packs, theirs.Alone = 0, 0
 		if marks := own.Max(theirs); err == nil && len(twins) > vault.CellFailures && marks.Beyond(s.levelNowAmong(marks, members)) == (highwater.Level{}) {
 			if _, err := s.Log.Propose(ctx, rsm.Rebuild, []byte{endPardonCommand}); err == nil {
 				return

@@ -23,6 +23,9 @@ const (
 func confirmedIn(r rsm.Reader) highwater.Level {
 	level := levelOf(r)
 	level.Committed -= min(catalog.CountUndecided(r).Commits, level.Committed)
+	if !catalog.GetAloneTotals(r).Pending() {
+		level.Alone = 0
+	}
 	return level
 }
 
@@ -54,7 +57,7 @@ func (s *Service) KeepMark(ctx context.Context) {
 		case <-looks.C:
 			level := s.confirmed()
 			level.Removed, level.Era = 0, 0
-			err = errors.Join(s.Mark.Raise(level), s.markProtections())
+			err = errors.Join(s.Mark.Raise(level), s.markProtections(), s.clearAlone())
 		case <-s.grew:
 			err = s.Mark.Note(highwater.Level{Packs: view(s, packCount)})
 			pace.Sleep(ctx, packsPause)

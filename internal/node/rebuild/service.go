@@ -75,6 +75,7 @@ type Packs interface {
 	Pull(ctx context.Context, id vault.PackID) error
 	PullInSteps(ctx context.Context, id vault.PackID, step int64) error
 	PullWithin(ctx context.Context, id vault.PackID, room int64) error
+	Puller(id vault.PackID) wire.Caller
 	RoomForCopies(ctx context.Context) (int64, error)
 	Account(ctx context.Context, id vault.PackID, reached refset.Slots) error
 }
@@ -101,11 +102,13 @@ type Service struct {
 
 	protections protections
 	commits     commitMarker
+	window      sharedWindow
 	foundAlone  atomic.Pointer[finding] // as leader, without the twin
 
-	looks   *batch.Batcher[struct{}, uint64]
-	counts  *batch.Batcher[struct{}, bool]
-	changed pace.Broadcast // the stage has
+	aloneMarks *batch.Batcher[struct{}, struct{}]
+	looks      *batch.Batcher[struct{}, uint64]
+	counts     *batch.Batcher[struct{}, bool]
+	changed    pace.Broadcast // the stage has
 }
 
 // New registers the service's calls, which a node admits from its start.
@@ -113,6 +116,7 @@ func New(config Config) *Service {
 	s := &Service{Config: config, twinCame: pace.NewBell(), grew: pace.NewBell(), lacks: pace.NewBell()}
 	s.looks, s.counts = batch.New(lookLimits, s.look), batch.New(lookLimits, s.count)
 	s.commits.here, s.commits.atTwin = batch.New(markingLimits, s.markHere), batch.New(twinMarkingLimits, s.markAtTwin)
+	s.aloneMarks = batch.New(markingLimits, s.markAlone)
 	s.register()
 	s.registerMarks()
 	s.Log.Watch(rsm.Packdir, func(event []byte) {

@@ -116,6 +116,41 @@ func (w *window) note(toTwin, toCellmate time.Duration) {
 	w.changed.Ring()
 }
 
+// sharedWindow is the one window of all that a node has its cell copy.
+type sharedWindow struct {
+	mu       sync.Mutex
+	current  *window
+	users    int
+	lastUsed time.Time
+	stop     context.CancelFunc // the steering
+}
+
+// windowMemory is how long an unused window keeps its bound. Parked backups come in batches, with gaps between them.
+const windowMemory = 10 * time.Second
+
+// useWindow returns the window, which is steered until its last user is done.
+func (s *Service) useWindow(ctx context.Context) (w *window, done func()) {
+	shared := &s.window
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	if shared.users == 0 {
+		if time.Since(shared.lastUsed) > windowMemory {
+			shared.current = newWindow()
+		}
+		ctx, shared.stop = context.WithCancel(context.WithoutCancel(ctx))
+		go s.steerWindow(ctx, shared.current)
+	}
+	shared.users++
+	return shared.current, func() {
+		shared.mu.Lock()
+		defer shared.mu.Unlock()
+		shared.users, shared.lastUsed = shared.users-1, time.Now()
+		if shared.users == 0 {
+			shared.stop()
+		}
+	}
+}
+
 // steerWindow times calls for a window until ctx ends.
 func (s *Service) steerWindow(ctx context.Context, w *window) {
 	timed := func(to wire.Caller) (time.Duration, error) {

@@ -123,6 +123,8 @@ func (s scrape) cell(r *api.CellReport, settings *site.Settings) {
 	s.gauge("cell_lost_packs", "Packs with chunks that neither site can read.", float64(r.LostPacks))
 	s.gauge("cell_lost_keys", "Backup keys that neither site can read.", float64(r.LostKeys))
 	s.gauge("cell_held_back_backups", "Backups that only this site keeps, until they are reinstated.", float64(r.HeldBack))
+	s.gauge("cell_parked_backups", "Backups that are parked at this site, and not saved yet.", float64(r.Parked))
+	s.gauge("cell_parked_awaiting_officer", "Those of them that an officer must admit or erase.", float64(r.AwaitingOfficer))
 	s.gauge("cell_worst_missing_shards", "The most shards that any pack or key lacks. Two can be spared.", float64(r.WorstMissingShards))
 	s.gauge("cell_live_voters", "Voters that the leader hears from.", float64(r.LiveVoters))
 	s.gauge("cell_cleanup_age_seconds", "Time since the last cleanup cycle, or since the leader started. An idle site runs none.", seconds(r.CycleAge))

@@ -62,6 +62,8 @@ type Report struct {
 	Restores  uint64            `json:"restores"`
 	// HeldBack counts the backups that only one site keeps, until they are reinstated. No other figure includes them.
 	HeldBack uint64 `json:"held_back"`
+	// Parked counts those that one site keeps until the other is back. They are not saved, so their sources may be among Missed.
+	Parked uint64 `json:"parked"`
 
 	Catalogue *Catalogue `json:"-"`
 }
@@ -171,6 +173,7 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	for _, site := range status.Sites {
 		t.Restores += site.Restores
 		t.HeldBack += site.HeldBack
+		t.Parked += site.Parked
 	}
 	t.expect(credentials)
 	if err := EachBackup(ctx, cluster, "", t.Made, t.add); err != nil {

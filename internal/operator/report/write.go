@@ -37,6 +37,10 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		human.Printf(w, "\nHeld back at one site, and not counted above: %s. Run \"lockvault status\" to see what to reinstate.\n",
 			human.Count(r.HeldBack, "backup"))
 	}
+	if r.Parked > 0 {
+		human.Printf(w, "\nParked at one site, so neither saved nor counted above: %s. See \"lockvault list --parked\".\n",
+			human.Count(r.Parked, "backup"))
+	}
 	var rows [][]string
 	for _, e := range r.Erasures {
 		state := e.State
@@ -129,6 +133,9 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	total("held", "", r.Locks.Held, "")
 	if r.HeldBack > 0 {
 		total("held-back", "", int(r.HeldBack), "")
+	}
+	if r.Parked > 0 {
+		total("parked", "", int(r.Parked), "")
 	}
 	if last := r.Rehearsal; last != nil {
 		kind := map[bool]string{true: "rehearsal-met", false: "rehearsal-missed"}[last.Met]

@@ -126,7 +126,15 @@ type Backup struct {
 	ShrunkFrom uint64  `protobuf:"varint,40,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
 	Timing     *Timing `protobuf:"bytes,200,opt,name=timing,proto3" json:"timing,omitempty"`
 	// Equal for a source's backups of the same paths, or 0 if that is not known.
-	Series        uint32 `protobuf:"fixed32,400,opt,name=series,proto3" json:"series,omitempty"`
+	Series uint32 `protobuf:"fixed32,400,opt,name=series,proto3" json:"series,omitempty"`
+	// It is at this site only, and is not saved yet (R24). It has no lock and no retention until it is committed.
+	Parked bool `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
+	// When it was committed, if it had been parked.
+	Unparked int64 `protobuf:"varint,461,opt,name=unparked,proto3" json:"unparked,omitempty"`
+	// It was to be saved once, and another backup had its name, with other bytes, by the time that it was committed.
+	Clashes bool `protobuf:"varint,462,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	// It was parked after its credential had been revoked at the other site.
+	AwaitsOfficer bool `protobuf:"varint,463,opt,name=awaits_officer,json=awaitsOfficer,proto3" json:"awaits_officer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +272,34 @@ func (x *Backup) GetSeries() uint32 {
 		return x.Series
 	}
 	return 0
+}
+
+func (x *Backup) GetParked() bool {
+	if x != nil {
+		return x.Parked
+	}
+	return false
+}
+
+func (x *Backup) GetUnparked() int64 {
+	if x != nil {
+		return x.Unparked
+	}
+	return 0
+}
+
+func (x *Backup) GetClashes() bool {
+	if x != nil {
+		return x.Clashes
+	}
+	return false
+}
+
+func (x *Backup) GetAwaitsOfficer() bool {
+	if x != nil {
+		return x.AwaitsOfficer
+	}
+	return false
 }
 
 // Timing is what a report knows of a backup beyond its date, in milliseconds. It rests on the client's clock, so nothing is decided by it.
@@ -1074,7 +1110,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
 	"monthNanos\x12\x15\n" +
-	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xd2\x03\n" +
+	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xcb\x04\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1095,7 +1131,11 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\vshrunk_from\x18( \x01(\x04R\n" +
 	"shrunkFrom\x12.\n" +
 	"\x06timing\x18\xc8\x01 \x01(\v2\x15.lockvault.api.TimingR\x06timing\x12\x17\n" +
-	"\x06series\x18\x90\x03 \x01(\aR\x06series\"a\n" +
+	"\x06series\x18\x90\x03 \x01(\aR\x06series\x12\x17\n" +
+	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\x12\x1b\n" +
+	"\bunparked\x18\xcd\x03 \x01(\x03R\bunparked\x12\x19\n" +
+	"\aclashes\x18\xce\x03 \x01(\bR\aclashes\x12&\n" +
+	"\x0eawaits_officer\x18\xcf\x03 \x01(\bR\rawaitsOfficer\"a\n" +
 	"\x06Timing\x12\x12\n" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +

@@ -19,6 +19,9 @@ var (
 	Erase     = wire.NewMethod[ChangeRequest, ChangeReply]("backup.erase", vault.RoleCompliance, wire.NeedsTwin)
 )
 
+// AdmitParked lets a parked backup that waits for an officer be committed.
+var AdmitParked = wire.NewMethod[ChangeRequest, ChangeReply]("backup.admit", vault.RoleCompliance, wire.NeedsTwin)
+
 // GetReceipt asks the backup's cell for the receipt of an earlier erasure.
 var GetReceipt = wire.NewMethod[ReceiptRequest, Receipt]("backup.receipt", vault.RoleCompliance|vault.RoleAuditor, wire.Ordinary)
 

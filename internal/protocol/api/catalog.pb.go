@@ -43,7 +43,9 @@ type ListRequest struct {
 	Since int64 `protobuf:"varint,21,opt,name=since,proto3" json:"since,omitempty"`
 	Until int64 `protobuf:"varint,22,opt,name=until,proto3" json:"until,omitempty"`
 	// In place of backups, only the source and the date of each that expired as its source's last. Positions are then names.
-	Lapsed        bool `protobuf:"varint,170,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Lapsed bool `protobuf:"varint,170,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// In place of backups, those that this site has parked.
+	Parked        bool `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *ListRequest) GetUntil() int64 {
 func (x *ListRequest) GetLapsed() bool {
 	if x != nil {
 		return x.Lapsed
+	}
+	return false
+}
+
+func (x *ListRequest) GetParked() bool {
+	if x != nil {
+		return x.Parked
 	}
 	return false
 }
@@ -697,7 +706,7 @@ var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\x8a\x02\n" +
+	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xa3\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -708,7 +717,8 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x0esource_pattern\x18\x14 \x01(\tR\rsourcePattern\x12\x14\n" +
 	"\x05since\x18\x15 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x16 \x01(\x03R\x05until\x12\x17\n" +
-	"\x06lapsed\x18\xaa\x01 \x01(\bR\x06lapsed\"\xa5\x01\n" +
+	"\x06lapsed\x18\xaa\x01 \x01(\bR\x06lapsed\x12\x17\n" +
+	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\"\xa5\x01\n" +
 	"\tListReply\x12/\n" +
 	"\abackups\x18\x01 \x03(\v2\x15.lockvault.api.BackupR\abackups\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\fR\tpositions\x12\x12\n" +

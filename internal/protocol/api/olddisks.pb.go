@@ -252,7 +252,9 @@ type Hearsay struct {
 	// One of the saved backups that its cell, which has restarted without its twin, has no record of. No operator has given it up.
 	Forgotten []byte `protobuf:"bytes,250,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// What its copy of the records has.
-	Records       *record.Vector `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
+	Records *record.Vector `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
+	// Its cell has parked one of the backups.
+	Parked        bool `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *Hearsay) GetRecords() *record.Vector {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Hearsay) GetParked() bool {
+	if x != nil {
+		return x.Parked
+	}
+	return false
 }
 
 type AcceptOldRequest struct {
@@ -579,7 +588,7 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x127\n" +
-	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xb4\x04\n" +
+	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xcd\x04\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -597,7 +606,8 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\flacks_backup\x18\xf0\x01 \x01(\bR\vlacksBackup\x12\x11\n" +
 	"\x03era\x18\xf1\x01 \x01(\x04R\x03era\x12\x1d\n" +
 	"\tforgotten\x18\xfa\x01 \x01(\fR\tforgotten\x123\n" +
-	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecordsJ\x04\bu\x10v\"\x90\x01\n" +
+	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12\x17\n" +
+	"\x06parked\x18\xcc\x03 \x01(\bR\x06parkedJ\x04\bu\x10v\"\x90\x01\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\x12\x13\n" +

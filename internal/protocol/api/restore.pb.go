@@ -784,7 +784,9 @@ type StreamRequest struct {
 	// As in a ListRequest.
 	Until int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
 	// Fail as Locked if the backups of that name differ in their bytes.
-	Once          bool `protobuf:"varint,210,opt,name=once,proto3" json:"once,omitempty"`
+	Once bool `protobuf:"varint,210,opt,name=once,proto3" json:"once,omitempty"`
+	// A backup that this site has parked may be the answer, if no other has the name. Otherwise it makes the call Unavailable.
+	Parked        bool `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +845,13 @@ func (x *StreamRequest) GetUntil() int64 {
 func (x *StreamRequest) GetOnce() bool {
 	if x != nil {
 		return x.Once
+	}
+	return false
+}
+
+func (x *StreamRequest) GetParked() bool {
+	if x != nil {
+		return x.Parked
 	}
 	return false
 }
@@ -986,12 +995,13 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\adetails\x18\x01 \x03(\v2\x16.lockvault.api.DetailsR\adetails\"X\n" +
 	"\aDetails\x123\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x18\n" +
-	"\afailure\x18\x02 \x01(\tR\afailure\"f\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\"\x7f\n" +
 	"\rStreamRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x13\n" +
-	"\x04once\x18\xd2\x01 \x01(\bR\x04once\"\xb2\x01\n" +
+	"\x04once\x18\xd2\x01 \x01(\bR\x04once\x12\x17\n" +
+	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\"\xb2\x01\n" +
 	"\vStreamReply\x12!\n" +
 	"\vfingerprint\x18\xd2\x01 \x01(\fR\vfingerprint\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1a\n" +

@@ -322,9 +322,13 @@ type CellReport struct {
 	// Only from cell 0: the site's cleanup cycle is failing or overdue. An idle site runs none, so age alone does not say.
 	CycleHeldUp bool `protobuf:"varint,40,opt,name=cycle_held_up,json=cycleHeldUp,proto3" json:"cycle_held_up,omitempty"`
 	// It has started without its twin, and has yet to find that it keeps all that the site's backups need.
-	Unchecked     bool `protobuf:"varint,200,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unchecked bool `protobuf:"varint,200,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The backups that it has parked, those among them that wait for an officer, and the date of the oldest.
+	Parked          uint64 `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
+	AwaitingOfficer uint64 `protobuf:"varint,461,opt,name=awaiting_officer,json=awaitingOfficer,proto3" json:"awaiting_officer,omitempty"`
+	OldestParked    int64  `protobuf:"varint,462,opt,name=oldest_parked,json=oldestParked,proto3" json:"oldest_parked,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -511,6 +515,27 @@ func (x *CellReport) GetUnchecked() bool {
 	return false
 }
 
+func (x *CellReport) GetParked() uint64 {
+	if x != nil {
+		return x.Parked
+	}
+	return 0
+}
+
+func (x *CellReport) GetAwaitingOfficer() uint64 {
+	if x != nil {
+		return x.AwaitingOfficer
+	}
+	return 0
+}
+
+func (x *CellReport) GetOldestParked() int64 {
+	if x != nil {
+		return x.OldestParked
+	}
+	return 0
+}
+
 var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
@@ -553,7 +578,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\arelease\x18\xc0\x02 \x01(\tR\arelease\x12 \n" +
 	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
 	"knownLevel\x12(\n" +
-	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\x88\x06\n" +
+	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\xf3\x06\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -581,7 +606,10 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\brestores\x18F \x01(\x04R\brestores\x126\n" +
 	"\trehearsal\x18G \x01(\v2\x18.lockvault.api.RehearsalR\trehearsal\x12\"\n" +
 	"\rcycle_held_up\x18( \x01(\bR\vcycleHeldUp\x12\x1d\n" +
-	"\tunchecked\x18\xc8\x01 \x01(\bR\tuncheckedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\tunchecked\x18\xc8\x01 \x01(\bR\tunchecked\x12\x17\n" +
+	"\x06parked\x18\xcc\x03 \x01(\x04R\x06parked\x12*\n" +
+	"\x10awaiting_officer\x18\xcd\x03 \x01(\x04R\x0fawaitingOfficer\x12$\n" +
+	"\roldest_parked\x18\xce\x03 \x01(\x03R\foldestParkedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_status_proto_rawDescOnce sync.Once

@@ -106,6 +106,9 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.Rehearsal = m.Rehearsal.CloneVT()
 	r.CycleHeldUp = m.CycleHeldUp
 	r.Unchecked = m.Unchecked
+	r.Parked = m.Parked
+	r.AwaitingOfficer = m.AwaitingOfficer
+	r.OldestParked = m.OldestParked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -402,6 +405,27 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestParked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestParked))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.AwaitingOfficer != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitingOfficer))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Parked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Parked))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HeldBack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBack))
@@ -723,6 +747,15 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.HeldBack != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBack))
+	}
+	if m.Parked != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Parked))
+	}
+	if m.AwaitingOfficer != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitingOfficer))
+	}
+	if m.OldestParked != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestParked))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1886,6 +1919,63 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldBack |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parked", wireType)
+			}
+			m.Parked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Parked |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 461:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitingOfficer", wireType)
+			}
+			m.AwaitingOfficer = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitingOfficer |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestParked", wireType)
+			}
+			m.OldestParked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestParked |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3086,6 +3176,63 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldBack |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parked", wireType)
+			}
+			m.Parked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Parked |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 461:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitingOfficer", wireType)
+			}
+			m.AwaitingOfficer = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitingOfficer |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestParked", wireType)
+			}
+			m.OldestParked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestParked |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

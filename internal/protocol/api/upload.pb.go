@@ -33,8 +33,10 @@ type BeginRequest struct {
 	WithRoot bool `protobuf:"varint,5,opt,name=with_root,json=withRoot,proto3" json:"with_root,omitempty"`
 	// Random, and the client's time in Unix milliseconds. A repeat with both the same finds
 	// the upload that it opened at that site, and leaves no second one to hold cleanup up.
-	Nonce         uint64 `protobuf:"fixed64,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	AskedAt       int64  `protobuf:"varint,15,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Nonce   uint64 `protobuf:"fixed64,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	AskedAt int64  `protobuf:"varint,15,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// If the other site is away, or goes away, keep the backup at this one (R24).
+	Park          bool `protobuf:"varint,460,opt,name=park,proto3" json:"park,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *BeginRequest) GetAskedAt() int64 {
 		return x.AskedAt
 	}
 	return 0
+}
+
+func (x *BeginRequest) GetPark() bool {
+	if x != nil {
+		return x.Park
+	}
+	return false
 }
 
 type BeginReply struct {
@@ -975,7 +984,7 @@ var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xe3\x01\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xf8\x01\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
@@ -983,7 +992,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04lock\x18\x04 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x1b\n" +
 	"\twith_root\x18\x05 \x01(\bR\bwithRoot\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
-	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\"\xf9\x02\n" +
+	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\x12\x13\n" +
+	"\x04park\x18\xcc\x03 \x01(\bR\x04park\"\xf9\x02\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +

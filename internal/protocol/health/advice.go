@@ -100,6 +100,8 @@ func (j *judge) risk() (atRisk bool, text string) {
 		return true, fmt.Sprintf("Data is at risk: none is lost, but some or all can be read only at %s, and %s.", better.Name, margin(better))
 	case better.FailuresTolerated == 0:
 		return true, "Data is at risk: both sites can read all of it, but neither can spare another node."
+	case j.parked() > 0:
+		return true, fmt.Sprintf("Data is at risk: only one site has %s. Both can read all that is saved.", human.Count(j.parked(), "parked backup"))
 	}
 	return false, fmt.Sprintf("No data is at risk: both sites can read all of it; %s, and %s.", margin(worse), margin(better))
 }
@@ -150,6 +152,7 @@ func (j *judge) steps() (steps []string) {
 	step(j.heldBack() > 0, `Have a compliance officer run "lockvault reinstate" for each backup that is held back.`)
 	for _, s := range j.Sites {
 		step(!s.Reachable, `Restore the power and the link of %s, and start its nodes. If it is destroyed, follow "A site is lost" in the runbook.`, s.Name)
+		step(!s.Reachable, `To keep backups at the other site meanwhile, give them --park: see "A site is away" in the runbook.`)
 		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)
 	}
 	step(j.oldDisks, `Mount the right disks in the cells that serve nothing. If neither site has them any more, see "lockvault site accept-old --help".`)

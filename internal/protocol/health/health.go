@@ -61,6 +61,11 @@ type Site struct {
 	LostKeys          uint64 `json:"lost_keys"`
 	// HeldBack counts the backups that only this site has, since the other removed them despite a lock or a hold.
 	HeldBack uint64 `json:"held_back"`
+	// Parked counts the backups that only this site has, since the other was away. They are not saved yet.
+	Parked       uint64    `json:"parked"`
+	OldestParked time.Time `json:"oldest_parked,omitzero"`
+	// AwaitingOfficer counts those of them that were parked after the other site had revoked their credentials.
+	AwaitingOfficer uint64 `json:"awaiting_officer"`
 
 	Backups     uint64 `json:"backups"`
 	OpenUploads uint64 `json:"open_uploads"`

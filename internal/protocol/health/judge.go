@@ -188,6 +188,7 @@ func (s *Site) addCell(c *api.CellReport) {
 	s.LostPacks += c.LostPacks
 	s.LostKeys += c.LostKeys
 	s.HeldBack += c.HeldBack
+	s.addParked(c)
 	s.ReclaimedChunks += c.ReclaimedChunks
 	s.RescuedChunks += c.RescuedChunks
 	s.RemovedBackups += c.RemovedBackups
@@ -219,6 +220,7 @@ func (j *judge) explain(now time.Time) {
 	}
 	for _, s := range j.Sites {
 		if s.Reachable {
+			j.explainParked(&s)
 			j.explainSite(&s)
 		}
 	}

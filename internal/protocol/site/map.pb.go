@@ -753,7 +753,9 @@ type Revocation struct {
 	// The date by which all its certificates have expired anyway, or 0 if that is not known.
 	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
 	// For a name: it ends the credentials made up to this time, in Unix milliseconds.
-	Before        int64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
+	Before int64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
+	// By site: when that one first made it alone, in Unix milliseconds.
+	MadeAlone     map[uint32]int64 `protobuf:"bytes,460,rep,name=made_alone,json=madeAlone,proto3" json:"made_alone,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *Revocation) GetBefore() int64 {
 		return x.Before
 	}
 	return 0
+}
+
+func (x *Revocation) GetMadeAlone() map[uint32]int64 {
+	if x != nil {
+		return x.MadeAlone
+	}
+	return nil
 }
 
 // Quota limits each source that a pattern stands for: a name, or the start of several followed by *.
@@ -927,12 +936,17 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
-	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"R\n" +
+	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"\xdb\x01\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x03R\x06before\"7\n" +
+	"\x06before\x18\x03 \x01(\x03R\x06before\x12I\n" +
+	"\n" +
+	"made_alone\x18\xcc\x03 \x03(\v2).lockvault.site.Revocation.MadeAloneEntryR\tmadeAlone\x1a<\n" +
+	"\x0eMadeAloneEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"7\n" +
 	"\x05Quota\x12\x18\n" +
 	"\asources\x18\x01 \x01(\tR\asources\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytesB7Z5github.com/lockvault/lockvault/internal/protocol/siteb\x06proto3"
@@ -949,7 +963,7 @@ func file_internal_protocol_site_map_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_site_map_proto_rawDescData
 }
 
-var file_internal_protocol_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_protocol_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_site_map_proto_goTypes = []any{
 	(*Map)(nil),         // 0: lockvault.site.Map
 	(*Lineage)(nil),     // 1: lockvault.site.Lineage
@@ -961,14 +975,15 @@ var file_internal_protocol_site_map_proto_goTypes = []any{
 	(*Credentials)(nil), // 7: lockvault.site.Credentials
 	(*Revocation)(nil),  // 8: lockvault.site.Revocation
 	(*Quota)(nil),       // 9: lockvault.site.Quota
-	(*policy.Set)(nil),  // 10: lockvault.policy.Set
+	nil,                 // 10: lockvault.site.Revocation.MadeAloneEntry
+	(*policy.Set)(nil),  // 11: lockvault.policy.Set
 }
 var file_internal_protocol_site_map_proto_depIdxs = []int32{
 	3,  // 0: lockvault.site.Map.sites:type_name -> lockvault.site.SiteInfo
 	4,  // 1: lockvault.site.Map.cells:type_name -> lockvault.site.Cell
 	5,  // 2: lockvault.site.Map.nodes:type_name -> lockvault.site.Node
 	6,  // 3: lockvault.site.Map.settings:type_name -> lockvault.site.Settings
-	10, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
+	11, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
 	9,  // 5: lockvault.site.Map.quotas:type_name -> lockvault.site.Quota
 	7,  // 6: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
 	1,  // 7: lockvault.site.Map.lineage:type_name -> lockvault.site.Lineage
@@ -976,11 +991,12 @@ var file_internal_protocol_site_map_proto_depIdxs = []int32{
 	2,  // 9: lockvault.site.Lineage.voided:type_name -> lockvault.site.Step
 	2,  // 10: lockvault.site.Lineage.edits:type_name -> lockvault.site.Step
 	8,  // 11: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 12: lockvault.site.Revocation.made_alone:type_name -> lockvault.site.Revocation.MadeAloneEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_site_map_proto_init() }
@@ -994,7 +1010,7 @@ func file_internal_protocol_site_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_site_map_proto_rawDesc), len(file_internal_protocol_site_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

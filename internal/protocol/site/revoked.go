@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -29,6 +30,13 @@ func (r *Revocation) With(other *Revocation) *Revocation {
 		return cmp.Or(r, other)
 	}
 	both := &Revocation{Serial: r.Serial, Before: max(r.Before, other.Before)}
+	if len(r.MadeAlone)+len(other.MadeAlone) > 0 {
+		both.MadeAlone = map[uint32]int64{}
+		maps.Copy(both.MadeAlone, r.MadeAlone)
+		for at, date := range other.MadeAlone {
+			both.MadeAlone[at] = min(date, cmp.Or(both.MadeAlone[at], date))
+		}
+	}
 	if r.Until != 0 && other.Until != 0 {
 		both.Until = max(r.Until, other.Until)
 	}

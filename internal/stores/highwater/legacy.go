@@ -9,7 +9,7 @@ import (
 // Where the last checksums of versions 2 and 3 lie. Each has those of the versions before it too.
 const (
 	secondChecksumAt = 1 + EarlierLevelBytes
-	thirdChecksumAt  = 1 + LevelBytes + 2*crc32.Size
+	thirdChecksumAt  = 1 + ThirdLevelBytes + 2*crc32.Size
 )
 
 // parseLegacy reads a mark of versions 1 to 3, which releases up to 0.5.0 wrote. A rotten one is the zero Level.

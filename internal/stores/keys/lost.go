@@ -99,6 +99,9 @@ func (s *Service) lostKeys() (ids []vault.BackupID) {
 }
 
 func (s *Service) reveal(ctx context.Context, id vault.BackupID) (key vault.BackupKey, _ error) {
+	if s.backup(id).GetParking() != nil {
+		return key, vault.Errorf(vault.Damaged, "backup %s is parked, so the other site has no key for it", id)
+	}
 	reply, err := revealCall.Call(ctx, site.Twin(s.Peers), &Blob{Items: id[:]})
 	copy(key[:], reply.GetItems())
 	return key, err

@@ -61,8 +61,10 @@ func (s *Service) cellWithRoom(full vault.CellID) (best vault.CellID) {
 	return best
 }
 
+// isDown goes by this site alone while the twin is down, since only lone packs are then written.
 func (s *Service) isDown(cell vault.CellID) bool {
-	return wire.Down(s.config.Peers.Cell(0, cell)) || wire.Down(s.config.Peers.Cell(1, cell))
+	here := s.self.SiteID()
+	return wire.Down(s.config.Peers.Cell(here, cell)) || wire.Down(s.config.Peers.Cell(here.Other(), cell)) && !s.TwinIsDown()
 }
 
 // BatchCell picks the cell for a pack of small backups. Each of their later commits must ask every cell that holds one

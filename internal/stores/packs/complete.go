@@ -3,6 +3,7 @@ package packs
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,10 +18,24 @@ func (s *Service) Whole() bool { return s.config.Whole == nil || s.config.Whole(
 
 // Complete makes sure that those of the packs which the directory lacks are really gone. While a
 // rebuild is under way it copies them from the twin, and is Unavailable if it cannot (R8).
+// At other times it only tries to copy lone packs.
 func (s *Service) Complete(ctx context.Context, ids iter.Seq[vault.PackID]) error {
-	if s.Whole() {
-		return nil
+	if !s.Whole() {
+		return s.pullAbsent(ctx, ids)
 	}
+	var lone []vault.PackID
+	for id := range ids {
+		if id.IsLone() {
+			lone = append(lone, id)
+		}
+	}
+	if len(lone) > 0 && !s.TwinIsDown() {
+		_ = s.pullAbsent(ctx, slices.Values(lone)) // no backup of this site needs one that it lacks
+	}
+	return nil
+}
+
+func (s *Service) pullAbsent(ctx context.Context, ids iter.Seq[vault.PackID]) error {
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(urgentPulls)
 	seen := map[vault.PackID]bool{}
@@ -30,10 +45,7 @@ func (s *Service) Complete(ctx context.Context, ids iter.Seq[vault.PackID]) erro
 		}
 		seen[id] = true
 		all.Go(func() error {
-			err := s.config.Log.Barrier(ctx)
-			if err == nil {
-				err = s.Pull(ctx, id)
-			}
+			err := s.pullOnce(ctx, id)
 			if kind := vault.KindOf(err); err != nil && kind != vault.NotFound && kind != vault.Damaged {
 				return vault.Errorf(vault.Unavailable, "pack %s has yet to be copied from the other site: %v", id, err.Error())
 			}

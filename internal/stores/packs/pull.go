@@ -42,6 +42,11 @@ func (s *Service) PullInSteps(ctx context.Context, id vault.PackID, step int64) 
 type pullLimits struct{ room, step int64 }
 
 func (s *Service) pull(ctx context.Context, id vault.PackID, limits pullLimits) error {
+	leave, err := s.pulls.Enter(ctx, string(id[:]))
+	if err != nil {
+		return err
+	}
+	defer leave()
 	if s.Record(id) != nil {
 		return nil
 	}

@@ -68,7 +68,8 @@ type Service struct {
 	window             window
 	sending, receiving *semaphore.Weighted
 	pulling            *semaphore.Weighted
-	cells              sync.Map // vault.CellID: its free bytes, as of the last pack sent to it
+	pulls              pace.Turns // by pack
+	cells              sync.Map   // vault.CellID: its free bytes, as of the last pack sent to it
 	packsPlaced        atomic.Uint64
 	gate               gate
 	notices            rate.Sometimes
@@ -87,7 +88,7 @@ func New(config Config) (*Service, error) {
 		sending: semaphore.NewWeighted(maxFlushBytes), receiving: semaphore.NewWeighted(maxFlushBytes),
 		pulling: semaphore.NewWeighted(maxPullBytes),
 	}
-	s.notices.Interval = noticeGap
+	s.notices.Interval, s.pulls.Each = noticeGap, 1
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
 		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.noteDamage, Clients: s.clients, Stop: config.Stop,
@@ -106,6 +107,7 @@ func New(config Config) (*Service, error) {
 	sizeMethod.Handle(config.Server, s.serveSize)
 	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
+	pullMethod.Handle(config.Server, s.servePull)
 	config.Log.Watch(rsm.Packdir, s.see)
 	return s, nil
 }

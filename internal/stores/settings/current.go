@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -31,6 +33,15 @@ func (s *Service) Confirm(ctx context.Context) error {
 		return vault.Errorf(vault.Unavailable, "neither site's cell 0 confirms the holds, policies and credentials: %s", err.Error())
 	}
 	return nil
+}
+
+// ConfirmAtBothSites is Confirm that also brings what either site has added to the records alone.
+func (s *Service) ConfirmAtBothSites(ctx context.Context) error {
+	var both errgroup.Group
+	for at := range vault.Site(vault.Sites) {
+		both.Go(func() error { return s.ask(ctx, confirmMethod, s.config.Peers.Cell(at, 0)) })
+	}
+	return both.Wait()
 }
 
 func (s *Service) confirmBatch(waiting []struct{}) ([]struct{}, error) {

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -41,7 +42,7 @@ func (s *Service) Serve(ctx context.Context, from *vault.Identity, id vault.Back
 }
 
 func (s *Service) open(ctx context.Context, from *vault.Identity, id vault.BackupID, serving bool) (*Opening, error) {
-	if view(s, func(r rsm.Reader) bool { return s.withheld(r, catalog.GetBackup(r, id)) }) {
+	if view(s, func(r rsm.Reader) bool { return s.withheld(r, catalog.GetBackup(r, id)) && !catalog.Unparking(r, id) }) {
 		return nil, vault.Errorf(vault.Unavailable, "this site has yet to hear that the other has backup %s", id)
 	}
 	var b *catalog.Backup
@@ -66,6 +67,7 @@ func (s *Service) open(ctx context.Context, from *vault.Identity, id vault.Backu
 	}
 	copied := s.copyTrailBriefly(ctx)
 	b.Unconfirmed = b.Unconfirmed || view(s, func(r rsm.Reader) bool { return catalog.InDoubt(r, id) })
+	b = cmp.Or(view(s, func(r rsm.Reader) *catalog.Backup { return catalog.ShownParked(r, id) }), b)
 	return &Opening{Backup: b, Lease: lease, Uncopied: !copied}, nil
 }
 
@@ -101,7 +103,7 @@ func (s *Service) serveLease(ctx context.Context, _ *vault.Identity, request *ap
 	if err := l.confirm(ctx); err != nil {
 		return nil, err
 	}
-	if view(s, func(r rsm.Reader) bool { return catalog.GetBackup(r, id) == nil }) {
+	if view(s, func(r rsm.Reader) bool { return catalog.GetReadable(r, id) == nil }) {
 		return nil, catalog.NoSuchBackup(id)
 	}
 	return &Applied{Index: s.config.Log.Applied()}, nil

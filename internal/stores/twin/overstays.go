@@ -51,7 +51,7 @@ func (l *leader) endOverstays(ctx context.Context) (time.Duration, error) {
 		var why string
 		// A redaction's copy takes no checkpoints, and is driven by a node.
 		if name := (checkpointOf{u.ID(), u.Checkpoints}); unheard == nil && len(behind) == len(ids) && u.Replaces == nil &&
-			(behind[i] || vault.Cycle(u.Epoch) < catalog.Epoch(state)) {
+			(behind[i] && !u.Alone || vault.Cycle(u.Epoch) < catalog.Epoch(state)) {
 			if awaited[name] = l.awaited[name]; awaited[name].IsZero() {
 				awaited[name] = time.Now()
 			}

@@ -41,6 +41,12 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error
 	if b.Independent {
 		return nil
 	}
+	if b.Empty(stream) { // its source's last backup may be one that is parked
+		last := view(s, func(r rsm.Reader) *catalog.Backup { return catalog.NewestReadable(r, b.Source) })
+		if last.GetParking() != nil {
+			p = &catalog.Precedent{Files: last.Files, LogicalBytes: last.LogicalBytes, Baseline: p.GetBaseline()}
+		}
+	}
 	return p.Judge(b, stream, allowEmpty)
 }
 

@@ -102,8 +102,10 @@ type Service struct {
 	behind      *batch.Batcher[[]byte, bool]
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
-	fence       atomic.Uint64         // the twin's, as of the last probe
-	touched     atomic.Pointer[touch] // the last call that the twin answered
+	fence       atomic.Uint64             // the twin's, as of the last probe
+	touched     atomic.Pointer[touch]     // the last call that the twin answered
+	touchFailed atomic.Bool               // and whether it has failed to answer a later one
+	allCutOff   atomic.Pointer[time.Time] // when no cellmate was last found to reach it
 	separation  separation
 	rolling     singleflight.Group
 	calendar    calendar
@@ -157,6 +159,7 @@ func New(config Config) (*Service, error) {
 	api.Lock.Handle(on, s.accept(catalog.Action_LOCK))
 	api.PlaceHold.Handle(on, s.accept(catalog.Action_HOLD))
 	api.Release.Handle(on, s.accept(catalog.Action_RELEASE))
+	api.AdmitParked.Handle(on, s.accept(catalog.Action_ADMIT))
 	api.Erase.Handle(on, s.accept(catalog.Action_ERASE))
 
 	s.tasks.Logger, s.tasks.LongestSleep = config.Logger, restFor

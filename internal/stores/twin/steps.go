@@ -42,7 +42,13 @@ func (s *Service) Upload(ctx context.Context, id vault.BackupID) (*catalog.Uploa
 
 // Join opens the upload at the twin if need be, and brings it up to u.Checkpoints.
 // For one count of checkpoints it always gives the same epochs, or Busy if that count is stale.
+// An upload that has gone on alone needs nothing of the twin.
 func (s *Service) Join(ctx context.Context, u *catalog.Upload) (Joined, error) {
+	if u.Alone {
+		joined := Joined{ParentPinned: len(u.Parent) > 0 && view(s, packdir.SiteWhole)}
+		joined.Epochs[s.site] = vault.Cycle(u.Epoch)
+		return joined, nil
+	}
 	commands := []*catalog.Command{catalog.ToJoin(u)}
 	for {
 		value, err := s.relay(ctx, s.relays, commands...)
@@ -132,20 +138,27 @@ func (s *Service) UnlessBehind(ctx context.Context, u *catalog.Upload, denial er
 
 // LogCommit logs an upload's record with its encoded refset, and returns once both sites have.
 func (s *Service) LogCommit(ctx context.Context, id vault.BackupID, commit *catalog.Commit, parts [][]byte) (*api.Backup, error) {
-	pins := view(s, func(r rsm.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
-	ahead, refs := catalog.StagedOrPatched(pins, id, rand.Uint64(), parts)
-	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
-		return nil, vault.NoEffect(err)
-	}
-	commit.Refs = refs
-	_, err := s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: commit}})
-	if vault.KindOf(err) == vault.Unknown {
-		return nil, unknownCommit(id, err)
-	}
-	if err != nil {
+	command := &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: commit}}
+	if err := s.logWithRefs(ctx, command, commit, parts); err != nil {
 		return nil, err
 	}
 	return s.Committed(ctx, id)
+}
+
+// logWithRefs logs a command at this site, once the commit in it has its refset.
+func (s *Service) logWithRefs(ctx context.Context, command *catalog.Command, commit *catalog.Commit, parts [][]byte) error {
+	id := vault.BackupID(command.Id)
+	pins := view(s, func(r rsm.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
+	ahead, refs := catalog.StagedOrPatched(pins, id, rand.Uint64(), parts)
+	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
+		return vault.NoEffect(err)
+	}
+	commit.Refs = refs
+	_, err := s.propose(ctx, command)
+	if vault.KindOf(err) == vault.Unknown {
+		return unknownCommit(id, err)
+	}
+	return err
 }
 
 // Committed returns the backup that an upload became, once both sites have logged it. It rolls
@@ -184,8 +197,8 @@ func (s *Service) Outcome(ctx context.Context, id vault.BackupID) (*api.Backup, 
 		switch view(s, func(r rsm.Reader) catalog.Fate { return catalog.FateOf(r, id) }) {
 		case catalog.StillOpen:
 			return nil, vault.Errorf(vault.Unavailable, "upload %s has ended at the other site, and not yet here", id)
-		case catalog.Live:
-			return nil, vault.Errorf(vault.Busy, "upload %s has only now been committed", id)
+		case catalog.Live, catalog.StillParked:
+			return nil, vault.Errorf(vault.Busy, "upload %s has only now been committed or parked", id)
 		case catalog.Removed:
 			return &api.Backup{Id: id[:]}, nil
 		default:

@@ -55,7 +55,9 @@ func (s *Service) callTwin(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, inTouchFor)
 	defer cancel()
 	sent := touch{time.Now(), s.config.Clock.Now()}
-	if _, err := touchCall.Call(ctx, s.twin(), &api.Empty{}); err != nil {
+	_, err := touchCall.Call(ctx, s.twin(), &api.Empty{})
+	s.touchFailed.Store(err != nil)
+	if err != nil {
 		return false
 	}
 	s.touched.Store(&sent)

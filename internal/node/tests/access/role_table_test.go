@@ -25,6 +25,7 @@ var mayCall = map[string]string{
 	"backup.cases":          "source restore recovery",
 	"backup.erase":          "compliance",
 	"backup.erasing":        "compliance",
+	"backup.admit":          "compliance",
 	"backup.reinstate":      "compliance",
 	"backup.find":           "source restore compliance recovery",
 	"backup.hold":           "compliance",

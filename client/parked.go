@@ -1,0 +1,136 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// Only one site knows of a parked backup, so whatever looks for one asks both.
+
+// reachPatience is how long a site has to take a connection, before it counts as away.
+const reachPatience = 2 * time.Second
+
+// Admit lets a parked backup that awaits an officer be committed. It needs both sites.
+func (c *Client) Admit(ctx context.Context, id BackupID) error {
+	_, err := c.change(ctx, api.AdmitParked, id, new(api.ChangeRequest))
+	return err
+}
+
+func (c *Client) errParked(result *BackupResult) error {
+	sites, at := c.cluster.Map().Sites, result.ID.Home()
+	text := fmt.Sprintf("backup %s is parked at %s, and will be saved once %s is back", result.ID, sites[at].Name, sites[at.Other()].Name)
+	if missed := result.Unreadable + result.Torn; missed > 0 {
+		text += fmt.Sprintf("; it is incomplete: %d of its paths could not be read whole", missed)
+	}
+	return vault.Errorf(OneSite, "%s", text)
+}
+
+// inReach returns a client for each of some sites that takes a connection.
+func (c *Client) inReach(ctx context.Context, sites ...vault.Site) []*Client {
+	ctx, cancel := context.WithTimeout(ctx, reachPatience)
+	defer cancel()
+	reached := make([]*Client, len(sites))
+	var all sync.WaitGroup
+	for i, at := range sites {
+		all.Go(func() {
+			for _, cell := range c.cluster.Map().OpenCells() {
+				route := c.cluster.Cell(at, cell).With(remote.BestEffort)
+				if route.Do(ctx, func(vault.Site, wire.Caller) error { return nil }) == nil {
+					there := *c
+					there.only, reached[i] = &at, &there
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+	return slices.DeleteFunc(reached, func(there *Client) bool { return there == nil })
+}
+
+// fromEachSite merges by date the listings of the sites that the client may talk to. It passes over one that is away.
+func (c *Client) fromEachSite(ctx context.Context, list func(*Client) iter.Seq2[*Listing, error]) iter.Seq2[*Listing, error] {
+	return func(yield func(*Listing, error) bool) {
+		sites := c.inReach(ctx, c.cluster.Sites()...)
+		if len(sites) < vault.Sites {
+			list(append(sites, c)[0])(yield)
+			return
+		}
+		next, stop := iter.Pull2(list(sites[1]))
+		defer stop()
+		other, otherErr, more := next()
+		for l, err := range list(sites[0]) {
+			for ; more && cmp.Or(err, otherErr) == nil && other.Created.Before(l.Created); other, otherErr, more = next() {
+				if !yield(other, nil) {
+					return
+				}
+			}
+			if err = cmp.Or(err, otherErr); err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(l, nil) {
+				return
+			}
+		}
+		for more && yield(other, otherErr) {
+			other, otherErr, more = next()
+		}
+	}
+}
+
+// parkedStream follows a search for a name that has found nothing. It asks even a site that the client may not read
+// from, since "no such backup" would be untrue if that had parked the name. It returns nil if none has.
+func (c *Client) parkedStream(ctx context.Context, request *api.ListRequest, options NewestOptions) (found *Listing, _ error) {
+	var contents oneContent
+	for _, there := range c.inReach(ctx, 0, 1) {
+		for _, cell := range c.cluster.Map().CellsFor(request.Source) {
+			asked := options.streamRequest(request)
+			asked.Parked = true
+			var reply *api.StreamReply
+			err := there.anywhere(cell).With(remote.Brief).Do(ctx, func(_ vault.Site, node wire.Caller) (err error) {
+				reply, err = api.FindStream.Call(ctx, node, asked)
+				return err
+			})
+			if err != nil && !vault.Transient(err) { // a cell that serves nothing is away too
+				return nil, err
+			}
+			// One that is not parked, and never was, is what the search has passed over for good reason.
+			if b := reply.GetBackup(); err != nil || !b.GetParked() && b.GetUnparked() == 0 {
+				continue
+			}
+			if !options.Parked {
+				return nil, api.OnlyParked(reply.Backup.Id)
+			}
+			l, err := listingOf(reply.Backup)
+			if err = cmp.Or(err, contents.check(reply)); err != nil {
+				return nil, err
+			}
+			if found == nil || l.Created.After(found.Created) {
+				found = l
+			}
+		}
+	}
+	return found, nil
+}
+
+// parkedNames is streamNames for the parked backups of both sites.
+func (c *Client) parkedNames(ctx context.Context, source string) (names []string, _ error) {
+	for _, there := range c.inReach(ctx, 0, 1) {
+		some, err := there.streamNames(ctx, &api.ListRequest{Source: source, Parked: true})
+		if err != nil && !vault.Transient(err) {
+			return nil, err
+		}
+		names = append(names, some...)
+	}
+	return names, nil
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/human"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+func parkedFlag(command *cobra.Command, to *bool) {
+	// Gains a stream that was parked while a site was away. Off, since that is not saved, and the other site may have
+	// other bytes under its name. Turn it on for a recovery that cannot wait for both sites. See journal/parking.md.
+	command.Flags().BoolVar(to, "parked", false, "read a parked backup if no saved one has that name")
+}
+
+func (a *app) admitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "admit ID",
+		Short: "Let a parked backup of a revoked credential be committed",
+		Long: `A backup that one site parked after the other had revoked its credential is not committed by itself.
+"list --parked" shows it as awaiting an officer. Admit it if it can be trusted, and otherwise erase it.
+This needs both sites and the compliance role, and goes into the audit trail.`,
+		Example: `  lockvault admit 3f9c2a71`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			c, id, err := a.chosenBackup(command.Context(), args[0], choice{})
+			if err == nil {
+				err = c.Admit(command.Context(), id)
+			}
+			if err != nil {
+				return err
+			}
+			a.printDone(map[string]any{"id": id.String()}, func(w io.Writer) {
+				human.Printf(w, "Backup %s is admitted, and will now be committed.\n", id)
+			})
+			return nil
+		},
+	}
+}
+
+// noteParkedAt says what the replacement of a site, or of some of its cells, would lose.
+func (a *app) noteParkedAt(ctx context.Context, c *client.Client, m *site.Map, at vault.Site) {
+	name := m.Sites[at].Name
+	status, err := c.QuickStatus(ctx)
+	if err == nil && status.Sites[at].Parked > 0 {
+		a.note("%s has %s: those in the cells that are replaced will be lost", name, human.Count(status.Sites[at].Parked, "parked backup"))
+	}
+	if err != nil || len(status.Sites[at].CellsWithoutLeader) > 0 {
+		a.note("%s cannot say how many parked backups it has: any that it took while the sites were apart will be lost", name)
+	}
+}

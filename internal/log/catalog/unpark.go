@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+)
+
+// These are the steps by which a parked backup is committed. See parked.go.
+
+// expectNonce names the parts of a parked backup's refset at the twin.
+const expectNonce = 1<<64 - 2
+
+// ToExpect returns the commands that the twin must log, in order, before it takes a parked backup's packs and key.
+// The last one's result is the twin's Upload. It fails as NotFound only if the twin has logged the upload's abort.
+func ToExpect(b *Backup, parts [][]byte) []*Command {
+	ahead, refs := Staged(b.ID(), expectNonce, parts)
+	if len(ahead) > 0 { // parts need an open upload. The batch hides a refusal, which the last command repeats
+		ahead = slices.Insert(ahead, 0, BatchOf([]*Command{ToJoin(&Upload{Id: b.Id, Source: b.Source})}))
+	}
+	return append(ahead, &Command{Id: b.Id, Op: &Command_Expect{Expect: &Expect{Source: b.Source, Refs: refs}}})
+}
+
+// expect logs the refs as a last checkpoint. Those that are then claimed under its epoch stay for as long as the upload
+// is open: the next cycle can only condemn them, and each later one marks them (R12).
+func (m *machine) expect(id vault.BackupID, c *Expect) ([]byte, error) {
+	if Ended(m, id) && FateOf(m, id) == NeverCommitted {
+		return nil, NoSuchUpload(id)
+	}
+	if Ended(m, id) {
+		return nil, vault.Errorf(vault.Unavailable, "the other site has committed or erased backup %s already", id)
+	}
+	u := cmp.Or(GetUpload(m, id), &Upload{Id: id[:], Source: c.GetSource()})
+	if u.Expected {
+		return encode(u), nil
+	}
+	parts, err := m.gather(id, c.GetRefs())
+	if err != nil {
+		return nil, err
+	}
+	u.Expected = true
+	m.addCheckpoint(u, parts)
+	return m.putUpload(u), nil
+}
+
+// ToUnpark returns the command that logs a parked backup's commit.
+func ToUnpark(id vault.BackupID, c *Unpark) *Command {
+	return &Command{Id: id[:], Op: &Command_Unpark{Unpark: c}}
+}
+
+func (m *machine) unpark(id vault.BackupID, c *Unpark) error {
+	b := GetParked(m, id)
+	switch {
+	case c.GetTwinsWrap() == nil:
+		return malformed("unpark")
+	case b == nil:
+		return nil // a repeat, or it has been erased
+	case b.AwaitsOfficer() || GetIntent(m, id) != nil:
+		return vault.Errorf(vault.Busy, "parked backup %s is being erased, or waits for an officer", id)
+	}
+	parts := b.EncodedRefs(m)
+	if packdir.ReachesLoss(m, parts...) {
+		return vault.Errorf(vault.Damaged, "parked backup %s has lost some of its chunks", id)
+	}
+	if err := m.checkName(&Upload{Source: b.Source}, &Commit{Once: c.Once, Backup: b}); err != nil {
+		return err
+	}
+	b.Wraps[m.at.Site.Other()], b.Unparked, b.Clashes = c.TwinsWrap, c.Date, c.Clashes
+	b.Keep, b.Lock = NewPeriod(c.Date, b.Parking.Keep), NewPeriod(c.Date, b.Parking.Lock)
+	m.correctDate(b, c.Date)
+	m.add(id, b, parts)
+	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: FirstSequence})
+	if b.Clashes {
+		m.record(&Event{
+			Date: c.Date, Action: "name-clash", By: b.Parking.Caller.GetName(), Backup: b.Id, Source: b.Source,
+			Detail: "it was parked to be saved once, and another backup has other bytes under its name",
+		})
+	}
+	return nil
+}
+
+// dateSlack covers the drift between a clock and the run time, in milliseconds.
+const dateSlack = 5000
+
+// correctDate is for a backup that was parked under fast clocks. Its true date is not known, so it goes right after
+// the backup that it followed, and cannot come after a newer one.
+func (m *machine) correctDate(b *Backup, today int64) {
+	latest := today - Since(m, m.meta.now(), b.Made).Milliseconds()
+	if b.Created <= latest+dateSlack {
+		return
+	}
+	b.Created, b.Order = latest, uint64(max(latest, 0))*1000
+	var after []byte
+	for id := range idsIn(b.Parking.Follows) {
+		if earlier := liveBackup(m, id); earlier != nil {
+			after = earlier.Position()
+		}
+	}
+	for next := range positions(m, b.Source, after) {
+		b.Order = min(b.Order, numberIn(next)-1)
+		break
+	}
+	b.Order = max(b.Order, numberIn(after)+1)
+}

@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/names"
+	"github.com/lockvault/lockvault/internal/node/quota"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+	"github.com/lockvault/lockvault/internal/stores/twin"
+)
+
+// An upload whose client lets it be parked is like any other until a call finds the twin away. From then on it is
+// alone: it stores, claims and confirms at this site only, and its commit parks it (R24).
+
+// A backup that is parked after the twin has come back waits commitPatience to be committed.
+const commitPatience, commitPoll = 5 * time.Second, 20 * time.Millisecond
+
+// aloneIfAway returns the upload as a call should treat it.
+func (g *Gateway) aloneIfAway(ctx context.Context, u *catalog.Upload) (*catalog.Upload, error) {
+	if u.MayPark && !u.Alone && g.Twin.TwinAway(ctx) {
+		return g.Twin.GoAlone(ctx, u.ID())
+	}
+	return u, nil
+}
+
+// claimsOf returns what asks the sites that an upload stores at.
+func (g *Gateway) claimsOf(u *upload) Claims {
+	if u.Alone {
+		return g.ClaimsAlone
+	}
+	return g.Claims
+}
+
+// writeKey starts to store a key at the sites that an upload stores at.
+func (g *Gateway) writeKey(u *upload, key *vault.BackupKey) keys.Writing {
+	if u.Alone {
+		return g.Keys.WriteHere(u.id, key)
+	}
+	return g.Keys.Write(u.id, key)
+}
+
+// park takes the place of the commit, once all is durable at this site.
+func (g *Gateway) park(
+	ctx context.Context, from *vault.Identity, request *api.CommitRequest, commit twin.Commit, b quota.Backup,
+) (reply *api.CommitReply, err error) {
+	if request.Manifest.Object != nil {
+		return nil, vault.Errorf(vault.Invalid, "an object of a bucket cannot be parked")
+	}
+	if request.Once {
+		earlier, err := g.parkedAlready(ctx, b.Upload, request.Manifest)
+		if err != nil {
+			return nil, vault.NoEffect(err)
+		}
+		if earlier != nil {
+			return g.answerParked(ctx, from, earlier)
+		}
+	}
+	if commit.Charge, err = g.Quotas.ChargeParked(ctx, b); err != nil {
+		return nil, vault.NoEffect(err)
+	}
+	if err := g.Twin.Park(ctx, b.Upload, commit, &catalog.Parking{Once: request.Once, Caller: api.CallerOf(from)}); err != nil {
+		return nil, err
+	}
+	g.sessions.Remove(b.ID())
+	return g.commitAgain(ctx, from, b.ID())
+}
+
+// parkedAlready is judgeOnce by what this site knows. It returns a parked backup that has the same bytes and asks for
+// the same, or nil. No committed one can answer for the upload, since only both sites can extend its keep or its lock.
+func (g *Gateway) parkedAlready(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) (*catalog.Backup, error) {
+	if g.Keys.StreamHash(u.Source, manifest) == nil {
+		return nil, errNoStream
+	}
+	if err := g.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	state, release := g.Log.Snapshot()
+	defer release()
+	saved, err := g.Names.FindOnce(ctx, state, names.Query{Source: u.Source, Name: keys.NameOf(manifest), Parked: true})
+	if err != nil || len(saved.Backups) == 0 {
+		return nil, err
+	}
+	fingerprint, err := g.Names.Fingerprint(ctx, manifest)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(fingerprint, saved.Fingerprint) {
+		return nil, errOtherBytes(saved.Backups[0])
+	}
+	for _, b := range saved.Backups {
+		asked := b.Parking
+		if asked != nil && !b.Damaged && !b.AwaitsOfficer() && catalog.GetIntent(state, b.ID()) == nil &&
+			proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) {
+			return b, nil
+		}
+	}
+	return nil, nil
+}
+
+func (g *Gateway) shownParked(id vault.BackupID) (b *catalog.Backup) {
+	g.Log.View(func(state rsm.Reader) { b = catalog.ShownParked(state, id) })
+	return b
+}
+
+// answerParked acknowledges a parked backup, once the high-water marks cover it.
+func (g *Gateway) answerParked(ctx context.Context, from *vault.Identity, b *catalog.Backup) (*api.CommitReply, error) {
+	if !from.Owns(b.Source) {
+		return nil, vault.Errorf(vault.Denied, "backup %s belongs to another source", b.ID())
+	}
+	if err := g.MarkAlone(ctx); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "backup %s may or may not be parked: %v", b.ID(), err.Error())
+	}
+	for began := time.Now(); g.Twin.InTouch() && !g.Twin.TwinAway(ctx) && time.Since(began) < commitPatience; {
+		if g.shownParked(b.ID()) == nil {
+			return g.commitAgain(ctx, from, b.ID())
+		}
+		if !pace.Sleep(ctx, commitPoll) {
+			break
+		}
+	}
+	return &api.CommitReply{Backup: b.Listing()}, nil
+}

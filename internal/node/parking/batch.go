@@ -1,0 +1,256 @@
+package parking
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/names"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+)
+
+// batch is some parked backups on their way to being committed. One member's trouble fails no other.
+type batch struct {
+	*Service
+	members []*member
+	// fence is the cell's from before the twin was given anything. It moves if the twin may have lost that (R16).
+	fence uint64
+}
+
+type member struct {
+	*catalog.Backup
+	// expect is empty if only the end of its commit is left to do.
+	expect []*catalog.Command
+	refs   refset.Set
+	epoch  vault.Cycle // at the twin
+	unpark catalog.Unpark
+	// err takes it out of the later steps.
+	err error
+}
+
+// nextBatch takes its members from the front of a queue.
+func (s *Service) nextBatch(queue []vault.BackupID) (b *batch, rest []vault.BackupID) {
+	state, release := s.Log.Snapshot()
+	defer release()
+	b = &batch{Service: s, fence: catalog.Fence(state)}
+	for size := 0; len(queue) > 0 && len(b.members) < batchBackups && size < batchRefBytes; queue = queue[1:] {
+		m := &member{Backup: catalog.ParkedRecord(state, queue[0])}
+		if m.Backup == nil {
+			continue
+		}
+		if !catalog.Ended(state, m.ID()) {
+			parts := m.EncodedRefs(state)
+			m.expect = catalog.ToExpect(m.Backup, parts)
+			m.refs, m.err = catalog.Union(parts)
+			for _, part := range parts {
+				size += len(part)
+			}
+		}
+		b.members = append(b.members, m)
+	}
+	return b, queue
+}
+
+func (b *batch) commit(ctx context.Context) {
+	for _, step := range []func(context.Context) error{b.pin, b.judgeCredentials, b.copyData, b.confirm, b.logCommits} {
+		going := b.going()
+		if len(going) == 0 {
+			break
+		}
+		if err := step(ctx); err != nil {
+			for _, m := range going {
+				m.err = cmp.Or(m.err, err)
+			}
+		}
+	}
+	b.finish(ctx)
+	for _, m := range b.members {
+		b.noteTry(m.ID(), m.err)
+	}
+}
+
+// going returns the members that take part in the next step before the commit.
+func (b *batch) going() []*member {
+	return slices.DeleteFunc(slices.Clone(b.members), func(m *member) bool { return m.err != nil || len(m.expect) == 0 })
+}
+
+// each runs a step for all members at once, so that the services beneath join their calls.
+func each(members []*member, step func(*member) error) {
+	var all sync.WaitGroup
+	for _, m := range members {
+		all.Go(func() { m.err = step(m) })
+	}
+	all.Wait()
+}
+
+func (b *batch) refs() refset.Set {
+	all := refset.Set{}
+	for _, m := range b.going() {
+		all.Merge(m.refs)
+	}
+	return all
+}
+
+// pin has the twin open an upload for each member, whose refs are roots there from then on.
+func (b *batch) pin(ctx context.Context) error {
+	each(b.going(), func(m *member) (err error) {
+		m.epoch, err = b.Twin.Expect(ctx, m.expect)
+		if vault.KindOf(err) == vault.NotFound {
+			why := b.event(m, "parked-ended", "the other site had been told that its upload had ended")
+			_, _ = b.Log.Propose(ctx, rsm.Catalog, catalog.ToDropParked(m.ID(), why).Encode()) // or at the next try
+		}
+		return err
+	})
+	return nil
+}
+
+func (b *batch) event(m *member, action, detail string) *catalog.Event {
+	return &catalog.Event{
+		Date: b.Twin.OwnDate(), Action: action, By: m.Parking.Caller.GetName(), Backup: m.Id, Source: m.Source, Detail: detail,
+	}
+}
+
+// judgeCredentials sets aside the members that may have been parked after the other site had revoked their credentials.
+func (b *batch) judgeCredentials(ctx context.Context) error {
+	if err := b.HearRevocations(ctx); err != nil {
+		return err
+	}
+	skew := time.Duration(b.Peers.Map().Settings.MaxSkew).Milliseconds()
+	each(b.going(), func(m *member) error {
+		revoked := b.RevokedAlone(m.ID().Home().Other(), m.Parking.Caller.Identity())
+		if revoked == 0 || revoked > m.Created+skew || m.Parking.Clearance == catalog.Clearance_ADMITTED {
+			return nil
+		}
+		why := b.event(m, "awaits-officer", "it was parked after the other site had revoked its credential")
+		_, err := b.Log.Propose(ctx, rsm.Catalog, catalog.ToAwaitOfficer(m.ID(), why).Encode())
+		return cmp.Or(err, errors.New(why.Detail))
+	})
+	return nil
+}
+
+// copyData gives the twin the chunks and the keys.
+func (b *batch) copyData(ctx context.Context) error {
+	var copying errgroup.Group
+	refs := b.refs()
+	copying.Go(func() error { return b.GiveTwin(ctx, refs) })
+	each(b.going(), func(m *member) (err error) {
+		m.unpark.TwinsWrap, err = b.Keys.GiveTwin(ctx, m.Backup)
+		return err
+	})
+	return copying.Wait()
+}
+
+// confirm claims the refs under the twin's epoch (R4), and has both sites say that they can read them (R19).
+func (b *batch) confirm(ctx context.Context) error {
+	var epochs vault.Cycles
+	there, refs := b.Peers.Self().SiteID().Other(), b.refs()
+	for _, m := range b.going() {
+		epochs[there] = max(epochs[there], m.epoch)
+	}
+	lacking, err := b.Claims.Claim(ctx, refs, epochs)
+	if err != nil {
+		return err
+	}
+	unreadable, err := b.Claims.Confirm(refs, site.CallTimeout)(ctx)
+	if err != nil {
+		return err
+	}
+	lacking.Merge(unreadable)
+	for _, m := range b.going() {
+		if len(lacking) > 0 && m.refs.Without(lacking).Len() < m.refs.Len() {
+			m.err = vault.Errorf(vault.Unavailable, "one of the sites cannot read some of its chunks")
+		}
+	}
+	return nil
+}
+
+// logCommits logs the members' intents in one entry.
+func (b *batch) logCommits(ctx context.Context) error {
+	each(b.going(), func(m *member) error { return b.judgeName(ctx, m) })
+	today, err := b.Twin.Today(ctx)
+	if err != nil {
+		return err
+	}
+	var commands []*catalog.Command
+	going := b.going()
+	for _, m := range going {
+		m.unpark.Date = today
+		commands = append(commands, catalog.ToUnpark(m.ID(), &m.unpark))
+	}
+	entry := catalog.BatchOf(commands)
+	entry.Fence = &b.fence
+	raw, err := b.Log.Propose(ctx, rsm.Catalog, entry.Encode())
+	if err != nil {
+		return err
+	}
+	results, err := catalog.ParseResults(raw)
+	for i, result := range results {
+		going[i].err = result.Err()
+	}
+	return err
+}
+
+// judgeName takes the steps of R22 for a stream that was to be saved once. It was acknowledged, so other bytes under
+// its name do not stop its commit, and only flag it.
+func (b *batch) judgeName(ctx context.Context, m *member) error {
+	if !m.Parking.Once {
+		return nil
+	}
+	manifest, err := b.Keys.StartRead(m.Backup).Manifest(ctx)
+	if err != nil {
+		return err
+	}
+	query := names.Query{Source: m.Source, Name: keys.NameOf(manifest)}
+	hash := b.Keys.NameHash(query.Source, query.Name)
+	if err := b.Twin.ReserveName(ctx, &catalog.Upload{Id: m.Id, Source: m.Source}, hash); err != nil {
+		return err
+	}
+	state, release := b.Log.Snapshot()
+	defer release()
+	m.unpark.Once = catalog.OnceIn(state, m.Source, hash, 0)
+	saved, err := b.Names.FindOnce(ctx, state, query)
+	if vault.KindOf(err) == vault.Locked || vault.KindOf(err) == vault.Damaged { // it has two contents, or may have
+		m.unpark.Clashes = true
+		return nil
+	}
+	if err != nil || len(saved.Backups) == 0 {
+		return err
+	}
+	fingerprint, err := b.Names.Fingerprint(ctx, manifest)
+	m.unpark.Clashes = !bytes.Equal(fingerprint, saved.Fingerprint)
+	return err
+}
+
+// finish does all that comes before a commit is acknowledged, and only then deletes the parked records.
+func (b *batch) finish(ctx context.Context) {
+	logged := slices.DeleteFunc(slices.Clone(b.members), func(m *member) bool { return m.err != nil })
+	each(logged, func(m *member) error {
+		if _, err := b.Twin.Committed(ctx, m.ID()); vault.KindOf(err) != vault.NotFound { // or it has a tombstone
+			return err
+		}
+		return nil
+	})
+	logged = slices.DeleteFunc(logged, func(m *member) bool { return m.err != nil })
+	if len(logged) == 0 {
+		return
+	}
+	var drops []*catalog.Command
+	for _, m := range logged {
+		drops = append(drops, catalog.ToDropParked(m.ID(), nil))
+	}
+	_, err := b.Log.Propose(ctx, rsm.Catalog, catalog.BatchOf(drops).Encode())
+	for _, m := range logged {
+		m.err = err
+	}
+}

@@ -1,0 +1,11 @@
+package api
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// OnlyParked is the error for a stream's name that only a parked backup has. It must never pass for "no such backup".
+func OnlyParked(backup []byte) error {
+	id, _ := vault.ID16[vault.BackupID](backup) // it is only printed
+	return vault.Errorf(vault.Unavailable, "only backup %s has that name, and it is parked at one site: add --parked to read it", id)
+}

@@ -1,0 +1,72 @@
+# Keeping backups while a site is away
+
+## The problem
+
+Every commit needs both sites. So with one away nothing is protected: three nights cost 156,000 backups, and databases fill their disks with
+log segments that they cannot archive. Each refusal also took 14 s. The five promises must stay word for word, and the first forbids calling
+anything saved that one site has alone.
+
+## The design
+
+A **parked** backup is a complete backup that one site keeps for the other. It is not a backup yet. Its record is in a table of its own, so no
+listing, policy, total or comparison of the sites can mistake it for one. Only three things count it on purpose: cleanup's roots, the repair of keys, and reads by ID.
+
+| State | In the home's log | Leaves by |
+| --- | --- | --- |
+| Upload that may park | An upload like any other | A commit, an abort, or a call that finds the twin away |
+| Upload, alone | The same, but it stores, claims and confirms at this site only | `park`, or an abort |
+| Parked | A record with its refs and this site's key. No timeout or abort ends it | `unpark`, an erasure, or a tombstone at either site |
+| Being committed | An ordinary backup with an open commit intent. Clients still see it as parked | The twin's decision (R5) |
+
+For example, west is down, and a client backs up with `--park`. East opens the upload alone, writes its packs and key, logs the record, raises its marks,
+and the client exits 9. When west is back, east's leader takes up to 512 parked backups at a time:
+
+1. West logs `expect` for each. That opens an upload whose one checkpoint is all of the backup's refs.
+2. West copies the packs that it lacks, and stores again any slot that its cleanup had reclaimed. It gets the key.
+3. East claims the refs at both sites (R4), and both say that they can read them (R19).
+4. East logs `unpark`, which files the backup under a commit intent. West decides, east settles, and both raise their marks.
+5. East deletes the parked record.
+
+Step 4 carries the fence from before step 1. The fence moves whenever either cell compares itself with the other, so nothing is committed on the word of a twin that has lost its disks since.
+
+The upload of step 1 holds no epoch, so a copy that takes days does not hold up west's cleanup. Say that it was logged in epoch *e*. Cycle *e*+1 may have taken its marks
+already, but can only condemn a slot that step 3 found live. Every later cycle has the checkpoint among its roots.
+
+### Why the promises hold
+
+| Promise | Why |
+| --- | --- |
+| 1. Saved means saved twice | There is no new way to commit. `unpark` follows the same storing, claims and word from both sites as any commit. Until then the backup exits 9 and is in no plain listing. |
+| 2. Locks hold | A parked backup has no lock to shorten. One that asks for a lock cannot be erased, and the lock counts from the commit, so it ends later than asked. |
+| 3. Erased means gone | An erasure takes the steps of R5 and R15: both sites log a tombstone, destroy their shards and see the leases out. `unpark` and `expect` both stop at a tombstone. |
+| 4. Cleanup is safe | At home, the record's refs become roots in the entry that ends the upload. At the twin nothing is assumed: all refs are pinned, then restored, then claimed. |
+| 5. Listings agree | Parked backups are not listed as committed. Their commit follows R6. |
+
+### The marks
+
+A parked backup is in one log, so the twin cannot tell a cell that it has forgotten one. The marks hold a stamp that rises with each. A cell whose log is below it serves nothing,
+as if it had forgotten a commit. If its twin is current, it catches up and records `lost-parked`.
+
+The stamp is the date in microseconds or the last stamp plus one, whichever is more. A plain count would let the disks of a history that was given up pass the marks of a later one.
+The marks drop the stamp once nothing is parked. Otherwise a cell on old disks would stay closed over parked backups that its twin had long had.
+
+## Options weighed
+
+None of the others was built.
+
+| Option | Why not |
+| --- | --- |
+| Commit at one site, and copy later | It breaks promise 1, and the other site may have reclaimed chunks that the backup inherits. |
+| Leave it an open upload that never times out | Five tasks walk all open uploads every few seconds, and there would be 156,000. Every path that ends an upload would need an exception, and a missed one destroys an acknowledged backup. An upload's key is not repaired. |
+| File it as a backup with a flag | Every reader of the catalog must then learn to skip it, and a missed one calls it committed. |
+| Log the commit at once, and let the twin fetch the key and packs afterwards, as it does after a restart | The least code. But the twin would list, as unconfirmed, backups that it could not restore for hours. |
+| Have a node restore it and back it up again | New refs, so every tree is rewritten and the home stores everything twice. |
+| Let the client choose to park when it begins | A dump cannot be read twice, so a site that fails in its middle would lose it. The server now switches the open upload. |
+
+## Smaller decisions
+
+- **Each byte crosses once.** A pack that was written alone has a mark in its ID. A refill, a commit and a new backup that finds one of its chunks all ask the same node of the twin to copy it.
+- **Its date** is that of the one site's voters. If the commit shows that those were fast, it goes right after the backup that it followed, so that it passes no newer one.
+- **Policies** keep each period's first backup. One that was parked may turn up as the first after another has had that place, so both are kept.
+- **`--once`** refuses other bytes than this site knows of. If a committed backup has the same bytes, the repeat is parked all the same, since one site cannot extend a retention. Refusing would stop a database's archiving for the whole outage.
+- **An erasure of a parked backup is never cancelled** for lack of a driver, only completed. The twin has no record whose history could outrank a tombstone that comes back on old disks.
