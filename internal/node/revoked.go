@@ -16,6 +16,9 @@ func (n *node) admittedAfresh(route wire.Route) wire.Route {
 		return route
 	}
 	route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
+		if method.Is(wire.AnyCell) && !n.inCatalogCell() { // the cell that gives the permit will judge
+			return serve(ctx, from, request)
+		}
 		if err := n.settings.Fresh(ctx); err != nil {
 			return nil, err
 		}

@@ -11,14 +11,20 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/buf"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 const (
 	// Once an upload has had this much to ask about, it takes the cell's nodes in turn.
 	stripeAfterBytes = 4 << 20
 	maxLanes         = 16
+	// A smaller put than directBytes is not worth a further connection, and may share its pack.
+	directBytes = 1 << 20
+	// A backup keeps to maxLanes cells for this many puts, which bounds its connections.
+	putsPerWindow = 256
 )
 
 // pending is a chunk that the cluster is yet to give a ref for.
@@ -57,6 +63,7 @@ type sender struct {
 	pacing              *semaphore.Weighted // held while waiting for limit
 	newBytes, sentBytes atomic.Uint64
 	askedBytes, turns   atomic.Int64
+	directPuts          atomic.Int64
 }
 
 func (s *sender) init(r *run) {
@@ -144,7 +151,9 @@ func (s *sender) lookUp(wants []want) ([]vault.Ref, error) {
 		return nil, err
 	}
 	s.askedBytes.Add(int64(totalBytes(wants)))
-	refs, err := obtain(u, s.lane(), api.Query, request)
+	refs, err := u.obtain(s.lane(), func(_ remote.Route, gateway wire.Caller) (granting, error) {
+		return api.Query.Call(u.ctx, gateway, request)
+	})
 	if len(refs) > 0 && len(refs) != len(wants) {
 		return nil, vault.Errorf(vault.Failed, "a node answered a query for %d chunks with %d", len(wants), len(refs))
 	}
@@ -177,7 +186,7 @@ func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, erro
 	if err := s.pace(request.StoredBytes() + len(request.Keys)); err != nil {
 		return nil, err
 	}
-	refs, err := obtain(s.run.upload, s.lane(), api.Put, request)
+	refs, err := s.send(request)
 	if err != nil {
 		return nil, err
 	}
@@ -190,6 +199,27 @@ func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, erro
 	}
 	s.count(fresh, len(request.Sealed))
 	return refs, nil
+}
+
+// send makes a Put. Those of a large backup go straight to the site's cells, in turn.
+func (s *sender) send(request *api.PutRequest) ([]vault.Ref, error) {
+	u := s.run.upload
+	if s.askedBytes.Load() <= stripeAfterBytes || len(request.Sealed) < directBytes {
+		return u.obtain(s.lane(), func(_ remote.Route, gateway wire.Caller) (granting, error) {
+			return api.Put.Call(u.ctx, gateway, request)
+		})
+	}
+	turn := int(s.directPuts.Add(1))
+	lane, number := turn%maxLanes, turn
+	if len(s.run.Cluster.Map().Cells) > maxLanes {
+		number = turn/putsPerWindow*maxLanes + lane
+	}
+	return u.obtain(1+lane, func(route remote.Route, gateway wire.Caller) (granting, error) {
+		cell := route.PackCell(number)
+		number++ // for a further try
+		request.Cell = new(uint32(cell))
+		return api.Put.Call(u.ctx, route.Lane(lane).Direct(u.id.Home(), cell, gateway), request)
+	})
 }
 
 // pace waits for the turn of this many bytes. Senders go one by one, so that

@@ -49,7 +49,11 @@ func (g *Gateway) putInTurn(ctx context.Context, from *vault.Identity, request *
 		}
 		defer g.bulk.running.Release(size)
 	}
-	reply, err := g.put(ctx, from, request)
+	permit, err := g.putPermit(ctx, from, request.Upload, request.StoredBytes()) // only now, since the wait may have been long
+	if err != nil {
+		return nil, err
+	}
+	reply, err := g.put(ctx, from, permit, request)
 	return reply, g.unlessRoomComes(ctx, upload, vault.Busy, err)
 }
 

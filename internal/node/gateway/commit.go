@@ -198,6 +198,6 @@ func (g *Gateway) takeRoot(ctx context.Context, u *upload, request *api.CommitRe
 	if err := g.Quotas.Admit(u.Upload, len(request.SealedRoot)); err != nil {
 		return root, err
 	}
-	root.flush, err = g.appendFor(u, []pack.Chunk{{Sealed: request.SealedRoot}})
+	root.flush, err = g.append(storing{urgent: u.Replaces != nil, alone: u.Alone}, []pack.Chunk{{Sealed: request.SealedRoot}})
 	return root, err
 }

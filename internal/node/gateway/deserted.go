@@ -38,7 +38,14 @@ type visit struct {
 	line *wire.Line
 }
 
-func (s *session) noteVisit(ctx context.Context) { s.visit.Store(&visit{time.Now(), wire.LineOf(ctx)}) }
+// secondHand marks the context of another node's call for a client. That node's connection says nothing of the client's.
+type secondHand struct{}
+
+func (s *session) noteVisit(ctx context.Context) {
+	if ctx.Value(secondHand{}) == nil {
+		s.visit.Store(&visit{time.Now(), wire.LineOf(ctx)})
+	}
+}
 
 func (g *Gateway) sightings(_ context.Context, _ *vault.Identity, request *SightingsRequest) (*Sightings, error) {
 	reply := new(Sightings)

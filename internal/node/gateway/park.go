@@ -33,8 +33,10 @@ func (g *Gateway) aloneIfAway(ctx context.Context, u *catalog.Upload) (*catalog.
 }
 
 // claimsOf returns what asks the sites that an upload stores at.
-func (g *Gateway) claimsOf(u *upload) Claims {
-	if u.Alone {
+func (g *Gateway) claimsOf(u *upload) Claims { return g.claimsIf(u.Alone) }
+
+func (g *Gateway) claimsIf(alone bool) Claims {
+	if alone {
 		return g.ClaimsAlone
 	}
 	return g.Claims

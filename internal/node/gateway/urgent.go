@@ -6,21 +6,27 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
 
-// appendFor stores an upload's chunks. A redaction has a deadline, so a full cell takes its few.
-func (g *Gateway) appendFor(u *upload, chunks []pack.Chunk) (*packs.Pending, error) {
-	if u.Replaces != nil {
-		return g.Packs.AppendUrgent(chunks)
-	}
-	if u.Alone && len(chunks) > 0 {
-		return g.Packs.AppendAs(g.newPackFor(u, chunks), chunks)
-	}
-	return g.Packs.Append(chunks)
+// storing says how an upload's chunks are stored.
+type storing struct {
+	urgent bool // a redaction has a deadline, so a full cell takes its few
+	alone  bool // at this site only (R24)
+	where  packs.Placement
 }
 
-// newPackFor names a pack of its own for about these chunks of an upload.
-func (g *Gateway) newPackFor(u *upload, chunks []pack.Chunk) vault.PackID {
-	if u.Alone {
-		return g.Packs.NewLonePack(chunks)
+func (g *Gateway) append(how storing, chunks []pack.Chunk) (*packs.Pending, error) {
+	if how.urgent {
+		return g.Packs.AppendUrgent(chunks)
 	}
-	return g.Packs.NewPack()
+	if how.alone && len(chunks) > 0 {
+		return g.Packs.AppendAs(g.newPack(how, chunks), chunks)
+	}
+	return g.Packs.AppendIn(how.where, chunks)
+}
+
+// newPack names a pack of its own for about these chunks.
+func (g *Gateway) newPack(how storing, chunks []pack.Chunk) vault.PackID {
+	if how.alone {
+		return g.Packs.NewLonePack(how.where, chunks)
+	}
+	return g.Packs.NewPack(how.where)
 }

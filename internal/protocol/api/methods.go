@@ -34,7 +34,7 @@ var (
 var (
 	Begin  = wire.NewMethod[BeginRequest, BeginReply]("upload.begin", vault.RoleSource, wire.Upload|wire.NeedsLeader|wire.NeedsTwin)
 	Query  = wire.NewMethod[QueryRequest, QueryReply]("upload.query", vault.RoleSource, wire.Upload)
-	Put    = wire.NewMethod[PutRequest, PutReply]("upload.put", vault.RoleSource, wire.Upload)
+	Put    = wire.NewMethod[PutRequest, PutReply]("upload.put", vault.RoleSource, wire.Upload|wire.AnyCell)
 	Renew  = wire.NewMethod[RenewRequest, RenewReply]("upload.renew", vault.RoleSource, wire.Upload)
 	Commit = wire.NewMethod[CommitRequest, CommitReply]("upload.commit", vault.RoleSource, wire.Upload)
 	Abort  = wire.NewMethod[AbortRequest, Empty]("upload.abort", vault.RoleSource, wire.Upload)
@@ -44,5 +44,5 @@ var (
 var (
 	Open  = wire.NewMethod[OpenRequest, OpenReply]("restore.open", Readers, wire.Restore|wire.Recovery|wire.NeedsLeader)
 	Lease = wire.NewMethod[LeaseRequest, LeaseReply]("restore.lease", Readers, wire.Restore|wire.Recovery|wire.NeedsLeader|wire.Leased)
-	Read  = wire.NewMethod[ReadRequest, ReadReply]("restore.read", Readers, wire.Restore|wire.Recovery|wire.NeedsLeader|wire.Leased)
+	Read  = wire.NewMethod[ReadRequest, ReadReply]("restore.read", Readers, wire.Restore|wire.Recovery|wire.NeedsLeader|wire.Leased|wire.AnyCell)
 )

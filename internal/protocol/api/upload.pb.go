@@ -369,7 +369,9 @@ type PutRequest struct {
 	Sealed []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Plain nodes of the tree, in which draft refs stand for these chunks and for earlier drafts. The gateway
 	// completes them and stores them in the chunks' pack. They count towards MaxBatchChunks.
-	Drafts        [][]byte `protobuf:"bytes,7,rep,name=drafts,proto3" json:"drafts,omitempty"`
+	Drafts [][]byte `protobuf:"bytes,7,rep,name=drafts,proto3" json:"drafts,omitempty"`
+	// The cell that the client has chosen for them. It counts only at a node of that cell, and only as a first choice.
+	Cell          *uint32 `protobuf:"varint,440,opt,name=cell,proto3,oneof" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *PutRequest) GetDrafts() [][]byte {
 		return x.Drafts
 	}
 	return nil
+}
+
+func (x *PutRequest) GetCell() uint32 {
+	if x != nil && x.Cell != nil {
+		return *x.Cell
+	}
+	return 0
 }
 
 // PutReply comes once the chunks are durable at both sites.
@@ -1018,14 +1027,16 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
 	"QueryReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"\x8e\x01\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"\xb1\x01\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\rR\alengths\x12\x16\n" +
 	"\x06sealed\x18\x04 \x01(\fR\x06sealed\x12\x16\n" +
-	"\x06drafts\x18\a \x03(\fR\x06draftsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
+	"\x06drafts\x18\a \x03(\fR\x06drafts\x12\x18\n" +
+	"\x04cell\x18\xb8\x03 \x01(\rH\x00R\x04cell\x88\x01\x01B\a\n" +
+	"\x05_cellJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
 	"\bPutReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\fR\x05grantJ\x04\b\x03\x10\x04\"^\n" +
@@ -1136,6 +1147,7 @@ func file_internal_protocol_api_upload_proto_init() {
 	}
 	file_internal_protocol_api_backup_proto_init()
 	file_internal_protocol_api_ticket_proto_init()
+	file_internal_protocol_api_upload_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -173,6 +173,10 @@ func (m *PutRequest) CloneVT() *PutRequest {
 		}
 		r.Drafts = tmpContainer
 	}
+	if rhs := m.Cell; rhs != nil {
+		tmpVal := *rhs
+		r.Cell = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -739,6 +743,13 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cell != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Cell))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Drafts) > 0 {
 		for iNdEx := len(m.Drafts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1468,6 +1479,9 @@ func (m *PutRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Cell != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Cell))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2721,6 +2735,26 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 			m.Drafts = append(m.Drafts, make([]byte, postIndex-iNdEx))
 			copy(m.Drafts[len(m.Drafts)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cell = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5099,6 +5133,26 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Drafts = append(m.Drafts, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cell = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

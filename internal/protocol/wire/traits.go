@@ -53,4 +53,6 @@ const (
 	// Heavy is a read that can take many megabytes to answer, however small its request. A credential's take turns
 	// at each node, and a large reply may be dropped for want of room.
 	Heavy
+	// AnyCell is a client's call that a node of any cell takes, with a permit from the catalog cell (R27).
+	AnyCell
 )

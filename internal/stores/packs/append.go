@@ -106,7 +106,10 @@ func (g *sharing) hurry() {
 
 // Append starts to store the chunks. Their Sealed bytes must not change unless Wait has succeeded.
 // It gives Busy while too much is under way.
-func (s *Service) Append(chunks []pack.Chunk) (*Pending, error) {
+func (s *Service) Append(chunks []pack.Chunk) (*Pending, error) { return s.AppendIn(InTurn, chunks) }
+
+// AppendIn is Append with a first choice of cell, which counts if the chunks get packs of their own.
+func (s *Service) AppendIn(where Placement, chunks []pack.Chunk) (*Pending, error) {
 	total, err := s.admit(chunks)
 	if err != nil {
 		return nil, err
@@ -114,7 +117,7 @@ func (s *Service) Append(chunks []pack.Chunk) (*Pending, error) {
 	pending := &Pending{Refs: make([]vault.Ref, 0, len(chunks))}
 	switch {
 	case total >= ownPackBytes || len(chunks) > vault.MaxSlots/4:
-		s.appendOwn(chunks, total, pending)
+		s.appendOwn(where, chunks, total, pending)
 	case len(chunks) > 0:
 		s.appendShared(chunks, pending)
 	}
@@ -140,7 +143,7 @@ func (s *Service) admit(chunks []pack.Chunk) (total int, _ error) {
 }
 
 // appendOwn cuts the chunks into packs of even size.
-func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
+func (s *Service) appendOwn(where Placement, chunks []pack.Chunk, total int, pending *Pending) {
 	usual := largeBytes
 	if s.window.isPatient() { // a pack is stored within its time or not at all
 		usual = FullBytes
@@ -151,7 +154,7 @@ func (s *Service) appendOwn(chunks []pack.Chunk, total int, pending *Pending) {
 		for ; count < min(len(chunks), vault.MaxSlots) && size <= target; count++ {
 			size += len(chunks[count].Sealed)
 		}
-		p := s.newPack(s.chooseCell())
+		p := s.newPack(s.chooseCell(where))
 		p.add(chunks[:count], pending)
 		chunks = chunks[count:]
 		go s.flushInTurn(p)

@@ -26,10 +26,13 @@ func (s *Service) takesPacks(cell vault.CellID) bool {
 
 // chooseCell takes the cells in turn for large packs, or a random one if that is much emptier, or else this node's
 // own. News of free space is old, so a small difference would send all packs one way for long.
-func (s *Service) chooseCell() vault.CellID {
+func (s *Service) chooseCell(where Placement) vault.CellID {
 	best, most, cells := s.self.CellID(), int64(-1), s.config.Peers.Map().Cells
 	// Each node starts elsewhere.
 	turn := (site.Rendezvous(0, uint64(s.self.Id))>>1 + s.packsPlaced.Add(1)) % uint64(len(cells))
+	if where == Here {
+		turn = uint64(best)
+	}
 	for _, cell := range []vault.CellID{vault.CellID(turn), vault.CellID(rand.N(len(cells)))}[:min(2, len(cells)-1)] {
 		switch free := s.freeIn(cell); {
 		case !s.takesPacks(cell):
@@ -70,7 +73,7 @@ func (s *Service) isDown(cell vault.CellID) bool {
 // BatchCell picks the cell for a pack of small backups. Each of their later commits must ask every cell that holds one
 // of their chunks (R19), so two cells stand in for all: this node's own for the catalog cells, and a partner for the others.
 func (s *Service) BatchCell() vault.CellID {
-	own, turn := s.self.CellID(), s.chooseCell()
+	own, turn := s.self.CellID(), s.chooseCell(InTurn)
 	switch {
 	case s.config.Peers.Map().Cells[turn].Joining:
 		return s.partnerOr(turn)

@@ -19,7 +19,7 @@ import (
 var pullMethod = wire.NewMethod[DescribeRequest, api.Empty]("packs.pull", vault.RoleNode, wire.Ordinary)
 
 // NewLonePack names a lone pack for about these chunks.
-func (s *Service) NewLonePack(chunks []pack.Chunk) vault.PackID {
+func (s *Service) NewLonePack(where Placement, chunks []pack.Chunk) vault.PackID {
 	size := 0
 	for i := range chunks {
 		size += len(chunks[i].Sealed)
@@ -27,7 +27,7 @@ func (s *Service) NewLonePack(chunks []pack.Chunk) vault.PackID {
 	if size < ownPackBytes {
 		return s.NewGroupPack().Lone()
 	}
-	return s.NewPack().Lone()
+	return s.NewPack(where).Lone()
 }
 
 // storesAt reports whether a new pack is written at a site.

@@ -8,7 +8,7 @@ import (
 )
 
 // NewPack names a pack whose chunks hold refs to each other.
-func (s *Service) NewPack() vault.PackID { return s.newPack(s.chooseCell()).id }
+func (s *Service) NewPack(where Placement) vault.PackID { return s.newPack(s.chooseCell(where)).id }
 
 // NewGroupPack names a pack for a group of small backups, whose trees hold its refs before it is stored.
 func (s *Service) NewGroupPack() vault.PackID { return s.newPack(s.BatchCell()).id }

@@ -15,7 +15,7 @@ func (s *Service) AppendUrgent(chunks []pack.Chunk) (*Pending, error) {
 	}
 	pending := new(Pending)
 	for some := range slices.Chunk(chunks, vault.MaxSlots) {
-		p := s.newPack(s.chooseCell())
+		p := s.newPack(s.chooseCell(InTurn))
 		p.id = p.id.Urgent()
 		p.add(some, pending)
 		go s.flush(p)
