@@ -175,6 +175,8 @@ func TestR20_ACellThatMissedARevocationServesNothingToThatClient(t *testing.T) {
 // A client that has only fallen silent has the whole upload timeout, wherever its last call went.
 func TestR7_AClientMaySleepAfterAPutToAnotherCell(t *testing.T) {
 	withCells(t, func(r rig) {
+		other, hangUp := r.connect(nodetest.MachineNamed("laptop"), r.cell(1)[0])
+		defer hangUp()
 		jam := &nodetest.Jam{Network: &r.Cluster.Network}
 		r.network = jam
 		gateway, hangUp := r.connect(nodetest.MachineNamed("db"), r.cell(0)[0])
@@ -186,10 +188,13 @@ func TestR7_AClientMaySleepAfterAPutToAnotherCell(t *testing.T) {
 		var err error
 		h.Begun, err = api.Begin.Call(r.Ctx, gateway, &api.BeginRequest{Source: "db"})
 		require.NoError(r, err)
-		mustPut(h, node, 1)
+		chunk := mustPut(h, node, 1)
 		jam.Begin()
 		defer jam.Drop()
-		time.Sleep(3 * time.Minute)
+		for range 180 { // meanwhile the node's own connection to cell 0 stays busy
+			require.ErrorIs(r, read(r.Ctx, other, make([]byte, 16), chunk), vault.NotFound)
+			time.Sleep(time.Second)
+		}
 		_, err = api.Renew.Call(r.Ctx, h.Route, &api.RenewRequest{Upload: h.Begun.Upload})
 		require.NoError(r, err)
 	})
