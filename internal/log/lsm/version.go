@@ -48,8 +48,7 @@ func (b *base) unref() {
 	}
 }
 
-// get reads the disk through the cursor, if there is one.
-func (b *base) get(s *sought, through *Cursor) ([]byte, error) {
+func (b *base) get(s *sought) ([]byte, error) {
 	if !b.filter.inRange(s) {
 		return nil, nil
 	}
@@ -62,12 +61,12 @@ func (b *base) get(s *sought, through *Cursor) ([]byte, error) {
 		return nil, nil
 	}
 	if b.store.config.Hashes && !b.large {
-		return b.read(s.key, through)
+		return b.read(s.key)
 	}
 	if value, ok := b.cache.Load(string(s.key)); ok {
 		return value.([]byte), nil
 	}
-	value, err := b.read(s.key, through)
+	value, err := b.read(s.key)
 	if err != nil {
 		return nil, err
 	}
@@ -79,20 +78,15 @@ func (b *base) get(s *sought, through *Cursor) ([]byte, error) {
 	return value, nil
 }
 
-func (b *base) read(key []byte, through *Cursor) (value []byte, err error) {
+func (b *base) read(key []byte) ([]byte, error) {
 	if b.snapshot == nil {
 		return nil, errClosed
 	}
-	switch {
-	case through != nil:
-		value, err = through.read(key)
-	case b.filter == nil && b.store.config.Hashes: // Pebble's Get leaves out the Bloom filters of the last level
-		once := Cursor{base: b}
-		value, err = once.read(key)
-		once.Close()
-	default:
-		value, err = b.readAnyway(key)
+	read := b.readAnyway
+	if b.filter == nil && b.store.config.Hashes {
+		read = b.readFiltered
 	}
+	value, err := read(key)
 	if err != nil {
 		return nil, b.store.report(err)
 	}
@@ -155,9 +149,7 @@ type Version struct {
 func (v *Version) Release() { v.base.unref() }
 
 // Find is Get for a caller that can take an error.
-func (v *Version) Find(key []byte) ([]byte, error) { return v.find(key, nil) }
-
-func (v *Version) find(key []byte, through *Cursor) ([]byte, error) {
+func (v *Version) Find(key []byte) ([]byte, error) {
 	s := v.recent.layout.seek(key)
 	if c := v.recent.find(&s, v.asOf); c != nil {
 		return c.value(), nil
@@ -165,7 +157,7 @@ func (v *Version) find(key []byte, through *Cursor) ([]byte, error) {
 	if c := v.flushing.find(&s, newest); c != nil {
 		return c.value(), nil
 	}
-	return v.base.get(&s, through)
+	return v.base.get(&s)
 }
 
 // Each is Scan for a caller that can take an error. It ends when visit returns false.

@@ -2,7 +2,6 @@ package index
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -87,9 +86,9 @@ func (s *Service) apply(o op, rows []byte) answers {
 	if s.gaps.wholeUntil() != whole {
 		certainty = unsure
 	}
-	touched, order := refset.Set{}, inKeyOrder(rows, size)
+	touched := refset.Set{}
 	run := func(t txn) error {
-		for _, i := range order {
+		for i := range len(rows) / size {
 			row := rows[i*size:][:size]
 			if !l.owned[partitionOf(row)] {
 				continue
@@ -123,20 +122,6 @@ func (s *Service) apply(o op, rows []byte) answers {
 		s.brimming.Ring()
 	}
 	return out
-}
-
-// inKeyOrder returns the rows' numbers in the order in which the disk has their entries. Rows of one entry keep theirs.
-func inKeyOrder(rows []byte, rowBytes int) []int {
-	order := make([]int, len(rows)/rowBytes)
-	keyed := make([]uint64, len(order))
-	for i := range keyed {
-		keyed[i] = uint64(binary.BigEndian.Uint32(rows[i*rowBytes:]))<<32 | uint64(i)
-	}
-	slices.Sort(keyed)
-	for i, key := range keyed {
-		order[i] = int(uint32(key))
-	}
-	return order
 }
 
 // change returns what a row makes of an entry, and adds a ref that comes or goes to touched.

@@ -99,12 +99,11 @@ func (s *store) publishCounts() {
 type txn struct {
 	store   *store
 	version *lsm.Version
-	cursor  *lsm.Cursor
 	writer  *lsm.Writer // nil in a view
 }
 
 func (t txn) get(id *vault.ChunkID) (e entry, err error) {
-	raw, err := t.cursor.Find(id[:])
+	raw, err := t.version.Find(id[:])
 	if raw != nil {
 		e, err = parseEntry(raw)
 	}
@@ -144,9 +143,7 @@ func (s *store) view(read func(txn) error) error {
 	}
 	version := db.Acquire()
 	defer version.Release()
-	cursor := version.Cursor()
-	defer cursor.Close()
-	return read(txn{store: s, version: version, cursor: cursor})
+	return read(txn{store: s, version: version})
 }
 
 // update keeps what write has set even if it fails, and returns how many changes wait for a flush.
@@ -160,9 +157,7 @@ func (s *store) update(write func(txn) error) (buffered int, err error) {
 		return maxBuffered, vault.Errorf(vault.Busy, "the index's disk does not keep up")
 	}
 	w := db.Begin()
-	cursor := w.Cursor()
-	err = write(txn{s, &w.Version, cursor, w})
-	cursor.Close()
+	err = write(txn{s, &w.Version, w})
 	s.publish(w)
 	s.dirty.Ring()
 	return db.Unflushed(), err
