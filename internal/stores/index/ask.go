@@ -1,99 +1,84 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// ask overwrites each of refs for which the index has an answer.
-func ask(ctx context.Context, run func(context.Context, op, []byte) answers, o op, rows []byte, refs []vault.Ref) []vault.Ref {
-	done := 0
-	for part := range slices.Chunk(rows, maxRows*o.rowBytes()) {
-		got := run(ctx, o, part)
-		for i := range len(got) / answerBytes {
-			if ref := got.ref(i); !ref.IsZero() {
-				refs[done+i] = ref
-			}
-		}
-		done += maxRows
+// inParts runs any number of rows, few enough at a time for each to have two records.
+func inParts(ctx context.Context, run func(context.Context, op, []byte) answers, o op, rows []byte) (all answers) {
+	for part := range slices.Chunk(rows, maxRows/2*o.rowBytes()) {
+		all = append(all, run(ctx, o, part)...)
 	}
-	return refs
+	return all
+}
+
+func (s *Service) here() vault.Site { return s.peers.Self().SiteID() }
+
+func (s *Service) lookUp(ctx context.Context, ids []vault.ChunkID) answers {
+	s.lookups.Add(uint64(len(ids)))
+	return inParts(ctx, s.find, opLookup, encodeRows(s.disguised(ids)))
 }
 
 func (s *Service) send(ctx context.Context, at vault.Site, o op, rows []byte) answers {
 	return s.start(at, o, rows).wait(ctx)
 }
 
-// raceTime is how long after the making of its pack a ref may still be losing a race.
-const raceTime = time.Second
+// better chooses between the two sites' answers for one chunk. Everyone who gets the same two chooses alike.
+func better(a, b answers) answers {
+	switch {
+	case b.ref(0).IsZero():
+		return a
+	case a.ref(0).IsZero():
+		return b
+	case cmp.Or(cmp.Compare(b.status(0), a.status(0)), a.ref(0).Compare(b.ref(0))) > 0:
+		return b
+	}
+	return a
+}
 
-// find asks this site, and the other about whatever this one cannot rule out. A
-// very new ref is checked with the primary: an upload that used a loser would keep it for good.
-func (s *Service) find(ctx context.Context, o op, rows []byte) answers {
+// find asks this site, and the other about whatever this one is not sure of.
+// That includes a ref which has only been offered: an upload that used a loser would keep it alive.
+func (s *Service) find(ctx context.Context, o op, ids []byte) answers {
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
-	here, now := s.peers.Self().SiteID(), s.clock.Now()
-	got := s.send(ctx, here, o, rows)
+	got := s.askHubs(ctx, s.here(), o, ids)
 	var again share
-	for i := range len(rows) / idBytes {
-		id, ref := rows[i*idBytes:][:idBytes], got.ref(i)
-		unsure := got.status(i) != sure
-		if !ref.IsZero() {
-			unsure = partitionOf(id).primary() != here && now.Sub(ref.Pack.Made()).Abs() < raceTime
-		}
-		if unsure {
-			again.rows, again.from = append(again.rows, id...), append(again.from, int32(i))
+	for i, id := range o.each(ids) {
+		if got.status(i) != sure {
+			again.add(id, i)
 		}
 	}
-	if len(again.from) > 0 {
-		far := s.send(ctx, here.Other(), o, again.rows)
-		for i, from := range again.from {
-			// A new ref that the primary has not heard of may yet lose there, so it is a miss.
-			if !far.ref(i).IsZero() || far.status(i) == sure {
-				copy(got.at(int(from)), far.at(i))
-			}
+	far := s.askHubs(ctx, s.here().Other(), o, again.rows)
+	for i, from := range again.from {
+		if answer := got.at(int(from)); far.status(i) == sure {
+			copy(answer, far.at(i)) // a miss too, since an offer that has yet to arrive there may lose
+		} else {
+			copy(answer, better(answer, far.at(i)))
 		}
 	}
-	s.dropReclaimed(ctx, rows, got)
+	s.dropReclaimed(ctx, ids, got)
 	return got
 }
 
-// settle offers rows to both sites at once. The primary's answer counts, unless
-// the other's is better founded; a site that disagrees is corrected afterwards.
+// settle offers rows to both sites' hubs at once, and has the result recorded. If neither answers, the rows win.
 func (s *Service) settle(_ context.Context, o op, rows []byte) answers {
-	first, second := s.start(0, o, rows), s.start(1, o, rows)
-	// A caller that gives up must not look like an owner that missed something.
+	// The pack is stored even if its caller gives up.
 	ctx, cancel := context.WithTimeout(s.life, site.CallTimeout)
 	defer cancel()
-	got := [vault.Sites]answers{first.wait(ctx), second.wait(ctx)}
-	size := o.rowBytes()
-	out := newAnswers(len(rows) / size)
-	var corrections [vault.Sites][]byte
-	for i := range len(rows) / size {
-		row := rows[i*size:][:size]
-		judge := partitionOf(row).primary()
-		first, second := got[judge].status(i), got[judge.Other()].status(i)
-		if second > first || second == unsure && first == unsure && got[judge].ref(i) == refAt(row[idBytes:]) {
-			judge = judge.Other()
-		}
-		copy(out.at(i), got[judge].at(i))
-		for at := range vault.Site(vault.Sites) {
-			if got[at].status(i) == unreached {
-				s.noteMissed(at, row, gapOf(row, out.status(i) == unreached))
-			} else if got[at].ref(i) != out.ref(i) {
-				corrections[at] = out.ref(i).Append(append(corrections[at], row[:idBytes]...))
-			}
+	got := atBothSites(func(at vault.Site) answers { return s.askHubs(ctx, at, o, rows) })
+	out := got[0]
+	for i, row := range o.each(rows) {
+		copy(out.at(i), better(got[0].at(i), got[1].at(i)))
+		if out.ref(i).IsZero() {
+			out.set(i, unreached, refAt(row[idBytes:]), 0)
 		}
 	}
-	for at, rows := range corrections {
-		if len(rows) > 0 { // if this is lost, the site only points to another good copy
-			s.start(vault.Site(at), opPrefer, rows)
-		}
-	}
+	s.record(refAt(rows[idBytes:]).Pack, recordsOf(o, rows, out))
 	return out
 }
 
@@ -104,7 +89,7 @@ func gapOf(row []byte, sole bool) gap {
 
 // tell sends pairs to their owners at this site, and owes a nudge to those that it misses.
 func (s *Service) tell(ctx context.Context, o op, rows []byte) error {
-	here := s.peers.Self().SiteID()
+	here := s.here()
 	for part := range slices.Chunk(rows, maxRows*pairBytes) {
 		got := s.send(ctx, here, o, part)
 		for i := range len(part) / pairBytes {

@@ -13,6 +13,8 @@ const maxCopies = 4096
 type entry struct {
 	winner vault.Ref   // the copy that uploads are told to use
 	losers []vault.Ref // never changed in place
+	// winningSlots is how many slots of the winner's pack, from the first, are known to have won their races.
+	winningSlots uint16
 }
 
 func (e entry) has(ref vault.Ref) bool { return e.winner == ref || slices.Contains(e.losers, ref) }
@@ -25,13 +27,13 @@ func (e entry) with(ref vault.Ref) entry {
 	case ref.IsZero() || e.has(ref) || len(e.losers) >= maxCopies:
 		return e
 	}
-	return entry{e.winner, append(slices.Clip(e.losers), ref)}
+	return entry{e.winner, append(slices.Clip(e.losers), ref), e.winningSlots}
 }
 
 // without removes a copy. If that was the winner, the oldest loser succeeds it.
 func (e entry) without(ref vault.Ref) entry {
 	if at := slices.Index(e.losers, ref); at >= 0 {
-		return entry{e.winner, slices.Concat(e.losers[:at], e.losers[at+1:])}
+		return entry{e.winner, slices.Concat(e.losers[:at], e.losers[at+1:]), e.winningSlots}
 	}
 	switch {
 	case e.winner != ref:
@@ -39,13 +41,13 @@ func (e entry) without(ref vault.Ref) entry {
 	case len(e.losers) == 0:
 		return entry{}
 	}
-	return entry{e.losers[0], e.losers[1:]}
+	return entry{winner: e.losers[0], losers: e.losers[1:]}
 }
 
 // ledBy makes a copy the winner.
 func (e entry) ledBy(ref vault.Ref) entry {
 	if rest := e.without(ref); e.winner != ref && !rest.winner.IsZero() {
-		return entry{ref, append([]vault.Ref{rest.winner}, rest.losers...)}
+		return entry{winner: ref, losers: append([]vault.Ref{rest.winner}, rest.losers...)}
 	}
 	return e.with(ref)
 }

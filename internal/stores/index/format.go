@@ -10,10 +10,11 @@ import (
 
 // The stored format, which docs/formats/index.md describes.
 const (
-	formatVersion = 2
-	entryPrefix   = 'e'
-	summaryKey    = "s"
-	summaryBytes  = 25
+	formatVersion  = 3
+	firstDisguised = 2 // the first version whose keys are not the chunks' IDs
+	entryPrefix    = 'e'
+	summaryKey     = "s"
+	summaryBytes   = 25
 )
 
 var (
@@ -30,7 +31,7 @@ var format = lsm.Format{
 			return 0, lsm.Point{}, errNewerFormat
 		} else if len(raw) != summaryBytes {
 			return 0, lsm.Point{}, errors.New("its summary is damaged")
-		} else if raw[0] < formatVersion {
+		} else if raw[0] < firstDisguised {
 			return 0, lsm.Point{}, errors.New("an earlier release wrote it, with the chunks' own IDs")
 		}
 		return entryPrefix, lsm.Point{Note: raw}, nil
@@ -59,9 +60,24 @@ func summaryAt(at lsm.Point) summary {
 	return summary{field(0), field(1), field(2)}
 }
 
-func (e entry) append(raw []byte) []byte { return vault.AppendRefs(e.winner.Append(raw), e.losers) }
+func (e entry) append(raw []byte) []byte {
+	raw = vault.AppendRefs(e.winner.Append(raw), e.losers)
+	if e.winningSlots > 0 {
+		raw = binary.BigEndian.AppendUint16(raw, e.winningSlots)
+	}
+	return raw
+}
+
+// splitEntry parts a stored entry's refs from the count that may follow them.
+func splitEntry(raw []byte) (refs []byte, winningSlots uint16) {
+	if len(raw)%vault.RefSize != 2 {
+		return raw, 0
+	}
+	return raw[:len(raw)-2], binary.BigEndian.Uint16(raw[len(raw)-2:])
+}
 
 func parseEntry(raw []byte) (e entry, err error) {
+	raw, e.winningSlots = splitEntry(raw)
 	first := min(len(raw), vault.RefSize)
 	if e.winner, err = vault.ParseRef(raw[:first]); err == nil && len(raw) > first {
 		e.losers, err = vault.ParseRefs(raw[first:])

@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"sync"
 	"time"
@@ -101,13 +100,18 @@ func (s *Service) noteMissed(at vault.Site, row []byte, missed gap) {
 	d.wake.Ring()
 }
 
+func (m *missedWrites) take() map[missedBy]missedWrite {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	untold := m.untold
+	m.untold = nil
+	return untold
+}
+
 // reportMissed nudges owners that missed something, until each has heard.
 func (s *Service) reportMissed(ctx context.Context) {
 	for s.missed.wake.Wait(ctx) && pace.Sleep(ctx, nudgePause) {
-		s.missed.mu.Lock()
-		untold := s.missed.untold
-		s.missed.untold = nil
-		s.missed.mu.Unlock()
+		untold := s.missed.take()
 		for at := range vault.Site(vault.Sites) {
 			s.nudge(ctx, at, untold)
 		}
@@ -121,10 +125,7 @@ func (s *Service) nudge(ctx context.Context, at vault.Site, untold map[missedBy]
 	)
 	for to, d := range untold {
 		if to.site == at {
-			rows = append(binary.BigEndian.AppendUint64(append(rows, d.id[:]...), uint64(d.since)), 0)
-			if sent = append(sent, d); d.sole {
-				rows[len(rows)-1] = 1
-			}
+			rows, sent = d.appendNudge(rows), append(sent, d)
 		}
 	}
 	if len(sent) == 0 {

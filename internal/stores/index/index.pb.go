@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Rows asks for one operation on many entries that the receiver owns.
+// Rows asks for one operation on many entries that the receiver owns, or is the hub for.
 type Rows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Op    uint32                 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
@@ -77,7 +77,8 @@ func (x *Rows) GetRows() []byte {
 
 type Answers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each row, a status byte and the winning ref.
+	// For each row, a status byte, the winning ref and its entry's count of winning slots.
+	// A hub answers a record with two status bytes instead: the owner's, and the standby's.
 	Answers       []byte `protobuf:"bytes,1,opt,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -559,6 +560,105 @@ func (*RebuildReply) Descriptor() ([]byte, []int) {
 	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{9}
 }
 
+// TableRequest asks a pack's cell for the chunks in it that uploads should use.
+type TableRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pack  []byte                 `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	// So many slots, from the first, are known to be no second copies.
+	WinningSlots  uint32 `protobuf:"varint,2,opt,name=winning_slots,json=winningSlots,proto3" json:"winning_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableRequest) Reset() {
+	*x = TableRequest{}
+	mi := &file_internal_stores_index_index_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableRequest) ProtoMessage() {}
+
+func (x *TableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_index_index_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableRequest.ProtoReflect.Descriptor instead.
+func (*TableRequest) Descriptor() ([]byte, []int) {
+	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TableRequest) GetPack() []byte {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *TableRequest) GetWinningSlots() uint32 {
+	if x != nil {
+		return x.WinningSlots
+	}
+	return 0
+}
+
+type TableReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A chunk ID for each slot, or zeros. Empty if too few slots count.
+	Ids           []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableReply) Reset() {
+	*x = TableReply{}
+	mi := &file_internal_stores_index_index_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableReply) ProtoMessage() {}
+
+func (x *TableReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_index_index_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableReply.ProtoReflect.Descriptor instead.
+func (*TableReply) Descriptor() ([]byte, []int) {
+	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TableReply) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 var File_internal_stores_index_index_proto protoreflect.FileDescriptor
 
 const file_internal_stores_index_index_proto_rawDesc = "" +
@@ -599,7 +699,13 @@ const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x1d\n" +
 	"\n" +
 	"whole_site\x18\x02 \x01(\bR\twholeSite\"\x0e\n" +
-	"\fRebuildReplyB6Z4github.com/lockvault/lockvault/internal/stores/indexb\x06proto3"
+	"\fRebuildReply\"G\n" +
+	"\fTableRequest\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\fR\x04pack\x12#\n" +
+	"\rwinning_slots\x18\x02 \x01(\rR\fwinningSlots\"\x1e\n" +
+	"\n" +
+	"TableReply\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03idsB6Z4github.com/lockvault/lockvault/internal/stores/indexb\x06proto3"
 
 var (
 	file_internal_stores_index_index_proto_rawDescOnce sync.Once
@@ -613,7 +719,7 @@ func file_internal_stores_index_index_proto_rawDescGZIP() []byte {
 	return file_internal_stores_index_index_proto_rawDescData
 }
 
-var file_internal_stores_index_index_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_stores_index_index_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_stores_index_index_proto_goTypes = []any{
 	(*Rows)(nil),           // 0: lockvault.index.Rows
 	(*Answers)(nil),        // 1: lockvault.index.Answers
@@ -625,6 +731,8 @@ var file_internal_stores_index_index_proto_goTypes = []any{
 	(*CopiesReply)(nil),    // 7: lockvault.index.CopiesReply
 	(*RebuildRequest)(nil), // 8: lockvault.index.RebuildRequest
 	(*RebuildReply)(nil),   // 9: lockvault.index.RebuildReply
+	(*TableRequest)(nil),   // 10: lockvault.index.TableRequest
+	(*TableReply)(nil),     // 11: lockvault.index.TableReply
 }
 var file_internal_stores_index_index_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -645,7 +753,7 @@ func file_internal_stores_index_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_index_index_proto_rawDesc), len(file_internal_stores_index_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

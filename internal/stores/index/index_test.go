@@ -21,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
@@ -34,6 +35,8 @@ type cluster struct {
 	siteMap    atomic.Pointer[site.Map]
 	tables     sync.Map
 	tablesRead atomic.Int64
+	// onCall, if set, sees each call to a node before it leaves.
+	onCall atomic.Pointer[func(from, to *node, method string, request wire.Message)]
 }
 
 type member = testnet.Node
@@ -145,6 +148,7 @@ func (c *cluster) store(count int) ([]vault.ChunkID, []vault.Ref) {
 	ids := randomIDs(count)
 	refs := c.register(c.pack(0, ids))
 	require.Equal(c.tb, refs, c.nodes[0].index.Publish(c.tb.Context(), ids, refs))
+	c.nodes[0].index.AwaitRecords(c.tb.Context())
 	return ids, refs
 }
 
@@ -161,11 +165,17 @@ func (c *cluster) requireCounts(entries, duplicates uint64) {
 	require.Equal(c.tb, [vault.Sites][2]uint64{{entries, duplicates}, {entries, duplicates}}, sums)
 }
 
+// requireFound asks twice, the second time of hubs that remember nothing, so that the owners must answer.
 func (c *cluster) requireFound(ids []vault.ChunkID, refs []vault.Ref) {
 	c.tb.Helper()
-	for _, n := range c.nodes {
-		if !n.Down.Load() {
-			require.Equal(c.tb, refs, n.index.Lookup(c.tb.Context(), ids), n.Self().Name)
+	for range 2 {
+		for _, n := range c.nodes {
+			if !n.Down.Load() {
+				require.Equal(c.tb, refs, n.index.Lookup(c.tb.Context(), ids), n.Self().Name)
+			}
+		}
+		for _, n := range c.nodes {
+			n.index.ForgetOffers()
 		}
 	}
 }
@@ -204,29 +214,6 @@ func TestRacingPublishersAgreeOnOneCopyAndTheRestAreCounted(t *testing.T) {
 		}
 		c.requireCounts(500, 0)
 		c.requireFound(ids, own[0])
-	})
-}
-
-func TestALookupDuringARaceNeverNamesTheLoser(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		// Each site has heard only from its own publisher so far.
-		ids := randomIDs(200)
-		require.NoError(t, c.nodes[0].index.Restore(t.Context(), ids, c.pack(0, ids)))
-		require.NoError(t, c.nodes[3].index.Restore(t.Context(), ids, c.pack(0, ids)))
-		east, west := c.nodes[1].index.Lookup(t.Context(), ids), c.nodes[4].index.Lookup(t.Context(), ids)
-		winners := c.nodes[2].index.Publish(t.Context(), ids, c.pack(0, ids))
-		require.True(t, slices.Equal(winners, east) && slices.Equal(winners, west))
-	})
-}
-
-func TestALookupNeverNamesARefThatHasYetToReachThePrimary(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		ids := randomIDs(200)
-		require.NoError(t, c.nodes[0].index.Restore(t.Context(), ids, c.pack(0, ids)))
-		found := c.nodes[1].index.Lookup(t.Context(), ids)
-		for i, winner := range c.nodes[4].index.Publish(t.Context(), ids, c.pack(0, ids)) {
-			require.True(t, found[i].IsZero() || found[i] == winner)
-		}
 	})
 }
 

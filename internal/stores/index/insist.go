@@ -21,7 +21,7 @@ const (
 // insist adds a rebuild's rows at this site. Those that an owner is too busy for, or briefly away for, are
 // sent again, fewer at a time: to count them as missed would start the whole rebuild anew.
 func (s *Service) insist(ctx context.Context, rows []byte) error {
-	here := s.peers.Self().SiteID()
+	here := s.here()
 	for size, tries := maxRows/4, 0; len(rows) > 0 && tries < insistTries; {
 		part := rows[:min(len(rows), size*pairBytes)]
 		got := s.send(ctx, here, opAdd, part)

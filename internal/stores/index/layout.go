@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -14,15 +15,17 @@ const (
 	partitions    = 1 << partitionBits
 )
 
+const (
+	cellsPerHub   = 8
+	hubCandidates = 3
+)
+
 // partition is the leading bits of a chunk ID, and so a range of keys.
 type partition uint16
 
 func partitionOf(id []byte) partition {
 	return partition(binary.BigEndian.Uint16(id) >> (16 - partitionBits))
 }
-
-// primary returns the site whose answer settles a race.
-func (p partition) primary() vault.Site { return vault.Site(p & 1) }
 
 // first returns the least key of the partition, and end the least key after it.
 func (p partition) first() []byte {
@@ -43,6 +46,9 @@ type layout struct {
 	self    *site.Node
 	owners  [vault.Sites]*owners
 	owned   [partitions]bool
+	// hubs has, for each cellsPerHub cells, the nodes that act as their hub at each site, first choice first.
+	hubs  [][vault.Sites][]vault.NodeID
+	hubOf [partitions]uint16 // in hubs
 }
 
 // owners is one site's. A cell without nodes there has node 0 as its owner, which nothing reaches.
@@ -64,9 +70,17 @@ func newLayout(m *site.Map, self *site.Node, standby bool) *layout {
 		}
 	}
 	cells := m.OpenCells()
+	hubOfCell := make([]uint16, len(m.Cells))
+	for served := range slices.Chunk(cells, cellsPerHub) {
+		for _, cell := range served {
+			hubOfCell[cell] = uint16(len(l.hubs))
+		}
+		l.hubs = append(l.hubs, [vault.Sites][]vault.NodeID{chooseHubs(members[0], served), chooseHubs(members[1], served)})
+	}
 	places := [vault.Sites]map[vault.NodeID]uint16{{}, {}}
 	for p := range partition(partitions) {
 		cell := highest(uint64(p), cells)
+		l.hubOf[p] = hubOfCell[cell]
 		for s, o := range l.owners {
 			node := highest(partitions+uint64(p), members[s][cell])
 			if first := node; standby {
@@ -82,6 +96,16 @@ func newLayout(m *site.Map, self *site.Node, standby bool) *layout {
 		l.owned[p] = l.owner(self.SiteID(), p) == self.NodeID()
 	}
 	return l
+}
+
+func chooseHubs(members [][]vault.NodeID, cells []vault.CellID) (nodes []vault.NodeID) {
+	for _, cell := range cells {
+		nodes = append(nodes, members[cell]...)
+	}
+	slices.SortFunc(nodes, func(a, b vault.NodeID) int {
+		return cmp.Compare(site.Rendezvous(partitions, uint64(a)), site.Rendezvous(partitions, uint64(b)))
+	})
+	return nodes[:min(len(nodes), hubCandidates)]
 }
 
 // sameOwners reports whether two maps agree in all that newLayout reads.

@@ -34,8 +34,10 @@ func (s *Service) dropReclaimed(ctx context.Context, ids []byte, got answers) {
 		}
 	})
 	if len(rows) > 0 {
-		first, second := s.start(0, opDrop, rows), s.start(1, opDrop, rows)
-		first.wait(ctx)
-		second.wait(ctx)
+		atBothSites(func(at vault.Site) answers {
+			dropping := s.start(at, opDrop, rows)
+			s.forget(ctx, at, rows)
+			return dropping.wait(ctx)
+		})
 	}
 }

@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -13,16 +14,17 @@ type op uint32
 const (
 	opLookup  op = 1 // ID
 	opAdd     op = 2 // ID, ref: put if absent, else remember as a loser
-	opReplace op = 3 // ID, ref, stale ref: as opAdd, but beats the stale ref
+	opReplace op = 3 // ID, ref, stale ref: for a hub, as opAdd, but beats the stale ref
 	opPrefer  op = 4 // ID, ref: wins if the entry has it
 	opDrop    op = 5 // ID, ref
 	opNudge   op = 6 // ID, time (8), sole (1): the owner of ID has missed changes since then
+	opRecord  op = 7 // ID, ref, result (2): an offer has won, or is a second copy
 )
 
 const (
 	idBytes     = len(vault.ChunkID{})
 	pairBytes   = idBytes + vault.RefSize
-	answerBytes = 1 + vault.RefSize
+	answerBytes = 1 + vault.RefSize + 2
 	// maxRows bounds one request.
 	maxRows = 32 << 10
 )
@@ -38,8 +40,31 @@ func (o op) rowBytes() int {
 		return pairBytes + vault.RefSize
 	case opNudge:
 		return idBytes + 9
+	case opRecord:
+		return pairBytes + 2
 	}
 	return 0
+}
+
+// each yields the whole rows, with their numbers.
+func (o op) each(rows []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		size := o.rowBytes()
+		for i := range len(rows) / size {
+			if !yield(i, rows[i*size:][:size]) {
+				return
+			}
+		}
+	}
+}
+
+// opOf checks a request.
+func opOf(request *Rows) (op, error) {
+	o := op(request.Op)
+	if size := o.rowBytes(); size == 0 || len(request.Rows)%size != 0 || len(request.Rows) > maxRows*size {
+		return 0, vault.Errorf(vault.Invalid, "index operation %d cannot have %d bytes of rows", o, len(request.Rows))
+	}
+	return o, nil
 }
 
 // status is the first byte of an answer.
@@ -47,11 +72,11 @@ type status = byte
 
 const (
 	unreached status = iota
-	unsure           // the owner is still refilling
+	unsure           // the owner is still refilling, or the ref has only been offered
 	sure
 )
 
-// answers holds a status and a ref for each row.
+// answers holds a status, a ref and a count of winning slots for each row.
 type answers []byte
 
 func newAnswers(rows int) answers { return make(answers, rows*answerBytes) }
@@ -60,7 +85,21 @@ func (a answers) at(row int) answers    { return a[row*answerBytes:][:answerByte
 func (a answers) status(row int) status { return a[row*answerBytes] }
 func (a answers) ref(row int) vault.Ref { return refAt(a[row*answerBytes+1:]) }
 
-func (a answers) set(row int, s status, ref vault.Ref) { ref.Append(append(a.at(row)[:0], s)) }
+func (a answers) winningSlots(row int) uint16 {
+	return binary.BigEndian.Uint16(a.at(row)[1+vault.RefSize:])
+}
+
+func (a answers) set(row int, s status, ref vault.Ref, winningSlots uint16) {
+	binary.BigEndian.AppendUint16(ref.Append(append(a.at(row)[:0], s)), winningSlots)
+}
+
+func (a answers) refs() []vault.Ref {
+	refs := make([]vault.Ref, len(a)/answerBytes)
+	for i := range refs {
+		refs[i] = a.ref(i)
+	}
+	return refs
+}
 
 // refAt reads the ref that raw starts with. A malformed one reads as none.
 func refAt(raw []byte) vault.Ref {
@@ -88,8 +127,7 @@ func (s *Service) apply(o op, rows []byte) answers {
 	}
 	touched := refset.Set{}
 	run := func(t txn) error {
-		for i := range len(rows) / size {
-			row := rows[i*size:][:size]
+		for i, row := range o.each(rows) {
 			if !l.owned[partitionOf(row)] {
 				continue
 			}
@@ -100,13 +138,12 @@ func (s *Service) apply(o op, rows []byte) answers {
 			}
 			e := old
 			if o == opNudge {
-				since := int64(binary.BigEndian.Uint64(row[idBytes:]))
-				s.gaps.open(gap{since: since, sole: row[size-1] != 0, kept: since == whole})
+				s.gaps.open(gapIn(row))
 			} else if o != opLookup {
-				e = o.change(old, row[idBytes:], touched)
+				e = o.change(old, row, touched)
 				t.set(id, old, e)
 			}
-			out.set(i, certainty, e.winner)
+			out.set(i, certainty, e.winner, e.winningSlots)
 		}
 		return nil
 	}
@@ -125,18 +162,21 @@ func (s *Service) apply(o op, rows []byte) answers {
 }
 
 // change returns what a row makes of an entry, and adds a ref that comes or goes to touched.
-func (o op) change(e entry, columns []byte, touched refset.Set) entry {
-	ref := refAt(columns)
+func (o op) change(e entry, row []byte, touched refset.Set) entry {
+	ref := refAt(row[idBytes:])
 	had := e.has(ref)
 	switch {
 	case ref.IsZero():
 		return e
 	case o == opDrop:
 		e = e.without(ref)
-	case o == opPrefer && had, o == opReplace && e.winner == refAt(columns[vault.RefSize:]):
-		e = e.ledBy(ref)
-	case o != opPrefer:
+	case o == opAdd, o == opRecord && resultOf(row) == lostRace:
 		e = e.with(ref)
+	case o == opRecord && resultOf(row) != rivalWon:
+		e = e.ledBy(ref)
+		e.winningSlots = resultOf(row)
+	case had:
+		e = e.ledBy(ref)
 	}
 	if had != e.has(ref) {
 		touched.Add(ref)

@@ -213,6 +213,7 @@ func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
 					between++
 					return between < seekAfter
 				}
+				refs, _ = splitEntry(refs)
 				bad = len(id) != idBytes || len(refs) == 0 || len(refs)%vault.RefSize != 0
 				return !bad && visit(id, refs)
 			})

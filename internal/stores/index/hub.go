@@ -1,0 +1,127 @@
+package index
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A hub stands between the uploads and the owners of up to cellsPerHub cells at its site, so that an upload makes
+// one call where it would make one for each owner. It keeps nothing that matters, and any node can act as one.
+
+var hubMethod = wire.NewMethod[Rows, Answers]("index.hub", vault.RoleNode, wire.AnyMember)
+
+type hub struct {
+	offers           offers
+	lookups, records *rounds
+}
+
+func (s *Service) newHub() *hub {
+	calls := func(rows int) int { return min(rows, len(s.layout().owners[s.here()].nodes)) }
+	withStandby := func(rows int) int { return 2 * calls(rows) }
+	return &hub{
+		offers:  offers{filled: pace.NewBell()},
+		lookups: newRounds(s.life, opLookup, lookupBudget, calls, s.askOwners),
+		records: newRounds(s.life, opRecord, recordBudget, withStandby, s.tellOwners),
+	}
+}
+
+func (s *Service) serveHub(ctx context.Context, from *vault.Identity, request *Rows) (*Answers, error) {
+	o, err := opOf(request)
+	if err != nil {
+		return nil, err
+	}
+	h, rows, reply := s.hub, request.Rows, &Answers{}
+	switch o {
+	case opLookup:
+		reply.Answers = h.lookUp(ctx, rows)
+	case opAdd, opReplace:
+		if from.Site == s.here() { // the other site's owners have the same entries, so only one site reads them
+			h.lookUp(ctx, h.offers.unknown(o, rows))
+		}
+		reply.Answers = h.offers.offer(o, rows)
+	case opRecord:
+		h.offers.record(rows)
+		reply.Answers = h.records.do(ctx, rows)
+	case opDrop:
+		h.offers.forget(rows)
+	default:
+		return nil, vault.Errorf(vault.Invalid, "index operation %d is not for a hub", o)
+	}
+	if s.life.Err() != nil { // the next hub may reach the owners
+		return nil, errClosed
+	}
+	return reply, nil
+}
+
+func (h *hub) lookUp(ctx context.Context, ids []byte) answers {
+	out, rest := h.offers.lookUp(ids)
+	if got := h.lookups.do(ctx, rest.rows); got != nil {
+		h.offers.note(rest.rows, got)
+		rest.spread(got, out, answerBytes)
+	}
+	return out
+}
+
+// askHubs returns a site's answers to lookups or offers.
+func (s *Service) askHubs(ctx context.Context, at vault.Site, o op, rows []byte) answers {
+	return s.callHubs(ctx, at, o, rows, answerBytes)
+}
+
+// callHubs sends up to maxRows rows to their hubs at a site. It returns width bytes for each, which are zero without an answer.
+func (s *Service) callHubs(ctx context.Context, at vault.Site, o op, rows []byte, width int) []byte {
+	l := s.layout()
+	shares := make([]share, len(l.hubs))
+	for i, row := range o.each(rows) {
+		shares[l.hubOf[partitionOf(row)]].add(row, i)
+	}
+	out := make([]byte, len(rows)/o.rowBytes()*width)
+	var all sync.WaitGroup
+	for i, sh := range shares {
+		if sh.rows == nil {
+			continue
+		}
+		all.Go(func() {
+			reply, _ := hubMethod.Call(ctx, s.hubAmong(l.hubs[i][at], at, o), &Rows{Op: uint32(o), Rows: sh.rows})
+			sh.spread(reply.GetAnswers(), out, width)
+		})
+	}
+	all.Wait()
+	return out
+}
+
+// hubAmong reaches the first of the candidates that answers. At its own site, this node is the last resort.
+// It is no more than that for its own records, which two nodes then hold until the owners have them.
+func (s *Service) hubAmong(candidates []vault.NodeID, at vault.Site, o op) wire.Caller {
+	self := s.peers.Self().NodeID()
+	var callers []wire.Caller
+	for _, id := range candidates {
+		if id != self || o != opRecord {
+			callers = append(callers, s.peers.Node(id))
+		}
+	}
+	if at == s.here() {
+		callers = append(callers, s.peers.Node(self))
+	}
+	return wire.Failover(callers...)
+}
+
+// forget makes a site's hubs ask the owners again about pairs that no longer win.
+func (s *Service) forget(ctx context.Context, at vault.Site, rows []byte) {
+	for part := range slices.Chunk(rows, maxRows*pairBytes) {
+		s.callHubs(ctx, at, opDrop, part, 0)
+	}
+}
+
+// atBothSites runs do for each site at once.
+func atBothSites[T any](do func(vault.Site) T) (results [vault.Sites]T) {
+	var other sync.WaitGroup
+	other.Go(func() { results[1] = do(1) })
+	results[0] = do(0)
+	other.Wait()
+	return results
+}

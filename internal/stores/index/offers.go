@@ -1,0 +1,168 @@
+package index
+
+import (
+	"context"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// A hub remembers a chunk for one or two generations. A generation ends after generationTime, or sooner once it has
+// generationChunks, so a hub needs about 60 MB at most.
+const (
+	generationTime   = Grace / 2
+	generationChunks = 256 << 10
+)
+
+// standing is how a hub came to know a chunk's ref.
+type standing uint8
+
+const (
+	read    standing = iota // from the owner, who may have had none
+	offered                 // it came first here, and may have lost at the other site
+	won                     // its upload has heard from both sites
+)
+
+type known struct {
+	ref          vault.Ref
+	winningSlots uint16
+	standing
+}
+
+func (k known) status() status {
+	if k.standing == offered {
+		return unsure
+	}
+	return sure
+}
+
+// offers is a hub's memory of the chunks that passed it lately. It settles races until their owners know the result.
+type offers struct {
+	filled pace.Bell
+
+	mu           sync.Mutex
+	newer, older map[vault.ChunkID]known
+}
+
+// The callers of get, put and age hold mu.
+
+func (o *offers) get(id vault.ChunkID) (k known, found bool) {
+	if k, found = o.newer[id]; !found {
+		k, found = o.older[id]
+	}
+	return k, found
+}
+
+func (o *offers) put(id vault.ChunkID, k known) {
+	if len(o.newer) >= generationChunks {
+		o.age()
+	}
+	if o.newer == nil {
+		o.newer = make(map[vault.ChunkID]known, len(o.older))
+		o.filled.Ring()
+	}
+	o.newer[id] = k
+}
+
+func (o *offers) age() {
+	o.older, o.newer = o.newer, nil
+	if o.older != nil {
+		o.filled.Ring()
+	}
+}
+
+func (o *offers) keepFresh(ctx context.Context) {
+	for o.filled.Wait(ctx) && pace.Sleep(ctx, generationTime) {
+		o.mu.Lock()
+		o.age()
+		o.mu.Unlock()
+	}
+}
+
+// lookUp answers for the chunks that were offered lately, and returns the others.
+func (o *offers) lookUp(ids []byte) (out answers, rest share) {
+	out = newAnswers(len(ids) / idBytes)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i, id := range opLookup.each(ids) {
+		if k, _ := o.get(vault.ChunkID(id)); k.standing == read {
+			rest.add(id, i)
+		} else {
+			out.set(i, k.status(), k.ref, k.winningSlots)
+		}
+	}
+	return out, rest
+}
+
+// note remembers what the owners said, so that an offer need not ask them again.
+// It overrules them about a chunk that has been offered meanwhile, of which they may know only a loser.
+func (o *offers) note(ids []byte, got answers) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i, id := range opLookup.each(ids) {
+		if k, _ := o.get(vault.ChunkID(id)); k.standing != read {
+			got.set(i, k.status(), k.ref, k.winningSlots)
+		} else if got.status(i) != unreached {
+			o.put(vault.ChunkID(id), known{ref: got.ref(i), standing: read})
+		}
+	}
+}
+
+// unknown returns the IDs of the rows whose chunks the hub does not remember.
+func (o *offers) unknown(kind op, rows []byte) (ids []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, row := range kind.each(rows) {
+		if _, found := o.get(vault.ChunkID(row)); !found {
+			ids = append(ids, row[:idBytes]...)
+		}
+	}
+	return ids
+}
+
+// offer takes rows of opAdd or opReplace, and answers with the ref that came first.
+func (o *offers) offer(kind op, rows []byte) answers {
+	out := newAnswers(len(rows) / kind.rowBytes())
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i, row := range kind.each(rows) {
+		k, _ := o.get(vault.ChunkID(row))
+		if k.ref.IsZero() || kind == opReplace && k.ref == refAt(row[pairBytes:]) {
+			k = known{ref: refAt(row[idBytes:]), standing: offered}
+			o.put(vault.ChunkID(row), k)
+		}
+		out.set(i, k.status(), k.ref, k.winningSlots)
+	}
+	return out
+}
+
+// record takes the results of offers.
+func (o *offers) record(rows []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, row := range opRecord.each(rows) {
+		id, ref := vault.ChunkID(row), refAt(row[idBytes:])
+		switch result := resultOf(row); result {
+		case lostRace:
+		case rivalWon:
+			if k, _ := o.get(id); k.standing != won { // a later winner may have replaced the rival
+				o.put(id, known{ref: ref, standing: won})
+			}
+		default:
+			o.put(id, known{ref, result, won})
+		}
+	}
+}
+
+// forget takes rows of opDrop.
+func (o *offers) forget(rows []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, row := range opDrop.each(rows) {
+		if k, _ := o.get(vault.ChunkID(row)); k.ref == refAt(row[idBytes:]) {
+			delete(o.newer, vault.ChunkID(row))
+			delete(o.older, vault.ChunkID(row))
+		}
+	}
+}
