@@ -62,12 +62,20 @@ func Obey(node *config.Node, controls Controls, logger *slog.Logger) (stop func(
 func (f *follower) run(signals <-chan os.Signal, stopping <-chan struct{}, logger *slog.Logger) {
 	ticker := time.NewTicker(orphanCheck)
 	defer ticker.Stop()
+	var retry <-chan time.Time
+	follow := func() {
+		retry = nil
+		if err := f.follow(); err != nil {
+			logger.Error("cannot follow orders", "error", err)
+			retry = time.After(time.Second)
+		}
+	}
 	for {
 		select {
 		case <-signals:
-			if err := f.follow(); err != nil {
-				logger.Error("cannot follow orders", "error", err)
-			}
+			follow()
+		case <-retry:
+			follow()
 		case <-ticker.C:
 			if f.orphaned() {
 				_ = syscall.Kill(os.Getpid(), syscall.SIGTERM)
