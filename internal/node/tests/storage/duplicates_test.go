@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -43,7 +44,13 @@ func TestLaterBackupsConvergeOnOneCopyOfWhatAFaultStoredTwice(t *testing.T) {
 					require.Equal(t, status.Sites[0].DuplicateChunks, status.Sites[1].DuplicateChunks)
 					return status.Sites[0].DuplicateChunks, status.Sites[0].ChunkBytes
 				}
+				// Packs this small have no table that could stand in for the index.
+				for piece := range slices.Chunk(nodetest.NoiseBytes(1, size)[:4<<20], 48<<10) {
+					_, err := admin.Backup(t.Context(), client.Stream("piece", bytes.NewReader(piece)), client.BackupOptions{Source: "pieces"})
+					require.NoError(t, err)
+				}
 				save("first")
+				time.Sleep(time.Minute) // until the hubs have forgotten it
 				_, once := collect()
 
 				// Both copies of a part of the index are down.

@@ -3,12 +3,9 @@
 package storage_test
 
 import (
-	"math/rand/v2"
+	"bytes"
 	"slices"
 	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
@@ -17,19 +14,12 @@ import (
 
 func TestKnownBug_S16_TwoNodesAreDownAtEachSite(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
-		const size = 12 << 20
-		c := o.Cluster
-		o.Save(nodetest.Noise(1, size), client.BackupOptions{Source: "first"})
-		down := slices.Concat(c.Site(0)[6:], c.Site(1)[6:])
-		c.CutPower(down, 100, rand.New(rand.NewPCG(1, 1)))
-		time.Sleep(5 * time.Second)
-		o.Save(nodetest.Noise(1, size), client.BackupOptions{Source: "second"})
-		c.Start(down)
-		time.Sleep(time.Minute)
-		_, err := o.GC(o.Ctx)
-		require.NoError(o, err)
-		status, err := o.Status(o.Ctx)
-		require.NoError(o, err)
-		knowntest.Expect(o.T, status.Sites[0].DuplicateChunks == 0, "every chunk is kept once")
+		// A large backup finds most chunks through their packs' tables, so these are small ones.
+		duplicates := duplicatesWithTwoDownAtEachSite(o, func(data []byte) {
+			for piece := range slices.Chunk(data, 48<<10) {
+				o.Save(client.Stream("piece", bytes.NewReader(piece)), client.BackupOptions{Source: "second"})
+			}
+		})
+		knowntest.Expect(o.T, duplicates == 0, "every chunk is kept once")
 	})
 }

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -48,4 +49,23 @@ func TestChunksAreKeptOnceWithNodesDownAtBothSites(t *testing.T) {
 			require.Zero(o, at.DuplicateChunks, at.Name)
 		}
 	})
+}
+
+// duplicatesWithTwoDownAtEachSite saves some bytes, and has them saved again while those nodes are down.
+func duplicatesWithTwoDownAtEachSite(o nodetest.Office, saveAgain func(data []byte)) uint64 {
+	const size = 12 << 20
+	c := o.Cluster
+	o.Save(nodetest.Noise(1, size), client.BackupOptions{Source: "first"})
+	time.Sleep(time.Minute) // until the hubs have forgotten it
+	down := slices.Concat(c.Site(0)[6:], c.Site(1)[6:])
+	c.CutPower(down, 100, rand.New(rand.NewPCG(1, 1)))
+	time.Sleep(5 * time.Second)
+	saveAgain(nodetest.NoiseBytes(1, size))
+	c.Start(down)
+	time.Sleep(time.Minute)
+	_, err := o.GC(o.Ctx)
+	require.NoError(o, err)
+	status, err := o.Status(o.Ctx)
+	require.NoError(o, err)
+	return status.Sites[0].DuplicateChunks
 }
