@@ -45,12 +45,10 @@ func (s *Service) LookupInOrder(ctx context.Context, ids []vault.ChunkID) []vaul
 			probes, rest = append(probes, run[middle]), append(append(rest, run[:middle]...), run[middle+1:]...)
 		}
 		neighbours, tables := s.neighboursOf(ctx, s.lookUpAt(ctx, probes, ids, refs))
-		open = open[:0]
 		for _, i := range rest {
-			if refs[i] = neighbours[ids[i]]; refs[i].IsZero() {
-				open = append(open, i)
-			}
+			refs[i] = neighbours[ids[i]]
 		}
+		open = slices.DeleteFunc(rest, func(i int) bool { return !refs[i].IsZero() })
 		if found := len(rest) - len(open); found >= max(tables, 1)*leastRun {
 			stride = max(len(neighbours)/tables, leastRun)
 		} else {
