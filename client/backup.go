@@ -39,7 +39,7 @@ const (
 	NoteWarning    = backup.Warning    // a pattern to exclude that seems mistyped
 )
 
-// Input is what to back up. Paths, Stream, Command and FromFS make one.
+// Input is what to back up. Paths, Snapshot, SnapshotAs, Stream, Command and FromFS make one.
 type Input struct {
 	paths   []string
 	files   FS
@@ -47,6 +47,10 @@ type Input struct {
 	stream  io.Reader
 	command *exec.Cmd
 	check   func() error
+
+	// With either of these, paths has the one live path.
+	snapshot     *string
+	takeSnapshot bool
 }
 
 // Paths is files and folders on this machine. One folder becomes the backup's
@@ -149,6 +153,11 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
 		Once: options.Once, Park: options.Park, Progress: options.Progress, Note: options.Note,
 	}
+	input, removeSnapshot, err := input.taken(options.Note)
+	if err != nil {
+		return nil, err
+	}
+	defer removeSnapshot()
 	done, err := input.open(job, &options, config.SecretFiles{Of: c.config})
 	if err != nil {
 		return nil, err
@@ -223,7 +232,7 @@ func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Sec
 			}
 		}, nil
 	}
-	disk, err := source.OpenDisk(in.paths, options.Filter)
+	disk, err := in.openDisk(options.Filter)
 	if err != nil {
 		return nil, err
 	}
@@ -235,7 +244,12 @@ func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Sec
 // Preview lists what a backup of the paths would hold, without reading a file or
 // calling a cluster. visit gets each entry with its path in the backup; it and note may be nil.
 func Preview(ctx context.Context, paths []string, filter Filter, visit func(*Entry) error, note func(Note)) (counts Counts, err error) {
-	disk, err := source.OpenDisk(paths, filter)
+	return Paths(paths...).Preview(ctx, filter, visit, note)
+}
+
+// Preview is the function of that name for Paths or SnapshotAs. For a Snapshot it lists the live path.
+func (in Input) Preview(ctx context.Context, filter Filter, visit func(*Entry) error, note func(Note)) (counts Counts, err error) {
+	disk, err := in.openDisk(filter)
 	if err != nil {
 		return counts, err
 	}

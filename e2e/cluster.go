@@ -92,7 +92,7 @@ func (c *Cluster) destroy() {
 
 // In returns the same cluster for use in a subtest.
 func (c *Cluster) In(t testing.TB) *Cluster {
-	return &Cluster{&User{t, c.Config, c.Cache, c.patience}, c.Dir}
+	return &Cluster{&User{t, c.Config, c.Cache, c.Env, c.patience}, c.Dir}
 }
 
 // Dev runs a dev command that must succeed, as in c.Dev("kill", "east").
@@ -139,6 +139,7 @@ type Saved struct {
 	ID           string `json:"id"`
 	LogicalBytes int64  `json:"logical_bytes"`
 	NewBytes     int64  `json:"new_bytes"`
+	ReadBytes    int64  `json:"read_bytes"`
 }
 
 // Backup backs up a folder, and must succeed.

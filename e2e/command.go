@@ -88,6 +88,8 @@ type User struct {
 	T      testing.TB
 	Config string
 	Cache  string
+	// Env is added to each command's environment.
+	Env []string
 
 	patience time.Duration
 }
@@ -116,6 +118,7 @@ func (u *User) Command(args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, Binary(u.T), args...)
 	command.Env = append(os.Environ(), "LOCKVAULT_CONFIG="+u.Config, "XDG_CACHE_HOME="+u.Cache, "XDG_STATE_HOME="+u.Cache)
 	command.Env = append(command.Env, "LOCKVAULT_TRUST_PIPE=1") // the test is the writer
+	command.Env = append(command.Env, u.Env...)
 	command.WaitDelay = time.Second
 	return command
 }

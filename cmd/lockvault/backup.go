@@ -28,6 +28,8 @@ type backupFlags struct {
 	stdinName            string
 	labels, excludeFiles []string
 	dryRun, trustPipe    bool
+	snapshot             bool
+	as                   string
 	withheld             *withheldPipe // nil unless standard input is kept from the command
 }
 
@@ -42,6 +44,7 @@ output is committed only if the command exits 0. A pipe cannot tell how its writ
 ended, so neither the backup nor its command may read one without --trust-pipe.`,
 		Example: `  lockvault backup ~/Documents --source laptop-ana --keep 90d
   lockvault backup /etc /srv --source web1 --one-file-system --exclude '*.tmp' --lock 30d
+  lockvault backup /srv --snapshot --source files-1
   lockvault backup --stdin-name records.sql --source records-db -- pg_dump records`,
 		Args: f.checkArgs,
 		RunE: func(command *cobra.Command, args []string) error {
@@ -53,7 +56,7 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 				f.Exclude = append(patterns, f.Exclude...)
 			}
 			if f.dryRun {
-				return a.previewBackup(command.Context(), args, f.Filter)
+				return a.previewBackup(command.Context(), f.pathInput(args), f.Filter)
 			}
 			return a.backup(command.Context(), f, args)
 		},
@@ -73,6 +76,10 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	// exit 0. Turn it on when the caller checks the writer itself. See journal/bugs/N2-failed-pipe-is-committed.md.
 	flags.BoolVar(&f.trustPipe, "trust-pipe", trustsPipes(),
 		"accept a pipe or socket as standard input, though its writer may fail unseen (or set "+trustPipeVariable+"=1)")
+	// Gains a backup of one moment, with no torn or moved files. Off, since it needs root, and btrfs or LVM. Turn it on
+	// when the source has those. See journal/snapshots.md.
+	flags.BoolVar(&f.snapshot, "snapshot", false, "take a snapshot of PATH's file system, save it as PATH, and remove it")
+	flags.StringVar(&f.as, "as", "", "save a snapshot that you have taken as if it were this `PATH`")
 	flags.StringArrayVar(&f.labels, "label", nil, "note `NAME=VALUE` with the backup; may be repeated")
 	flags.StringArrayVar(&f.Exclude, "exclude", nil, "leave out what matches `PATTERN`; may be repeated")
 	flags.StringArrayVar(&f.excludeFiles, "exclude-file", nil, "read such patterns from `FILE`, one a line; may be repeated")
@@ -120,6 +127,12 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 		return errors.New("--source is empty: name this machine or data set")
 	case !streamed && len(args) == 0:
 		return errors.New("give a PATH to back up, or --stdin-name FILE")
+	case f.as == "" && command.Flags().Changed("as"):
+		return errors.New("--as is empty: name the live path")
+	case f.snapshot && f.as != "":
+		return errors.New("--snapshot takes a snapshot, and --as saves one of yours: give only one")
+	case (f.snapshot || f.as != "") && (streamed || len(args) != 1):
+		return errors.New("--snapshot and --as take exactly one PATH")
 	case !streamed && f.Once:
 		return errors.New("--once needs --stdin-name FILE")
 	case streamed && f.stdinName == "":
@@ -138,9 +151,19 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
 	a.outliveOutput()
 	if f.stdinName == "" {
-		return client.Paths(args...), nil
+		return f.pathInput(args), nil
 	}
 	return a.streamInput(f, args)
+}
+
+func (f *backupFlags) pathInput(args []string) client.Input {
+	switch {
+	case f.snapshot:
+		return client.Snapshot(args[0])
+	case f.as != "":
+		return client.SnapshotAs(args[0], f.as)
+	}
+	return client.Paths(args...)
 }
 
 type noteJSON struct {
@@ -208,7 +231,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		measuring, stop := context.WithCancel(ctx)
 		defer stop()
 		go func() {
-			if counts, err := client.Preview(measuring, args, f.Filter, nil, nil); err == nil {
+			if counts, err := input.Preview(measuring, f.Filter, nil, nil); err == nil {
 				total.Store(counts.LogicalBytes)
 			}
 		}()
@@ -252,11 +275,11 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	return err
 }
 
-func (a *app) previewBackup(ctx context.Context, paths []string, filter client.Filter) (err error) {
+func (a *app) previewBackup(ctx context.Context, input client.Input, filter client.Filter) (err error) {
 	var counts client.Counts
 	summary := &backupJSON{}
 	writeErr := human.Buffered(a.stdout, func(w io.Writer) {
-		counts, err = client.Preview(ctx, paths, filter, func(e *client.Entry) error {
+		counts, err = input.Preview(ctx, filter, func(e *client.Entry) error {
 			if e.Path != "" && !a.json {
 				human.Printf(w, "%s\n", human.Name(e.Path))
 			}

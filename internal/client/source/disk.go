@@ -77,19 +77,23 @@ type Disk struct {
 	// symlinks belongs to the walk's review, once the disk is open.
 	symlinks symlinks
 
-	mounts       mounts          // when the backup began
-	everyMount   mounts          // with those that are bound on themselves, which no rename crosses either
-	mountParents map[string]bool // the real paths of the folders that have mount points in them
-	atTop        *api.Volumes    // when the backup began
-	expected     []*api.Mount    // kept for a further attempt, which may have no parent
-	further      *api.Coverage   // likewise
-	volumes      sync.Map        // by device
-	boot, sight  string          // see groundOf
+	snapshot *standIn // nil unless one is read in place of the named path
+
+	machineMounts mounts          // when the backup began
+	mounts        mounts          // the same, but see standIn.view
+	everyMount    mounts          // with those that are bound on themselves, which no rename crosses either
+	mountParents  map[string]bool // the real paths of the folders that have mount points in them
+	atTop         *api.Volumes    // when the backup began
+	expected      []*api.Mount    // kept for a further attempt, which may have no parent
+	further       *api.Coverage   // likewise
+	volumes       sync.Map        // by device
+	boot, sight   string          // see groundOf
+	committed     [][16]byte      // the btrfs file systems whose writes are on their disks
 }
 
 type place struct {
 	node     Node
-	osPath   string
+	osPath   string // where it is read
 	realPath string // like Disk.top, without symlinks
 	named    bool
 	handle   handle   // of a named folder, which may then be moved meanwhile
@@ -97,8 +101,10 @@ type place struct {
 }
 
 // OpenDisk checks that all the paths exist. Close the result.
-func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
-	d := &Disk{filter: filter, places: map[string]*place{}, boot: thisBoot(), sight: thisSight()}
+func OpenDisk(paths []string, filter Filter) (*Disk, error) { return openDisk(paths, filter, nil) }
+
+func openDisk(paths []string, filter Filter, snapshot *standIn) (_ *Disk, err error) {
+	d := &Disk{filter: filter, snapshot: snapshot, places: map[string]*place{}, boot: thisBoot(), sight: thisSight()}
 	if d.patterns, err = ParsePatterns(filter.Exclude); err != nil {
 		return nil, err
 	}
@@ -107,7 +113,11 @@ func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
 	}
 	absolute := make([]string, len(paths))
 	for i, path := range paths {
-		info, err := os.Stat(path)
+		read := path
+		if snapshot != nil {
+			read = snapshot.osPath
+		}
+		info, err := os.Stat(read)
 		if err == nil {
 			absolute[i], err = absolutePath(path)
 		}
@@ -134,7 +144,8 @@ func OpenDisk(paths []string, filter Filter) (_ *Disk, err error) {
 	}
 	d.patterns.watch(d.top, d.places[""].realPath)
 	table := mountTable() // after opening, which may have had something mounted
-	d.mounts, d.everyMount, d.mountParents = visibleMounts(table), everyMount(table), map[string]bool{}
+	d.machineMounts = visibleMounts(table)
+	d.mounts, d.everyMount, d.mountParents = snapshot.view(d.machineMounts), snapshot.view(everyMount(table)), map[string]bool{}
 	for point := range d.mounts {
 		above, _ := tree.Split(point)
 		d.mountParents[above] = true
@@ -187,9 +198,9 @@ func (d *Disk) Locate(path string) string {
 
 // Named returns the absolute paths that were named.
 func (d *Disk) Named() (paths []string) {
-	for _, p := range d.places {
+	for path, p := range d.places {
 		if p.named {
-			paths = append(paths, p.osPath)
+			paths = append(paths, d.Locate(path))
 		}
 	}
 	slices.Sort(paths)
@@ -203,7 +214,7 @@ func (d *Disk) name(path string) error {
 	}
 	if p.node.Kind != tree.File && p.node.Kind != tree.Dir {
 		// Whoever names a disk or a pipe means its contents. Saving only its name would pass for that (R17).
-		return errors.New("it is not a file or a folder: to back up what it yields, give it as standard input with --stdin-name")
+		return errors.New("it is not a file or a folder: to back up what it yields, use --image, or give it as standard input with --stdin-name")
 	}
 	if p.node.Kind == tree.Dir {
 		if p.handle, err = openNamed(p.osPath, true); err != nil {
@@ -218,12 +229,12 @@ func (d *Disk) place(path string) (*place, error) {
 	if p := d.places[path]; p != nil {
 		return p, nil
 	}
-	p := &place{osPath: d.Locate(path), node: Node{Entry: tree.Entry{Path: path}, waypoint: true}}
+	p := &place{osPath: d.readAt(path), node: Node{Entry: tree.Entry{Path: path}, waypoint: true}}
 	if err := statNamed(p.osPath, &p.node); err != nil {
 		return nil, err
 	}
-	resolved, _ := filepath.EvalSymlinks(p.osPath) // Windows cannot resolve some volumes
-	p.realPath = strings.TrimSuffix(filepath.ToSlash(cmp.Or(resolved, p.osPath)), "/")
+	resolved, _ := filepath.EvalSymlinks(d.Locate(path)) // Windows cannot resolve some volumes
+	p.realPath = strings.TrimSuffix(filepath.ToSlash(cmp.Or(resolved, d.Locate(path))), "/")
 	d.owners.name(&p.node, nil)
 	p.node.Implied = path == ""
 	if dir, name := tree.Split(path); path != "" {

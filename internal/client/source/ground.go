@@ -30,6 +30,10 @@ type grounds struct {
 	round   Round
 	found   []uint64
 	open    []footing // the top's, and then those of the folders that the walk is in
+
+	earlierHistories map[uint32]*api.VolumeHistory // by ground
+	histories        []*api.VolumeHistory
+	passages         map[[2]uint32]passage // by the earlier ground and the present one
 }
 
 // footing is what a folder passes on to all that is in it.
@@ -39,8 +43,10 @@ type footing struct {
 	volume      volume
 	now, before uint32 // identities; 0 if unknown
 	unrecorded  bool
-	exchanged   bool // it, or a folder above it, may have been
-	stirred     bool // its change time has moved since the earlier backup
+	exchanged   bool   // it, or a folder above it, may have been
+	stirred     bool   // its change time has moved since the earlier backup
+	liveDevice  uint64 // see Node
+	passage
 }
 
 // Follow takes the record of the backup that files may be inherited from, before the walk.
@@ -49,6 +55,10 @@ func (r *Review) Follow(earlier *api.Coverage, began time.Time) {
 	r.grounds.round = NextRound(earlier.GetRoundEnd(), time.Since(began))
 	for _, digest := range earlier.GetGrounds() {
 		r.grounds.earlier[uint32(digest>>32)] = uint32(digest)
+	}
+	r.grounds.earlierHistories = map[uint32]*api.VolumeHistory{}
+	for _, history := range earlier.GetHistories() {
+		r.grounds.earlierHistories[history.GetGround()] = history
 	}
 }
 
@@ -69,8 +79,8 @@ func (r *Review) Place(n *Node, old *tree.Entry) {
 	starts := p != nil && p.named || n.mounted || n.Kind == tree.Dir && n.Device != f.device
 	if starts {
 		f = g.start(d, n, f)
-	} else {
-		f.before = g.before(n.Path, f)
+	} else if before := g.before(n.Path, f); before != f.before {
+		f.before, f.bridge = before, nil
 	}
 	if starts || n.Kind == tree.Dir {
 		stirred := MayHaveChangedSince(&n.Entry, g.since)
@@ -79,7 +89,7 @@ func (r *Review) Place(n *Node, old *tree.Entry) {
 		case f.volume.local:
 			f.exchanged = f.exchanged || old == nil || old.Inode != n.Inode
 		case starts:
-			f.exchanged = g.mayHaveMoved(d, d.realPath(n.Path))
+			f.exchanged = d.snapshot != nil || g.mayHaveMoved(d, d.realPath(n.Path))
 		default: // a rename moves the change times of the folder and of the one that it enters
 			f.exchanged = f.exchanged || stirred && f.stirred
 		}
@@ -90,14 +100,19 @@ func (r *Review) Place(n *Node, old *tree.Entry) {
 		return
 	}
 	n.adrift = f.unrecorded || f.now == 0
-	n.displaced = n.adrift || f.exchanged || f.now != f.before
+	n.displaced = n.adrift || f.exchanged || f.now != f.before && !f.bridge.spans(n, old)
+	n.liveDevice = f.liveDevice
 	// A server that has crashed, or has had a volume exchanged for a clone, can show the same stamps for other bytes.
-	n.unproved = !f.volume.local && (!d.TrustShareTimes || g.round.Has(n.Path))
+	inTurn := !f.volume.local || f.inTurn || f.liveDevice != 0
+	n.unproved = !f.volume.local && !d.TrustShareTimes || inTurn && g.round.Has(n.Path)
 }
 
 // start returns the footing at a named path, a mount or a subvolume.
 func (g *grounds) start(d *Disk, n *Node, above footing) (f footing) {
-	f.volume, f.now = d.groundOf(n)
+	on, opened := d.openGround(n, &f)
+	if opened {
+		defer on.Close()
+	}
 	if len(g.open) == 0 {
 		above = footing{now: f.now, before: g.earlier[pathSum("")]}
 		g.found, g.open = append(g.found, groundDigest("", f.now)), append(g.open, above)
@@ -107,6 +122,9 @@ func (g *grounds) start(d *Disk, n *Node, above footing) (f footing) {
 		if f.unrecorded = len(g.found) == maxGrounds; !f.unrecorded {
 			g.found = append(g.found, groundDigest(n.Path, f.now))
 		}
+	}
+	if f.now != 0 {
+		f.passage = g.passageTo(d, f, on)
 	}
 	return f
 }
@@ -134,19 +152,33 @@ func (g *grounds) mayHaveMoved(d *Disk, path string) bool {
 	}
 }
 
-// groundOf tells the volume that holds a node from others. Only a share is known again after a restart, and not by its device number.
-func (d *Disk) groundOf(n *Node) (v volume, identity uint32) {
-	h, err := d.open(n, false)
+// openGround opens the volume on which a node is judged, and puts what it is into a footing.
+func (d *Disk) openGround(n *Node, f *footing) (on handle, opened bool) {
+	on, err := d.open(n, false)
 	if err != nil {
-		return v, 0
+		return on, false
 	}
-	defer h.Close()
-	if now := *n; h.Stat(&now) != nil || now.Device != n.Device {
-		return v, 0
+	now := *n
+	if on.Stat(&now) != nil || now.Device != n.Device {
+		on.Close()
+		return on, false
 	}
-	v, realPath := d.volumeOf(n.Device, h), d.realPath(n.Path)
+	realPath := d.realPath(n.Path)
+	if live, device, found := d.openOrigin(on, n); found {
+		on.Close()
+		on, now.Device, f.liveDevice = live, device, device
+	} else if s := d.snapshot; s != nil {
+		realPath = s.realPath + strings.TrimPrefix(realPath, s.livePath)
+	}
+	f.volume, f.now = d.groundOf(on, &now, realPath)
+	return on, true
+}
+
+// groundOf tells the volume that holds an open node from others. Only a share is known again after a restart, and not by its device number.
+func (d *Disk) groundOf(h handle, n *Node, realPath string) (v volume, identity uint32) {
+	v = d.volumeOf(n.Device, h)
 	text, mount := h.volumeName(), n.mount // a cloned disk has its original's name, but another mount
-	if m := d.mounts[d.mounts.holding(realPath)]; m != nil && v.mapping == overlaid {
+	if m := d.machineMounts[d.machineMounts.holding(realPath)]; m != nil && v.mapping == overlaid {
 		if !strings.Contains(m.VFSOptions, "upperdir=") { // it has no name of its own, and its layers' paths may lead elsewhere by now
 			return v, 0
 		}

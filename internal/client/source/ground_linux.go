@@ -5,9 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/client/source/btrfs"
 )
 
 // thisBoot names this run of the kernel. Where a sandbox hides its ID, the second at which it began will do.
@@ -30,24 +31,18 @@ func thisSight() string {
 	return fmt.Sprintf("%t %q %q", sets[0].Effective&(1<<unix.CAP_SYS_ADMIN) != 0, users, groups)
 }
 
-// The kernel's BTRFS_IOC_FS_INFO, the size of its answer, and where that has the UUID.
-const btrfsInfoRequest, btrfsInfoBytes, btrfsUUIDAt = 0x8400941F, 1024, 16
-
 // loading tells one loading of a volume from the others since the boot, or is 0. It is the inode number of the folder
 // that the driver makes for it in /sys, or else of its disk's, which is new when that is plugged in again.
 // A mount's ID would not do: it is new in each container and sandbox.
 func (h handle) loading(device uint64) uint64 {
 	var folders []string
-	var fs unix.Statfs_t
 	link := fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device))
 	if disk, err := os.Readlink(link); err == nil {
 		for _, driver := range []string{"ext4", "xfs", "f2fs"} {
 			folders = append(folders, filepath.Join("/sys/fs", driver, filepath.Base(disk)))
 		}
-	} else if unix.Fstatfs(int(h), &fs) == nil && uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC {
-		var info [btrfsInfoBytes]byte
-		_, _, _ = unix.Syscall(unix.SYS_IOCTL, uintptr(h), btrfsInfoRequest, uintptr(unsafe.Pointer(&info))) // no folder has a blank name
-		id := info[btrfsUUIDAt:]
+	} else if sub, _ := btrfs.Describe(int(h)); sub.FileSystem != (btrfs.UUID{}) { // before Linux 4.18 it tells no more
+		id := sub.FileSystem
 		folders = append(folders, fmt.Sprintf("/sys/fs/btrfs/%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:16]))
 	}
 	for _, folder := range append(folders, link) {

@@ -1,13 +1,13 @@
 package source
 
 import (
-	"encoding/binary"
 	"strconv"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/client/source/btrfs"
 )
 
 const (
@@ -50,9 +50,6 @@ func (h handle) born(name string) (time.Time, error) {
 	return time.Unix(st.Btime.Sec, int64(st.Btime.Nsec)), nil
 }
 
-// The kernel's BTRFS_IOC_GET_SUBVOL_INFO, the size of its answer, and where that has the time of making.
-const subvolumeRequest, subvolumeBytes, subvolumeMadeAt = 0x81F8943C, 504, 392
-
 // subvolumeMade returns when the btrfs subvolume or snapshot at a name in h was made, or zero. A snapshot's files have their originals' births.
 func (h handle) subvolumeMade(name string) time.Time {
 	dir, err := h.openat(name, unix.O_DIRECTORY|unix.O_NOFOLLOW)
@@ -60,12 +57,11 @@ func (h handle) subvolumeMade(name string) time.Time {
 		return time.Time{}
 	}
 	defer dir.Close()
-	var info [subvolumeBytes]byte
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(dir), subvolumeRequest, uintptr(unsafe.Pointer(&info))); errno != 0 {
+	sub, err := btrfs.Describe(int(dir))
+	if err != nil {
 		return time.Time{}
 	}
-	made := info[subvolumeMadeAt:]
-	return time.Unix(int64(binary.NativeEndian.Uint64(made)), int64(binary.NativeEndian.Uint32(made[8:])))
+	return sub.Made
 }
 
 // The kernel's FS_ENCRYPT_FL and FS_PROJINHERIT_FL.

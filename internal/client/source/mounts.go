@@ -96,7 +96,7 @@ func (d *Disk) unmounted(path string) bool {
 	if point == "" || d.mounts[point].FSType == "autofs" { // another is meant to take its place
 		return false
 	}
-	now := readMounts()[point]
+	now := d.readMounts()[point]
 	return now == nil || mountIdentity(now) != mountIdentity(d.mounts[point])
 }
 

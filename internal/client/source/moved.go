@@ -158,7 +158,7 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 		if looks == 0 {
 			slices.Sort(l.met)
 		}
-		l.mounts = readMounts()
+		l.mounts = d.readMounts()
 		for _, f := range changed {
 			d.anyChild(ctx, &Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
 				if d.places[n.Path] == nil && !told[n.Path] && l.wasMissed(ctx, d, in, n, time.Time{}) {

@@ -77,6 +77,7 @@ type enteredMount struct {
 
 // Review implements Tree.
 func (d *Disk) Review() *Review {
+	d.committed = nil
 	named := func(path string) bool { return d.places[path] != nil && d.places[path].named }
 	return &Review{disk: d, leftOut: pathList{named: named}, walked: newWalkLog(d.IgnoreInode), mounts: map[string]*mountTally{}, inACLs: map[account]bool{}}
 }
@@ -104,7 +105,7 @@ func (r *Review) Add(n *Node) {
 		r.summed.noteEmpty(d.realPath(n.Path))
 	}
 	if p := d.places[n.Path]; p != nil && n.Kind == tree.File && (n.Device != p.node.Device || n.Inode != p.node.Inode) {
-		d.symlinks.retrace(filepath.ToSlash(p.osPath))
+		d.symlinks.retrace(filepath.ToSlash(d.Locate(n.Path)))
 	}
 	if p := d.places[n.Path]; p != nil && p.named && !errors.Is(n.Err, ErrMountGone) {
 		if point := d.mounts.holding(p.realPath); point != "" {
@@ -265,6 +266,10 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	c.Volumes.Mounts = r.marked
 	if c.SizeVT() > room { // a rollback then deletes in no mount under the top
 		c.Volumes.Mounts = nil
+	}
+	c.Histories = r.grounds.histories
+	if c.SizeVT() > room { // a restart or a new snapshot is then read whole
+		c.Histories = nil
 	}
 	return c
 }

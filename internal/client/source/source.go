@@ -55,6 +55,7 @@ type Node struct {
 	// displaced marks a file that may be a twin of the last backup's; adrift, one of which the next could not tell that. See grounds.
 	displaced, adrift bool
 	unproved          bool   // its stamps do not count tonight
+	liveDevice        uint64 // if not 0, it is in a snapshot, and is judged on the ground of this device: see mirroredFile
 	links             uint64 // how many names it has
 	listed            int64  // when a folder's names had been read, in Unix nanoseconds
 }

@@ -110,12 +110,13 @@ func (r *Review) AtMount(n *Node) bool {
 }
 
 // locate returns where a node lies, unless a mount has come or gone there since it was listed.
+// For one in a snapshot, that is where the live one lies.
 func (d *Disk) locate(n *Node) location {
 	if n.Kind != tree.Dir && n.Kind != tree.File {
 		return location{} // a device is never opened
 	}
-	found := d.mounts.locate(d.realPath(n.Path), n.Kind == tree.Dir)
-	if found.device != n.Device {
+	found := d.machineMounts.locate(d.realPath(n.Path), n.Kind == tree.Dir)
+	if found.device != n.Device && d.snapshot == nil {
 		return location{}
 	}
 	return found

@@ -20,15 +20,8 @@ func (h handle) volumeID(m *mountinfo.Info) (id string, namesDevice bool) {
 	if unix.Fstatfs(int(h), &fs) != nil {
 		return "", false
 	}
-	switch uint32(fs.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsMagic: // these derive the ID from what is on the disk
-		return fmt.Sprintf("fsid %x", fs.Fsid.Val), false
-	case unix.XFS_SUPER_MAGIC:
-		var geometry [xfsGeometryBytes]byte
-		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(h), xfsGeometryRequest, uintptr(unsafe.Pointer(&geometry)))
-		if errno == 0 {
-			return fmt.Sprintf("xfs %x", geometry[xfsUUIDAt:][:16]), false
-		}
+	if id := h.diskID(); id != "" {
+		return id, false
 	}
 	if isVolatile(m) {
 		return fmt.Sprintf("memory %x %d:%d %s", fs.Fsid.Val, m.Major, m.Minor, thisBoot()), false
@@ -44,6 +37,23 @@ func (h handle) volumeID(m *mountinfo.Info) (id string, namesDevice bool) {
 		return m.FSType + " " + name, false
 	}
 	return m.FSType + " " + m.Source, true
+}
+
+// diskID is volumeID for the file systems that tell what is on their disks, and "" for the others.
+func (h handle) diskID() string {
+	var fs unix.Statfs_t
+	_ = unix.Fstatfs(int(h), &fs) // one that cannot tell is none of these
+	switch uint32(fs.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsMagic: // these derive the ID from what is on the disk
+		return fmt.Sprintf("fsid %x", fs.Fsid.Val)
+	case unix.XFS_SUPER_MAGIC:
+		var geometry [xfsGeometryBytes]byte
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(h), xfsGeometryRequest, uintptr(unsafe.Pointer(&geometry)))
+		if errno == 0 {
+			return fmt.Sprintf("xfs %x", geometry[xfsUUIDAt:][:16])
+		}
+	}
+	return ""
 }
 
 // linkTo returns the name of the link in a folder that leads to a device, or "".

@@ -586,7 +586,9 @@ type Coverage struct {
 	// What the backup saw at its top and at its mounts. Clients up to 0.5.0 wrote none.
 	Volumes *Volumes `protobuf:"bytes,300,opt,name=volumes,proto3" json:"volumes,omitempty"`
 	// Where its part of the round of reading ended, and the next backup's begins: see source.Round.
-	RoundEnd      uint32 `protobuf:"fixed32,301,opt,name=round_end,json=roundEnd,proto3" json:"round_end,omitempty"`
+	RoundEnd uint32 `protobuf:"fixed32,301,opt,name=round_end,json=roundEnd,proto3" json:"round_end,omitempty"`
+	// For those of the grounds whose volumes keep one.
+	Histories     []*VolumeHistory `protobuf:"bytes,520,rep,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +726,13 @@ func (x *Coverage) GetRoundEnd() uint32 {
 		return x.RoundEnd
 	}
 	return 0
+}
+
+func (x *Coverage) GetHistories() []*VolumeHistory {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
 }
 
 // Volumes lets a restore tell whether a folder is the one that was saved. Each value is a digest: see docs/formats/tree.md.
@@ -1103,7 +1112,7 @@ var File_internal_protocol_api_backup_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\x1a\"internal/protocol/api/object.proto\"\x84\x01\n" +
+	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\x1a\"internal/protocol/api/object.proto\x1a#internal/protocol/api/history.proto\"\x84\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05years\x18\x01 \x01(\rR\x05years\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x17\n" +
@@ -1161,7 +1170,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06object\x18\xea\x03 \x01(\v2\x15.lockvault.api.ObjectR\x06object\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x05\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -1179,7 +1188,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\n" +
 	"mount_sums\x18\xc3\x01 \x03(\v2\x18.lockvault.api.MountSumsR\tmountSums\x121\n" +
 	"\avolumes\x18\xac\x02 \x01(\v2\x16.lockvault.api.VolumesR\avolumes\x12\x1c\n" +
-	"\tround_end\x18\xad\x02 \x01(\aR\broundEnd\"a\n" +
+	"\tround_end\x18\xad\x02 \x01(\aR\broundEnd\x12;\n" +
+	"\thistories\x18\x88\x04 \x03(\v2\x1c.lockvault.api.VolumeHistoryR\thistories\"a\n" +
 	"\aVolumes\x12\x10\n" +
 	"\x03top\x18\x01 \x01(\x06R\x03top\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x06R\x05above\x12\x16\n" +
@@ -1220,20 +1230,21 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
-	(*Span)(nil),      // 0: lockvault.api.Span
-	(*Backup)(nil),    // 1: lockvault.api.Backup
-	(*Timing)(nil),    // 2: lockvault.api.Timing
-	(*Hold)(nil),      // 3: lockvault.api.Hold
-	(*Manifest)(nil),  // 4: lockvault.api.Manifest
-	(*Coverage)(nil),  // 5: lockvault.api.Coverage
-	(*Volumes)(nil),   // 6: lockvault.api.Volumes
-	(*MountSums)(nil), // 7: lockvault.api.MountSums
-	(*Symlinks)(nil),  // 8: lockvault.api.Symlinks
-	(*Symlink)(nil),   // 9: lockvault.api.Symlink
-	(*Account)(nil),   // 10: lockvault.api.Account
-	(*Mount)(nil),     // 11: lockvault.api.Mount
-	nil,               // 12: lockvault.api.Manifest.LabelsEntry
-	(*Object)(nil),    // 13: lockvault.api.Object
+	(*Span)(nil),          // 0: lockvault.api.Span
+	(*Backup)(nil),        // 1: lockvault.api.Backup
+	(*Timing)(nil),        // 2: lockvault.api.Timing
+	(*Hold)(nil),          // 3: lockvault.api.Hold
+	(*Manifest)(nil),      // 4: lockvault.api.Manifest
+	(*Coverage)(nil),      // 5: lockvault.api.Coverage
+	(*Volumes)(nil),       // 6: lockvault.api.Volumes
+	(*MountSums)(nil),     // 7: lockvault.api.MountSums
+	(*Symlinks)(nil),      // 8: lockvault.api.Symlinks
+	(*Symlink)(nil),       // 9: lockvault.api.Symlink
+	(*Account)(nil),       // 10: lockvault.api.Account
+	(*Mount)(nil),         // 11: lockvault.api.Mount
+	nil,                   // 12: lockvault.api.Manifest.LabelsEntry
+	(*Object)(nil),        // 13: lockvault.api.Object
+	(*VolumeHistory)(nil), // 14: lockvault.api.VolumeHistory
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
@@ -1246,12 +1257,13 @@ var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	8,  // 7: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
 	7,  // 8: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
 	6,  // 9: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
-	9,  // 10: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 10: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
+	9,  // 11: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -1260,6 +1272,7 @@ func file_internal_protocol_api_backup_proto_init() {
 		return
 	}
 	file_internal_protocol_api_object_proto_init()
+	file_internal_protocol_api_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,124 @@
+package source
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// A Disk can read a snapshot and save it as the live path. Only place.osPath leads into the snapshot. Names, real paths
+// and the table of mounts are as they would be if the snapshot stood at the live path, so patterns, cases and
+// rollbacks need not know of it.
+
+const skippedSnapshot = "it is a snapshot"
+
+var errNotInSnapshot = errors.New("it is another file system or subvolume, which the snapshot does not hold: " +
+	"back it up by itself, and exclude it here or use --one-file-system")
+
+// standIn is a snapshot that is read in place of the one named path.
+type standIn struct {
+	osPath, realPath string
+	livePath         string // real
+	isFile           bool
+}
+
+// OpenSnapshot is OpenDisk for one path, whose files are read from a snapshot of it. The path itself need not exist.
+func OpenSnapshot(snapshot, as string, filter Filter) (*Disk, error) {
+	if snapshot == "" || as == "" {
+		return nil, vault.Errorf(vault.Invalid, "name the snapshot, and the path to save it as")
+	}
+	info, err := os.Stat(snapshot)
+	if err != nil {
+		return nil, pathError(snapshot, err)
+	}
+	if live, err := os.Stat(as); err == nil && live.IsDir() != info.IsDir() {
+		return nil, vault.Errorf(vault.Invalid, "%s cannot be saved as %s: only one of them is a folder", snapshot, as)
+	}
+	realPath := realPathOf(snapshot)
+	s := &standIn{osPath: filepath.Clean(filepath.FromSlash(realPath + "/")), realPath: realPath, livePath: realPathOf(as)}
+	s.isFile = !info.IsDir()
+	return openDisk([]string{as}, filter, s)
+}
+
+// readAt returns where a path of the tree is read from.
+func (d *Disk) readAt(path string) string {
+	switch {
+	case d.snapshot == nil:
+		return d.Locate(path)
+	case !d.snapshot.isFile:
+		return filepath.Join(d.snapshot.osPath, path)
+	case path == "":
+		return filepath.Dir(d.snapshot.osPath)
+	}
+	return d.snapshot.osPath
+}
+
+// view returns a table in which the mounts under the snapshot replace those under the live path. s may be nil.
+func (s *standIn) view(table mounts) mounts {
+	if s == nil {
+		return table
+	}
+	seen := mounts{}
+	for point, m := range table {
+		if point != s.realPath && tree.Within(point, s.realPath) {
+			seen[s.livePath+point[len(s.realPath):]] = m
+		} else if tree.Within(s.livePath, point) {
+			seen[point] = m
+		}
+	}
+	return seen
+}
+
+// readMounts returns the mounts as they are now.
+func (d *Disk) readMounts() mounts { return d.snapshot.view(readMounts()) }
+
+// lackedBySnapshot says why a node is only a placeholder for what the live path has there: as a reason to skip it,
+// or as an error. Either way the backup records that it lacks the path, so that a rollback spares it.
+func (d *Disk) lackedBySnapshot(in handle, n *Node) (skipped string, err error) {
+	if d.snapshot == nil || n.mounted {
+		return "", nil
+	}
+	switch m := d.machineMounts[d.realPath(n.Path)]; {
+	case m == nil && !in.isStub(n), d.patterns.empties(d.top, n.Path):
+		return "", nil
+	case d.filter.OneFileSystem, m != nil && isVolatile(m):
+		return skippedMount, nil
+	case m != nil && slices.Contains([]string{"proc", "sysfs"}, m.FSType):
+		return skippedKernel, nil
+	case m == nil && isSnapshotOrGone(d.Locate(n.Path)), d.realPath(n.Path) == d.snapshot.realPath:
+		return skippedSnapshot, nil
+	}
+	return "", errNotInSnapshot
+}
+
+func isSnapshotOrGone(osPath string) bool {
+	h, err := openNamed(osPath, true)
+	if err != nil {
+		return errors.Is(err, ErrVanished)
+	}
+	defer h.Close()
+	return h.isPristine()
+}
+
+// openOrigin opens the live path, if the snapshot's files are to be judged on its ground: see mirroredFile.
+// snapshot is open at the node.
+func (d *Disk) openOrigin(snapshot handle, n *Node) (live handle, device uint64, found bool) {
+	if d.snapshot == nil || d.places[n.Path] == nil || snapshot.listsChanges() {
+		return live, 0, false
+	}
+	live, err := openNamed(cmp.Or(d.snapshot.livePath, "/"), n.Kind == tree.Dir)
+	if err != nil {
+		return live, 0, false
+	}
+	var now Node
+	if live.Stat(&now) != nil || now.Device == n.Device || now.Inode != n.Inode || !snapshot.isSnapshotOf(live) {
+		live.Close()
+		return live, 0, false
+	}
+	return live, now.Device, true
+}

@@ -1,0 +1,162 @@
+package btrfs
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel's BTRFS_IOC_FS_INFO, GET_SUBVOL_INFO, TREE_SEARCH, SYNC and WAIT_SYNC.
+const (
+	infoRequest      = 0x8400941F
+	subvolumeRequest = 0x81F8943C
+	searchRequest    = 0xD0009411
+	syncRequest      = 0x9408
+	waitRequest      = 0x40089416
+)
+
+const (
+	// TopInode is the inode number of each subvolume's top folder.
+	TopInode = 256
+	// StubInode is that of the empty folder which a snapshot has in place of a nested subvolume.
+	StubInode = 2
+
+	readOnlyFlag  = 1          // BTRFS_ROOT_SUBVOL_RDONLY
+	inPlaceFlag   = 0x00800000 // FS_NOCOW_FL
+	extentDataKey = 108
+	// maxWritten bounds the answer of WrittenSince to 32 MiB.
+	maxWritten = 4 << 20
+)
+
+// UUID names a file system or a subvolume.
+type UUID = [16]byte
+
+func ioctl(fd int, request uintptr, argument unsafe.Pointer) error {
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(argument)); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// Subvolume describes a subvolume or a snapshot.
+type Subvolume struct {
+	FileSystem, ID UUID
+	// Origin is the subvolume that it is a snapshot of, or zero.
+	Origin UUID
+	// Generation is the last transaction that changed it. MadeIn is the one that made it.
+	Generation, MadeIn uint64
+	Made               time.Time
+	// Pristine marks a read-only snapshot that has never been changed. It is its origin as of MadeIn.
+	Pristine bool
+}
+
+// subvolumeInfo is the kernel's struct btrfs_ioctl_get_subvol_info_args.
+type subvolumeInfo struct {
+	_                       [280]byte
+	generation, flags       uint64
+	id, origin, _           UUID
+	changedIn, madeIn, _, _ uint64
+	_, made, _, _           struct {
+		seconds  int64
+		nanos, _ uint32
+	}
+	_ [64]byte
+}
+
+// Describe returns the subvolume that holds an open file or folder. It fails on other file systems.
+func Describe(fd int) (Subvolume, error) {
+	var fs unix.Statfs_t
+	if err := unix.Fstatfs(fd, &fs); err != nil {
+		return Subvolume{}, err
+	}
+	if uint32(fs.Type) != unix.BTRFS_SUPER_MAGIC {
+		return Subvolume{}, errors.ErrUnsupported
+	}
+	var whole struct {
+		_, id UUID
+		_     [992]byte
+	}
+	var info subvolumeInfo
+	err := errors.Join(ioctl(fd, infoRequest, unsafe.Pointer(&whole)), ioctl(fd, subvolumeRequest, unsafe.Pointer(&info)))
+	return Subvolume{
+		FileSystem: whole.id, ID: info.id, Origin: info.origin, Generation: info.generation, MadeIn: info.madeIn,
+		Made:     time.Unix(info.made.seconds, int64(info.made.nanos)),
+		Pristine: info.origin != UUID{} && info.flags&readOnlyFlag != 0 && info.changedIn <= info.madeIn,
+	}, err
+}
+
+// Commit puts all that has been written to the file system on its disks. Unlike syncfs, it takes no report
+// of a failed write from the program that is owed it.
+func Commit(fd int) error { return ioctl(fd, syncRequest, nil) }
+
+// AwaitCommit waits until a transaction is on the disks. Before that, a crash would give its number to another.
+func AwaitCommit(fd int, generation uint64) error {
+	return ioctl(fd, waitRequest, unsafe.Pointer(&generation))
+}
+
+// MayBeOverwritten reports whether a write to an open file may leave its extents' generations as they are.
+// That is so under "chattr +C", but for the first write to each block after a snapshot.
+func MayBeOverwritten(fd int) bool {
+	flags, err := unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS)
+	return err != nil || flags&inPlaceFlag != 0
+}
+
+// search is the kernel's struct btrfs_ioctl_search_args. It finds the items from one key to another, where a key is
+// an inode, a type and an offset, but only in tree blocks of the given generations.
+type search struct {
+	_, minInode, maxInode, minOffset, maxOffset, minGeneration, maxGeneration uint64
+	minType, maxType, items                                                   uint32
+	_                                                                         [36]byte
+	found                                                                     [3992]byte
+}
+
+// itemHeaderBytes is the size of struct btrfs_ioctl_search_header.
+const itemHeaderBytes = 32
+
+// MaySearch reports whether this process may call WrittenSince, which needs CAP_SYS_ADMIN.
+func MaySearch(fd int) bool {
+	return ioctl(fd, searchRequest, unsafe.Pointer(&search{items: 1})) == nil
+}
+
+// WrittenSince returns, in order, the inodes in a subvolume that have an extent of a later generation.
+// It visits only the parts of the tree that have changed. Writes that are still in memory do not show.
+func WrittenSince(fd int, generation uint64) (inodes []uint64, err error) {
+	s := search{
+		maxInode: math.MaxUint64, maxType: math.MaxUint8, maxOffset: math.MaxUint64,
+		minGeneration: generation + 1, maxGeneration: math.MaxUint64,
+	}
+	order := binary.NativeEndian
+	for len(inodes) < maxWritten {
+		s.items = math.MaxUint16
+		if err := ioctl(fd, searchRequest, unsafe.Pointer(&s)); err != nil || s.items == 0 {
+			return inodes, err
+		}
+		item := s.found[:]
+		for range s.items {
+			s.minInode, s.minOffset, s.minType = order.Uint64(item[8:]), order.Uint64(item[16:]), order.Uint32(item[24:])
+			known := len(inodes) > 0 && inodes[len(inodes)-1] == s.minInode
+			if !known && s.minType == extentDataKey && order.Uint64(item[itemHeaderBytes:]) > generation {
+				inodes = append(inodes, s.minInode)
+			}
+			item = item[itemHeaderBytes+order.Uint32(item[28:]):]
+		}
+		s.advance()
+	}
+	return nil, errors.New("too many files have been written to list them")
+}
+
+// advance moves the search's start to the next key.
+func (s *search) advance() {
+	switch {
+	case s.minOffset < math.MaxUint64:
+		s.minOffset++
+	case s.minType < math.MaxUint8:
+		s.minType, s.minOffset = s.minType+1, 0
+	default:
+		s.minInode, s.minType, s.minOffset = s.minInode+1, 0, 0
+	}
+}

@@ -1,0 +1,134 @@
+package ext4
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"golang.org/x/sys/unix"
+)
+
+// keptNotes is how many of a volume's last sessions keep their notes.
+const keptNotes = 1000
+
+// Record notes the last session of each watched volume that is now cleanly unmounted, or cleanly made read-only,
+// and returns their devices. It looks at the given block devices, or at all if there are none.
+// With remountRoot, it makes a read-only "/" writable for that.
+func (n Notes) Record(nodes []string, remountRoot bool) (noted []string, err error) {
+	devices, err := devicesAt(nodes)
+	if watched, _ := os.ReadDir(string(n)); err != nil || len(watched) == 0 {
+		return nil, err
+	}
+	ended := n.endedCleanly(devices)
+	if len(ended) == 0 {
+		return nil, nil
+	}
+	write := func() (err error) {
+		for dev, block := range ended {
+			err, noted = errors.Join(err, n.write(block)), append(noted, dev.node())
+		}
+		return err
+	}
+	var st unix.Stat_t
+	if err := unix.Stat("/", &st); err != nil {
+		return nil, err
+	}
+	root, _ := deviceNumbered(st.Dev) // it has none on btrfs
+	if remountRoot && errors.Is(unix.Access(string(n), unix.W_OK), unix.EROFS) {
+		_, rootEnded := ended[root]
+		err = n.withWritableRoot(root, rootEnded, write)
+	} else {
+		err = write()
+	}
+	return noted, err
+}
+
+// slowDrive matches optical and floppy drives, which would hold a shutdown up.
+var slowDrive = regexp.MustCompile(`/(sr|fd)\d+$`)
+
+func devicesAt(nodes []string) (devices []device, err error) {
+	if len(nodes) == 0 {
+		links, err := filepath.Glob("/sys/class/block/*")
+		for _, link := range links {
+			folder, err := filepath.EvalSymlinks(link)
+			if err == nil && !slowDrive.MatchString(link) {
+				devices = append(devices, device(folder))
+			}
+		}
+		return devices, err
+	}
+	for _, node := range nodes {
+		var st unix.Stat_t
+		if unix.Stat(node, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFBLK {
+			return nil, fmt.Errorf("%s is not a block device", node)
+		}
+		dev, err := deviceNumbered(st.Rdev)
+		if err != nil {
+			return nil, err
+		}
+		devices = append(devices, dev)
+	}
+	return devices, nil
+}
+
+// endedCleanly returns the watched volumes whose last session has, and is not noted yet.
+// A frozen volume looks clean too, and so does its snapshot. So no device may show the session as still running.
+func (n Notes) endedCleanly(devices []device) map[device]superblock {
+	ended, running := map[device]superblock{}, map[Session]bool{}
+	for _, dev := range devices {
+		block, err := readSuperblock(dev.node(), unix.O_EXCL)
+		inUse := errors.Is(err, unix.EBUSY)
+		if inUse {
+			inUse = !dev.isMounted("ro")
+			block, err = readSuperblock(dev.node(), 0)
+		}
+		if err != nil || unix.Access(n.folderOf(block.Session), unix.F_OK) != nil {
+			continue
+		}
+		text, _ := os.ReadFile(n.fileOf(block.Session)) // mostly there is none
+		switch {
+		case !block.clean || dev.isMounted("rw"):
+			running[block.Session] = true
+		case !inUse && string(text) != block.note():
+			ended[dev] = block
+		}
+	}
+	for dev, block := range ended {
+		if running[block.Session] {
+			delete(ended, dev)
+		}
+	}
+	return ended
+}
+
+// withWritableRoot is for the end of a shutdown, when "/" is read-only and nothing else runs. Making it writable
+// for a moment is a session too, in which nothing but notes is written. If noteRoot is set, that is noted as clean.
+func (n Notes) withWritableRoot(root device, noteRoot bool, write func() error) error {
+	if before, err := readSuperblock(root.node(), 0); err == nil && !before.clean {
+		return errors.New("the root file system has errors, so it stays read-only")
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REMOUNT, ""); err != nil {
+		return fmt.Errorf("make / writable: %w", err)
+	}
+	err := write()
+	if noteRoot && err == nil {
+		var now superblock
+		now, err = readSuperblock(root.node(), 0)
+		if err == nil {
+			err = n.write(superblock{Session: now.Session})
+		}
+	}
+	return errors.Join(err, unix.Mount("", "/", "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+}
+
+func (b superblock) note() string {
+	return fmt.Sprintf(noteFormat, b.CheckedAt, b.MountedAt, b.writtenKiB)
+}
+
+// write needs no sync or rename: a note that is lost or cut short proves nothing.
+func (n Notes) write(block superblock) error {
+	_ = os.Remove(n.fileOf(Session{Volume: block.Volume, Count: block.Count - keptNotes})) // mostly there is none
+	return os.WriteFile(n.fileOf(block.Session), []byte(block.note()), 0o600)
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package fssnap
+
+import "errors"
+
+// Take fails on this system.
+func Take(string, func(error)) (*Snapshot, error) { return nil, errors.New("that needs Linux") }

@@ -1,0 +1,112 @@
+package source
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/client/source/btrfs"
+	"github.com/lockvault/lockvault/internal/client/source/ext4"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// historyOf returns how far the volume that holds h has come, or nil if it cannot tell.
+func (d *Disk) historyOf(h handle) *api.VolumeHistory {
+	if sub, err := btrfs.Describe(int(h)); err == nil {
+		return d.btrfsHistory(h, sub)
+	}
+	session, err := ext4.SystemNotes().Watch(int(h))
+	if err != nil {
+		return nil
+	}
+	identity := d.lastingIdentity("ext4", session.Volume, session.CheckedAt)
+	return &api.VolumeHistory{Identity: identity, Position: uint64(session.Count), MountedAt: session.MountedAt}
+}
+
+func (d *Disk) lastingIdentity(names ...any) uint64 {
+	sum := sha256.Sum256(fmt.Appendln([]byte(d.sight), names...))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func (d *Disk) btrfsHistory(h handle, sub btrfs.Subvolume) *api.VolumeHistory {
+	if !btrfs.MaySearch(int(h)) || sub.ID == (btrfs.UUID{}) {
+		return nil
+	}
+	if sub.Pristine {
+		identity := d.lastingIdentity("btrfs", sub.FileSystem, sub.Origin)
+		return &api.VolumeHistory{Identity: identity, Position: sub.MadeIn, Snapshot: true}
+	}
+	if !slices.Contains(d.committed, sub.FileSystem) {
+		if btrfs.Commit(int(h)) != nil {
+			return nil
+		}
+		d.committed = append(d.committed, sub.FileSystem)
+	}
+	sub, err := btrfs.Describe(int(h))
+	if err != nil || btrfs.AwaitCommit(int(h), sub.Generation) != nil {
+		return nil
+	}
+	return &api.VolumeHistory{Identity: d.lastingIdentity("btrfs", sub.FileSystem, sub.ID), Position: sub.Generation}
+}
+
+// bridge returns one between two records of the volume that holds h, or nil.
+func (d *Disk) bridge(h handle, before, now *api.VolumeHistory) bridge {
+	if now.Position < before.Position {
+		return nil
+	}
+	if _, err := btrfs.Describe(int(h)); err != nil {
+		if !ext4.SystemNotes().CleanSince(int(h), uint16(before.Position), before.MountedAt) {
+			return nil
+		}
+		return func(*Node) bool { return true }
+	}
+	written, err := btrfs.WrittenSince(int(h), before.Position)
+	if err != nil {
+		return nil
+	}
+	return func(file *Node) bool {
+		_, found := slices.BinarySearch(written, file.Inode)
+		return !found && (before.Snapshot || !d.mayBeOverwritten(file))
+	}
+}
+
+func (d *Disk) mayBeOverwritten(file *Node) bool {
+	h, err := d.open(file, false)
+	if err != nil {
+		return true
+	}
+	defer h.Close()
+	return btrfs.MayBeOverwritten(int(h))
+}
+
+// listsChanges reports whether h is in a snapshot whose own history bridges it to the other snapshots of its volume.
+func (h handle) listsChanges() bool {
+	sub, err := btrfs.Describe(int(h))
+	return err == nil && sub.Pristine && btrfs.MaySearch(int(h))
+}
+
+// isSnapshotOf reports whether h is on a volume that was made from the one that holds live.
+// A snapshot of a block device has its origin's UUID.
+func (h handle) isSnapshotOf(live handle) bool {
+	if origin, err := btrfs.Describe(int(live)); err == nil {
+		sub, err := btrfs.Describe(int(h))
+		return err == nil && sub.Origin == origin.ID && origin.ID != btrfs.UUID{}
+	}
+	id := h.diskID()
+	return id != "" && id == live.diskID()
+}
+
+// isStub reports whether a folder in h only stands for a subvolume that a snapshot has left out.
+func (h handle) isStub(n *Node) bool {
+	var fs unix.Statfs_t
+	return n.Inode == btrfs.StubInode && unix.Fstatfs(int(h), &fs) == nil && uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC
+}
+
+// isPristine reports whether h is in a read-only snapshot that has never been changed.
+func (h handle) isPristine() bool {
+	sub, err := btrfs.Describe(int(h))
+	return err == nil && sub.Pristine
+}

@@ -1,0 +1,32 @@
+# Proving that a restart was orderly
+
+0.5.0 read every file after each restart, since a crash can keep a write and lose its times. A laptop that is shut down each evening was read whole each day.
+
+btrfs needs no proof of a clean stop: it [lists the files that were written](snapshots.md). A live backup first has the file system commit, so that the
+number it records cannot be used again after a crash. The rest of this page is about ext4.
+
+| Option | Verdict |
+| --- | --- |
+| A note by a service that stops at shutdown | The power can fail after it. A rescue system writes none. |
+| Read the superblock during the backup | It counts the mounts, but the mount itself has erased whether the journal needed replay. |
+| Read the superblock at boot, before `fsck` | A rescue system that mounts read-only after a crash replays the journal without counting a mount. The volume then looks clean. |
+| Look for a gap in the journal's sequence numbers | By our reading of how they are assigned, an unmount and a replay leave the same gap. Not tried. |
+| Read the superblock after the unmount, and note its count of mounts if it is clean | Chosen. Each count from the parent's up to the present one must have a note. A crash leaves none, and nor does another system's mount. |
+
+A frozen volume looks clean, and so does its snapshot. So a device is noted only if it can be opened exclusively or is read-only, and no other device shows that mount as running.
+
+The root volume is read-only by the time that it is clean, and there is nowhere else to write. The hook makes it writable for a moment, after all other programs
+have ended, and notes that mount too. Other volumes need an earlier hook, since systemd has detached LVM by then.
+
+XFS counts no mounts, so nothing shows that it was mounted nowhere else. It is still read whole.
+
+## A wrong guess
+
+The note also has the superblock's count of written KiB, which the next mount must start from. That catches a disk that went back to the middle of its session.
+It was meant to catch `debugfs -w` too, and the test of that failed: a small edit leaves the count as it was (279 before and after). debugfs sets only the time of
+the last write, which the next mount overwrites. A raw write sets nothing. That test is kept as N34a, and the round of reading saves such an edit within 30 nights.
+
+## Tests
+
+`TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean` changes a file's bytes on the raw disk in nine doubtful histories, and each must be read whole.
+`e2e/guest` installs the package in an emulated Debian, and restarts and crashes that.
