@@ -64,7 +64,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The shard store](shard-store.md) | Shards are appended to segments, and synced in groups. | That segments are only rewritten, by [compaction](compaction.md); its start, by [the table of places](starting-a-full-disk.md) |
 | [Starting a full disk](starting-a-full-disk.md) | A saved table says where each shard lies, and the files have the last word. | |
 | [Compaction and merging](compaction.md) | Erased bytes are zeroed in place, expired ones wait, and small packs are merged. | |
-| [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md); its storage, by [one store](one-store.md) |
+| [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md) and then by [hubs that write behind](index-hubs.md); its storage, by [one store](one-store.md) |
+| [The index's hubs](index-hubs.md) | One node at each site settles races from memory and feeds the owners in batches. A hit loads its pack's table. | |
 | [A replica's state](replica-state.md) | Hashed layers in memory over Pebble. | Its reading at start, by [one store](one-store.md) |
 | [One store](one-store.md) | The cell's layers hold the index too, and a large store is checked after it opens. | |
 

@@ -29,3 +29,7 @@ the first cannot answer. The index is a hint, so neither can lose data.
 
 ## Cost
 The index takes twice the disk, memory and writes, and twice the rows cross the link. A refill reads the packs' tables once for each.
+
+## With hubs and tables
+A large backup now [finds most chunks in their packs' tables](../index-hubs.md), and needs few owners. The known bug's test therefore saves the data again as small backups, which still show it.
+The test of convergence first stores part of its data in packs too small to have a table, so that its fault still makes second copies. Both wait until the hubs have forgotten the first backup. Their faults and assertions are the same.

@@ -1,12 +1,14 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -95,19 +97,31 @@ func (s *Service) callHubs(ctx context.Context, at vault.Site, o op, rows []byte
 }
 
 // hubAmong reaches the first of the candidates that answers. At its own site, this node is the last resort.
-// It is no more than that for its own records, which two nodes then hold until the owners have them.
+// A record goes to the one least likely to fail with this node, since only those two hold it until the owners do.
 func (s *Service) hubAmong(candidates []vault.NodeID, at vault.Site, o op) wire.Caller {
-	self := s.peers.Self().NodeID()
-	var callers []wire.Caller
-	for _, id := range candidates {
-		if id != self || o != opRecord {
-			callers = append(callers, s.peers.Node(id))
+	if self, m := s.peers.Self(), s.peers.Map(); at == self.SiteID() {
+		candidates = slices.Concat(candidates, []vault.NodeID{self.NodeID()})
+		if o == opRecord {
+			slices.SortStableFunc(candidates, func(a, b vault.NodeID) int {
+				return cmp.Compare(sharedFate(self, m.Node(a)), sharedFate(self, m.Node(b)))
+			})
 		}
 	}
-	if at == s.here() {
-		callers = append(callers, s.peers.Node(self))
+	callers := make([]wire.Caller, len(candidates))
+	for i, id := range candidates {
+		callers[i] = s.peers.Node(id)
 	}
 	return wire.Failover(callers...)
+}
+
+// sharedFate counts the ways in which two nodes of a site can fail together.
+func sharedFate(a, b *site.Node) (ways int) {
+	for _, shared := range []bool{a.GetId() == b.GetId(), a.GetCell() == b.GetCell(), a.GetRack() == b.GetRack()} {
+		if shared {
+			ways++
+		}
+	}
+	return ways
 }
 
 // forget makes a site's hubs ask the owners again about pairs that no longer win.

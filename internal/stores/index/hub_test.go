@@ -3,6 +3,7 @@ package index_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/index"
 )
@@ -138,6 +140,30 @@ func TestRecordsThatWaitAtAHubOutliveAnyOneNode(t *testing.T) {
 			c.nodes[lost].start()
 			settle()
 			c.requireCounts(uint64(len(ids)), 0)
+		})
+	}
+}
+
+func TestRecordsThatWaitAtAHubOutliveAPowerCut(t *testing.T) {
+	for name, isCut := range map[string]func(n *site.Node) bool{
+		"cell 0":     func(n *site.Node) bool { return n.Site == 0 && n.Cell == 0 },
+		"cell 1":     func(n *site.Node) bool { return n.Site == 0 && n.Cell == 1 },
+		"a site":     func(n *site.Node) bool { return n.Site == 0 },
+		"both sites": func(*site.Node) bool { return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(_ *testing.T, c *cluster) {
+				ids, refs := c.rush(100)
+				cut := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !isCut(n.Self()) })
+				for _, step := range []func(*node){func(n *node) { n.Down.Store(true) }, (*node).crash, (*node).start} {
+					for _, n := range cut {
+						step(n)
+					}
+				}
+				settle()
+				c.requireCounts(uint64(len(ids)), 0)
+				c.requireFound(ids, refs)
+			})
 		})
 	}
 }

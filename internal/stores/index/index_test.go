@@ -148,12 +148,19 @@ func (c *cluster) store(count int) ([]vault.ChunkID, []vault.Ref) {
 	ids := randomIDs(count)
 	refs := c.register(c.pack(0, ids))
 	require.Equal(c.tb, refs, c.nodes[0].index.Publish(c.tb.Context(), ids, refs))
-	c.nodes[0].index.AwaitRecords(c.tb.Context())
+	c.awaitRecords()
 	return ids, refs
+}
+
+func (c *cluster) awaitRecords() {
+	for _, n := range c.nodes {
+		n.index.AwaitRecords(c.tb.Context())
+	}
 }
 
 func (c *cluster) requireCounts(entries, duplicates uint64) {
 	c.tb.Helper()
+	c.awaitRecords()
 	var sums [vault.Sites][2]uint64
 	for _, n := range c.nodes {
 		report := &api.NodeReport{}
@@ -174,6 +181,7 @@ func (c *cluster) requireFound(ids []vault.ChunkID, refs []vault.Ref) {
 				require.Equal(c.tb, refs, n.index.Lookup(c.tb.Context(), ids), n.Self().Name)
 			}
 		}
+		c.awaitRecords()
 		for _, n := range c.nodes {
 			n.index.ForgetOffers()
 		}

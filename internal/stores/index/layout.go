@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -98,14 +97,15 @@ func newLayout(m *site.Map, self *site.Node, standby bool) *layout {
 	return l
 }
 
+// chooseHubs takes its candidates from the cells in turn.
 func chooseHubs(members [][]vault.NodeID, cells []vault.CellID) (nodes []vault.NodeID) {
-	for _, cell := range cells {
-		nodes = append(nodes, members[cell]...)
+	isChosen := func(n vault.NodeID) bool { return slices.Contains(nodes, n) }
+	for turn := range hubCandidates {
+		if rest := slices.DeleteFunc(slices.Clone(members[cells[turn%len(cells)]]), isChosen); len(rest) > 0 {
+			nodes = append(nodes, highest(2*partitions, rest))
+		}
 	}
-	slices.SortFunc(nodes, func(a, b vault.NodeID) int {
-		return cmp.Compare(site.Rendezvous(partitions, uint64(a)), site.Rendezvous(partitions, uint64(b)))
-	})
-	return nodes[:min(len(nodes), hubCandidates)]
+	return nodes
 }
 
 // sameOwners reports whether two maps agree in all that newLayout reads.

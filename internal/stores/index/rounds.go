@@ -20,7 +20,7 @@ type budget struct {
 var (
 	lookupBudget = budget{callsPerSecond: 500, inHand: 256, longestPause: 32 * time.Millisecond}
 	// No upload waits for a record.
-	recordBudget = budget{callsPerSecond: 64, inHand: 512, longestPause: 500 * time.Millisecond}
+	recordBudget = budget{callsPerSecond: 64, inHand: 256, longestPause: 500 * time.Millisecond}
 )
 
 // Weights are rows.

@@ -67,6 +67,7 @@ func (s *Service) awaitIdle(ctx context.Context) bool {
 // keepWhole mends each gap, and then purges what is stale.
 func (s *Service) keepWhole(ctx context.Context) {
 	s.layout()
+	started := time.Now()
 	s.persist(ctx, "read the pack directory", func() error { return s.log.Barrier(ctx) })
 	if s.isNew && s.clusterIsNew() {
 		s.gaps.mended()
@@ -76,6 +77,9 @@ func (s *Service) keepWhole(ctx context.Context) {
 			s.gaps.open(gap{})
 		}
 	} else {
+		if !s.gaps.all().kept { // what the crash lost here may still wait at the other site's hub
+			pace.Sleep(ctx, time.Until(started.Add(2*recordBudget.longestPause)))
+		}
 		s.gaps.wake.Ring()
 	}
 	checkup := time.NewTicker(checkupInterval)
