@@ -188,6 +188,7 @@ func TestR7_AClientMaySleepAfterAPutToAnotherCell(t *testing.T) {
 		var err error
 		h.Begun, err = api.Begin.Call(r.Ctx, gateway, &api.BeginRequest{Source: "db"})
 		require.NoError(r, err)
+		time.Sleep(time.Second) // so that the put is the later call
 		chunk := mustPut(h, node, 1)
 		jam.Begin()
 		defer jam.Drop()
