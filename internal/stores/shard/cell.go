@@ -167,7 +167,9 @@ func (w *spread) send(ctx context.Context, index int) bool {
 	w.running[index]++
 	w.sent++
 	go func() {
-		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), &PutRequest{Shard: w.shards[index], Begun: w.begun, Copied: w.copied})
+		cold := index >= w.geometry.Data() || ctx.Value(coldKey{}) != nil
+		request := &PutRequest{Shard: w.shards[index], Begun: w.begun, Copied: w.copied, Cold: cold}
+		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), request)
 		if err == nil {
 			w.cell.mu.Lock()
 			w.cell.free[node] = max(reply.FreeBytes, 1)

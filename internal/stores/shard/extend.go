@@ -20,7 +20,7 @@ func (s *Store) Repair(ctx context.Context, raw []byte, needed refset.Slots, beg
 }
 
 // purpose says why a shard is put, if it is not a new pack's.
-type purpose struct{ repair, copied bool }
+type purpose struct{ repair, copied, cold bool }
 
 func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, begun uint64, why purpose) error {
 	parsed, err := pack.Parse(raw)
@@ -44,7 +44,7 @@ func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, beg
 		}
 		slots += earlier.Slots.Len()
 	}
-	return s.append(ctx, put{key, begun, uint16(slots), raw, nil}, why)
+	return s.append(ctx, put{key: key, begun: begun, slots: uint16(slots), raw: raw, cold: why.cold}, why)
 }
 
 // earlier returns the stored copy's sound pieces of some slots, or nil if it has none. For a repair it fails

@@ -27,7 +27,9 @@ type PutRequest struct {
 	// The log index that the writer had applied.
 	Begun uint64 `protobuf:"varint,2,opt,name=begun,proto3" json:"begun,omitempty"`
 	// The other site has the pack already, so the shard may use some of the headroom.
-	Copied        bool `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied bool `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
+	// No restore is likely to read it soon.
+	Cold          bool `protobuf:"varint,440,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +81,13 @@ func (x *PutRequest) GetBegun() uint64 {
 func (x *PutRequest) GetCopied() bool {
 	if x != nil {
 		return x.Copied
+	}
+	return false
+}
+
+func (x *PutRequest) GetCold() bool {
+	if x != nil {
+		return x.Cold
 	}
 	return false
 }
@@ -547,12 +556,13 @@ var File_internal_stores_shard_shard_proto protoreflect.FileDescriptor
 
 const file_internal_stores_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/shard/shard.proto\x12\x0flockvault.shard\"P\n" +
+	"!internal/stores/shard/shard.proto\x12\x0flockvault.shard\"e\n" +
 	"\n" +
 	"PutRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\x04R\x05begun\x12\x16\n" +
-	"\x06copied\x18\x03 \x01(\bR\x06copied\")\n" +
+	"\x06copied\x18\x03 \x01(\bR\x06copied\x12\x13\n" +
+	"\x04cold\x18\xb8\x03 \x01(\bR\x04cold\")\n" +
 	"\bPutReply\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"\r\n" +
