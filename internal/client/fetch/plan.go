@@ -9,6 +9,9 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
+// ownReadBytes of one pack are worth a step's own read. To fetch so much early would cost a copy, and the memory to keep it.
+const ownReadBytes = 1 << 20
+
 // Plan orders a restore's reads by pack, while its chunks are used in the order of its files.
 // An aged backup takes a few chunks from each of many nights' packs at every step. So the first
 // step that needs a pack also fetches what later steps need of it, and hands that on.
@@ -83,18 +86,42 @@ func (p *Plan) Fix(s *Step) {
 		}
 		// A pack that only runs on into the next step is still in the nodes' memory then, and not worth a copy.
 		spread := uses[len(uses)-1].step.number > s.number+1
-		for ; len(uses) > 0 && (uses[0].step == s || spread && p.early+int64(uses[0].Size) <= p.mostEarly); uses = uses[1:] {
-			u := uses[0]
-			if s.wants = append(s.wants, u.Want); u.step != s {
-				p.early, u.step.early, s.handOn = p.early+int64(u.Size), u.step.early+int64(u.Size), append(s.handOn, u)
-				if !slices.Contains(u.step.givers, s) {
-					u.step.givers = append(u.step.givers, s)
+		left := uses[:0]
+		for len(uses) > 0 {
+			share, bytes := firstShare(uses)
+			for _, u := range share {
+				switch {
+				case u.step == s:
+					s.wants = append(s.wants, u.Want)
+				case spread && bytes < ownReadBytes && p.early+int64(u.Size) <= p.mostEarly:
+					p.fetchEarly(s, u)
+				default:
+					left = append(left, u)
 				}
 			}
+			uses = uses[len(share):]
 		}
-		if p.uses[pack] = uses; len(uses) == 0 {
+		if p.uses[pack] = left; len(left) == 0 {
 			delete(p.uses, pack)
 		}
+	}
+}
+
+// firstShare returns the uses that belong to the first one's step, and their size.
+func firstShare(uses []use) (share []use, bytes int64) {
+	count := 0
+	for ; count < len(uses) && uses[count].step == uses[0].step; count++ {
+		bytes += int64(uses[count].Size)
+	}
+	return uses[:count], bytes
+}
+
+func (p *Plan) fetchEarly(s *Step, later use) {
+	p.early += int64(later.Size)
+	later.step.early += int64(later.Size)
+	s.wants, s.handOn = append(s.wants, later.Want), append(s.handOn, later)
+	if !slices.Contains(later.step.givers, s) {
+		later.step.givers = append(later.step.givers, s)
 	}
 }
 
