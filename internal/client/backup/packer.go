@@ -82,7 +82,7 @@ func (p *packer) free(g *group) {
 	p.budget.add(-size)
 }
 
-// seal gathers the chunks that the cluster lacks, each sealed over its own plain bytes and its gap.
+// seal seals the chunks that the cluster lacks, each over its own plain bytes and its gap.
 func (p *packer) seal(lacking []want) {
 	if len(lacking) == 0 {
 		return
@@ -95,7 +95,6 @@ func (p *packer) seal(lacking []want) {
 		}
 	}
 	p.run.release(scratch)
-	p.sealed.add(lacking)
 }
 
 func (p *packer) startPut(g *group) {

@@ -12,7 +12,7 @@ const queryShare = 4
 
 // querier asks about several groups of plain chunks at once, since a query costs the nodes a round of calls whatever
 // its size. Queries grow as the backup goes on, so a small one sends its first chunks early. Each group is then sealed
-// by itself, which keeps many cores busy.
+// by itself, which keeps many cores busy, and they fill the puts in their order.
 //
 // Its callers take turns: they hold the lock of the packer's plain gatherer, or no add is under way.
 type querier struct {
@@ -23,6 +23,7 @@ type querier struct {
 	waiting                     []*group
 	waitingBytes, waitingChunks int
 	askedBytes                  int
+	packed                      chan struct{} // closed once the last group that was asked about is in the puts
 }
 
 func (q *querier) add(g *group) {
@@ -53,21 +54,34 @@ func (q *querier) dispatch() {
 	q.budget.add(q.waitingBytes)
 	q.askedBytes += q.waitingBytes
 	q.waiting, q.waitingBytes, q.waitingChunks = nil, 0, 0
-	q.running.Go(func() { q.ask(groups) })
+	// turns[i] is closed once all before group i are in the puts.
+	turns := []chan struct{}{q.packed}
+	for range groups {
+		q.packed = make(chan struct{})
+		turns = append(turns, q.packed)
+	}
+	q.running.Go(func() { q.ask(groups, turns) })
 }
 
-func (q *querier) ask(groups []*group) {
+func (q *querier) ask(groups []*group, turns []chan struct{}) {
 	var all []want
 	for _, g := range groups {
 		all = append(all, g.wants...)
 	}
 	failed := !q.run.sender.query(all)
-	for _, g := range groups {
+	for i, g := range groups {
 		q.running.Go(func() {
+			defer close(turns[i+1])
+			defer q.free(g)
+			var lacking []want
 			if !failed {
-				q.seal(slices.DeleteFunc(g.wants, want.isStored))
+				lacking = slices.DeleteFunc(g.wants, want.isStored)
 			}
-			q.free(g)
+			q.seal(lacking)
+			if turns[i] != nil {
+				<-turns[i]
+			}
+			q.sealed.add(lacking)
 		})
 	}
 }
