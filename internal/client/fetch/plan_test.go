@@ -49,3 +49,33 @@ func TestChunksThatComeEarlyStayWithinTheirBound(t *testing.T) {
 	require.Len(t, fetched, 100*30)
 	require.Zero(t, plan.early)
 }
+
+func TestAStepReadsItsOwnLargeShareOfAPack(t *testing.T) {
+	plan := new(Reader).NewPlan(earlyBytes)
+	steps := agedSteps(plan, 4, 2, ownReadBytes)
+	crumb := plan.Add([]Want{{vault.Ref{Slot: 4}, 64 << 10}})
+	for _, s := range append(steps, crumb) {
+		plan.Fix(s)
+	}
+	for _, s := range steps[1:] {
+		require.Len(t, s.wants, 2)
+		require.Empty(t, s.givers)
+	}
+	require.Equal(t, steps[:1], crumb.givers)
+	require.Empty(t, plan.uses)
+}
+
+func TestACellWithEnoughChunksGetsACallOfItsOwn(t *testing.T) {
+	var wants []Want
+	for cell, count := range []int{1, 2, 8, 1} {
+		for slot := range count {
+			wants = append(wants, Want{vault.Ref{Pack: vault.NewPackID(vault.CellID(cell), 1, 1), Slot: uint16(slot)}, 64 << 10})
+		}
+	}
+	var counts []int
+	for len(wants) > 0 {
+		call := firstCall(wants)
+		counts, wants = append(counts, call.count), wants[call.count:]
+	}
+	require.Equal(t, []int{3, 8, 1}, counts)
+}
