@@ -192,7 +192,13 @@ func (c *Client) hasBackups(ctx context.Context, pattern string) (bool, error) {
 	if strings.HasSuffix(pattern, "*") {
 		only = ""
 	}
-	return yieldsAny(c.List(ctx, only), func(l *Listing) bool { return policy.Matches([]string{pattern}, l.Source) })
+	matches := func(l *Listing) bool { return policy.Matches([]string{pattern}, l.Source) }
+	if found, err := yieldsAny(c.List(ctx, only), matches); found || err != nil {
+		return found, err
+	}
+	return yieldsAny(c.fromEachSite(ctx, func(there *Client) iter.Seq2[*Listing, error] {
+		return there.list(ctx, &api.ListRequest{Source: only, Parked: true})
+	}), matches)
 }
 
 func yieldsAny[T any](all iter.Seq2[T, error], wanted func(T) bool) (bool, error) {

@@ -29,8 +29,20 @@ func (c *Client) Lock(ctx context.Context, id BackupID, span Span) (*Listing, er
 }
 
 // Hold places a legal hold. Several can stand on one backup, under different names.
-func (c *Client) Hold(ctx context.Context, id BackupID, name, reason string) (*Listing, error) {
-	return changed(c.change(ctx, api.PlaceHold, id, &api.ChangeRequest{Hold: name, Reason: reason}))
+// While a site is away the other takes it alone, and the listing comes with an error of kind OneSite.
+func (c *Client) Hold(ctx context.Context, id BackupID, name, reason string) (held *Listing, _ error) {
+	if err := c.cluster.KnowCell(ctx, id); err != nil {
+		return nil, err
+	}
+	err := c.orAlone(ctx, c.routeTo(id), id.Cell(), func() (err error) {
+		held, err = changed(c.change(ctx, api.PlaceHold, id, &api.ChangeRequest{Hold: name, Reason: reason}))
+		return err
+	}, func(at vault.Site) error {
+		reply, err := c.holdAlone(ctx, at, id.Cell(), &api.LoneHoldRequest{Backup: id[:], Name: name, Reason: reason})
+		held, _ = listingOf(reply.GetBackup()) // nil if it has gone since
+		return err
+	})
+	return held, err
 }
 
 // Release lifts the named hold.

@@ -54,7 +54,7 @@ type Credential struct {
 	Source string   `json:"source"`
 	// RecoverySite is the site that issued a recovery credential, and empty for any other.
 	RecoverySite string `json:"recovery_site,omitempty"`
-	// State is "invited", "enrolled", "expired" or "revoked".
+	// State is "invited", "enrolled", "expired", "suspended" or "revoked".
 	State   string    `json:"state"`
 	Created time.Time `json:"created,omitzero"`
 }
@@ -177,18 +177,28 @@ func listAt(ctx context.Context, at remote.Route, match string) (records []*api.
 }
 
 // Revoke ends the credential with a serial, or all with a name, tokens and those made from the secrets
-// file included, and returns those on record. Their backups stay. It needs RoleAdmin and both sites.
+// file included, and returns those on record. Their backups stay. It needs RoleAdmin.
+//
+// While a site is away the other takes it alone, and the records come with an error of kind OneSite.
+// A person's credential is then only suspended, until Revoke or Resume is called with both sites up.
 func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential, error) {
-	request := &api.RevokeRequest{Match: nameOrSerial}
-	list, err := judged(ctx, c.anywhere(0), mapJudge, api.RevokeCredential, request, &request.Ticket)
-	if err != nil {
+	var list *api.CredentialList
+	err := c.orAlone(ctx, c.anywhere(0), 0, func() (err error) {
+		request := &api.RevokeRequest{Match: nameOrSerial}
+		list, err = judged(ctx, c.anywhere(0), mapJudge, api.RevokeCredential, request, &request.Ticket)
+		return err
+	}, func(at vault.Site) (err error) {
+		list, err = c.revokeAlone(ctx, at, nameOrSerial)
+		return err
+	})
+	if err != nil && KindOf(err) != OneSite {
 		return nil, err
 	}
 	if len(list.Credentials) == 0 {
 		return nil, vault.Errorf(NotFound,
 			"no credential on record has the name or serial %q: check the spelling. Any that was made under that name with --secrets is revoked all the same", nameOrSerial)
 	}
-	return c.credentialsOf(list.Credentials), nil
+	return c.credentialsOf(list.Credentials), err
 }
 
 // RevokeRecovery ends the recovery credentials with a name or serial that the sites in reach have issued. It needs RoleAdmin.
@@ -248,11 +258,11 @@ func (c *Client) atEachSite(
 	return slices.CompactFunc(records, func(a, b *api.Credential) bool { return a.Serial == b.Serial }), failures
 }
 
-var stages = []string{"invited", "enrolled", "expired", "revoked"}
+var stages = []string{"invited", "enrolled", "expired", "suspended", "revoked"}
 
 // stageOf returns an index of stages.
 func stageOf(r *api.Credential) int {
-	if r.Expired && !r.Revoked {
+	if r.Expired && !r.Revoked && !r.Suspended {
 		return 2
 	}
 	return lastingStageOf(r)
@@ -262,6 +272,8 @@ func stageOf(r *api.Credential) int {
 func lastingStageOf(r *api.Credential) int {
 	switch {
 	case r.Revoked:
+		return 4
+	case r.Suspended:
 		return 3
 	case r.Recovery != nil && r.Recovery.Left() == 0:
 		return 2

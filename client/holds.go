@@ -3,17 +3,28 @@ package client
 import (
 	"context"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // HoldSources places a legal hold on every backup of a source, future ones included. sources is a name, or the
 // start of several followed by *, and must have a backup. It returns all the holds on sources.
+// While a site is away the other takes it alone, and they come with an error of kind OneSite.
 func (c *Client) HoldSources(ctx context.Context, sources, name, reason string) ([]Hold, error) {
 	if err := c.checkSources(ctx, []string{sources}); err != nil {
 		return nil, err
 	}
-	return c.changeHolds(ctx, &api.SourceHoldChange{Sources: sources, Name: name, Reason: reason})
+	var holds []Hold
+	err := c.orAlone(ctx, c.anywhere(0), 0, func() (err error) {
+		holds, err = c.changeHolds(ctx, &api.SourceHoldChange{Sources: sources, Name: name, Reason: reason})
+		return err
+	}, func(at vault.Site) error {
+		reply, err := c.holdAlone(ctx, at, 0, &api.LoneHoldRequest{Sources: sources, Name: name, Reason: reason})
+		holds, err = holdsOf(&api.SourceHoldsReply{Holds: reply.GetHolds()}, err)
+		return err
+	})
+	return holds, err
 }
 
 // ReleaseSources lifts a hold that HoldSources placed.

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -43,7 +42,7 @@ func (a *app) credentialCommand() *cobra.Command {
 		Example: `  lockvault credential invite laptop-17 > laptop-17.token
   lockvault credential revoke laptop-17`,
 	}
-	command.AddCommand(a.inviteCommand(), a.issueCommand(), a.listCredentialsCommand(), a.revokeCommand())
+	command.AddCommand(a.inviteCommand(), a.issueCommand(), a.listCredentialsCommand(), a.revokeCommand(), a.resumeCommand())
 	return command
 }
 
@@ -276,6 +275,9 @@ func (a *app) revokeCommand() *cobra.Command {
 	var recovery bool
 	command := &cobra.Command{
 		Use: "revoke NAME|SERIAL", Short: "End one credential, or all with a name; their backups stay", Args: cobra.ExactArgs(1),
+		Long: `Ends one credential, or all with a name. Their backups stay.
+While a site is away, the other does so alone, and this exits 9. A person's credential is then
+only suspended: once both sites are up, revoke it again for good, or resume it.`,
 		Example: `  lockvault credential revoke laptop-17
   lockvault credential revoke 5f0c2a9be1d34477a0c8e612
   lockvault credential revoke web-1 --recovery`,
@@ -283,17 +285,23 @@ func (a *app) revokeCommand() *cobra.Command {
 			if recovery {
 				return c.RevokeRecovery(ctx, match)
 			}
-			revoked, err := c.Revoke(ctx, match)
-			if errors.Is(err, vault.Unavailable) {
-				err = fmt.Errorf("%w. This needs both sites. While one is down, --recovery ends the recovery credentials that the other has issued", err)
-			}
-			return revoked, err
+			return c.Revoke(ctx, match)
 		}, true),
 	}
-	// Gains a revocation while a site is down (not measured). Off, since it leaves the name's other credentials working. Turn it on when a
+	// Gains a revocation of recovery credentials alone. Off, since it leaves the name's other credentials working. Turn it on when a
 	// recovery credential must end early. See journal/bugs/A4-recovery-credential-returns.md.
-	command.Flags().BoolVar(&recovery, "recovery", false, "only recovery credentials; this works while a site is down")
+	command.Flags().BoolVar(&recovery, "recovery", false, "only recovery credentials")
 	return command
+}
+
+func (a *app) resumeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "resume NAME|SERIAL", Short: "Let a suspended credential work again", Args: cobra.ExactArgs(1),
+		Long: `A person's credential that was revoked while a site was away is only suspended.
+This ends that. It needs both sites, and the name or serial that was given to "revoke".`,
+		Example: `  lockvault credential resume carol`,
+		RunE:    a.showingCredentials((*client.Client).Resume, true),
+	}
 }
 
 func (a *app) showingCredentials(
@@ -304,9 +312,9 @@ func (a *app) showingCredentials(
 		if err != nil {
 			return err
 		}
-		credentials, err := call(c, command.Context(), strings.Join(args, ""))
-		if err != nil {
-			return err
+		credentials, outcome := call(c, command.Context(), strings.Join(args, ""))
+		if !tookEffect(outcome) {
+			return outcome
 		}
 		err = a.print(credentials, func(w io.Writer) {
 			rows := make([][]string, len(credentials))
@@ -323,6 +331,6 @@ func (a *app) showingCredentials(
 			return err
 		}
 		a.shown(err)
-		return nil
+		return outcome
 	}
 }

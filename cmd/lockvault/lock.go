@@ -51,7 +51,9 @@ func (a *app) holdCommand() *cobra.Command {
 Several holds can stand on one backup, each under its own name.
 
 With --source and no ID, the hold covers every backup of that source, future ones included.
-NAME may then end in *, for all the sources that start with the rest.`,
+NAME may then end in *, for all the sources that start with the rest.
+
+While a site is away, the other takes the hold alone, and this exits 9.`,
 		Example: `  lockvault hold 3f9c2a71 --name case-2291 --reason "Court order of 4 May"
   lockvault hold --source laptop-ana --name case-2291 --reason "Court order of 4 May"`,
 	})
@@ -89,11 +91,10 @@ func (a *app) holdOrRelease(
 			return err
 		}
 		listing, err := change(c, command.Context(), id, name, reason)
-		if err != nil {
-			return err
+		if tookEffect(err) {
+			a.printChanged(id, listing)
 		}
-		a.printChanged(id, listing)
-		return nil
+		return err
 	}
 	command.Flags().StringVar(&name, "name", "", "the hold's `NAME`, such as a case number")
 	command.Flags().StringVar(&reason, "reason", "", "why, as `TEXT` for the audit trail")
@@ -118,7 +119,7 @@ func (a *app) printHolds(get func(*client.Client) ([]client.Hold, error)) error 
 		return err
 	}
 	holds, err := get(c)
-	if err != nil {
+	if !tookEffect(err) {
 		return err
 	}
 	out, rows := []holdJSON{}, [][]string{}
@@ -133,7 +134,7 @@ func (a *app) printHolds(get func(*client.Client) ([]client.Hold, error)) error 
 		}
 		human.Table(w, []string{"SOURCES", "HOLD", "PLACED", "BY", "REASON"}, rows)
 	})
-	return nil
+	return err
 }
 
 // printChanged shows what now protects a backup. listing is nil if it has gone since the change.

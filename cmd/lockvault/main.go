@@ -67,3 +67,6 @@ func exitCode(err error) int {
 		return int(kind)
 	}
 }
+
+// tookEffect reports whether a change was made, at one site at least, so that its result is printed.
+func tookEffect(err error) bool { return err == nil || vault.KindOf(err) == vault.OneSite }

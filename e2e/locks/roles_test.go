@@ -33,7 +33,7 @@ var whoMayCall = map[string]string{
 	"upload.begin": "s", "upload.query": "s", "upload.put": "s", "upload.renew": "s", "upload.commit": "s", "upload.abort": "s",
 	"restore.open": "sr", "restore.lease": "sr", "restore.read": "sr",
 	"backup.list": "srcua", "backup.locks": "cua", "backup.lock": "c", "backup.hold": "c", "backup.release": "c", "backup.erase": "c", "backup.erasing": "c", "backup.reinstate": "c", "backup.admit": "c", "backup.redact": "c",
-	"backup.receipt": "cu", "audit.read": "cu",
+	"cell.twin-away": "ca", "hold.alone": "c", "backup.receipt": "cu", "audit.read": "cu",
 	"case.open": "c", "case.export": "c", "case.change": "c", "case.search": "c", "case.list": "cua",
 	"backup.find": "src", "backup.cases": "sr", "case.closings": "s", "source.hold": "c", "source.holds": "cua",
 	"buckets.change": "s", "buckets.read": "s", "objects.change": "s", "objects.find": "sr", "objects.finish": "s", "objects.list": "sr",

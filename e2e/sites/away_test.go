@@ -17,6 +17,7 @@ func TestR24_ASiteIsAway(t *testing.T) {
 	c := e2e.StartCluster(t)
 	folder := e2e.MakeTree(t, 1, 20, 30<<10)
 	first := c.Backup(folder, "records", "--park")
+	c.OK("credential", "invite", "laptop")
 	c.Dev("kill", "west")
 
 	e2e.WriteFile(t, folder+"/new", e2e.RandomBytes(2, 100<<10))
@@ -39,9 +40,15 @@ func TestR24_ASiteIsAway(t *testing.T) {
 	c.Fails(4, "wal-fetch", "000000010000000000000002", "--source", "wal", "--parked")
 	require.EqualValues(t, 2, c.Status().Sites[0].Parked)
 	require.Contains(t, c.OK("report"), "Parked at one site")
+	c.Fails(exitOneSite, "hold", parked.ID, "--name", "court", "--reason", "order 7")
+	c.Fails(exitOneSite, "hold", "--source", "wal", "--name", "court", "--reason", "order 7")
+	c.Fails(exitOneSite, "credential", "revoke", "laptop")
 
 	c.Dev("start", "west")
 	c.WaitHealthy()
+	c.Fails(3, "erase", parked.ID, "--yes")
+	require.Contains(t, c.OK("holds", "--site", "west"), "court")
+	require.Contains(t, c.OK("credential", "list", "laptop", "--site", "west"), "revoked")
 	require.Empty(t, c.List("--parked"))
 	c.Dev("kill", "east")
 	c.Restores("latest", folder, "--source", "records")

@@ -276,6 +276,8 @@ func (n *node) openCatalog() (err error) {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, RaiseMarks: n.rebuild.RaiseMarks, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 		MarkCommit:  n.rebuild.MarkCommit,
+		MarkAlone:   n.rebuild.MarkAlone,
+		RefreshMap:  n.settings.Refresh,
 		FlagCopying: shortages.FlagCopying,
 		ReopenCases: cases.Reopener(n.gated),
 		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },

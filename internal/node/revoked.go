@@ -15,9 +15,14 @@ func (n *node) admittedAfresh(route wire.Route) wire.Route {
 	if route.Roles == vault.RoleNode || route.Name == api.GetMap.Name {
 		return route
 	}
+	// Every change but a backup begins by asking for a ticket.
+	beginsChange := route.Is(wire.Upload) || route.Name == api.GetTicket.Name
 	route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
 		if method.Is(wire.AnyCell) && !n.inCatalogCell() { // the cell that gives the permit will judge
 			return serve(ctx, from, request)
+		}
+		if beginsChange {
+			n.twin.Reunite(ctx)
 		}
 		if err := n.settings.Fresh(ctx); err != nil {
 			return nil, err

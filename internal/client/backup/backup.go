@@ -14,6 +14,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -112,6 +113,9 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 		return nil, err
 	}
 	if result.Listing.GetParked() {
+		if err := job.Cluster.CheckSite(ctx, result.ID.Home(), result.ID.Cell()); err != nil {
+			return nil, fmt.Errorf("no backup was made, so back up again: %w", err)
+		}
 		return result, nil
 	}
 	if !result.AlreadySaved || !job.Cluster.SavedSince(job.Source, result.ID.Cell(), result.Listing.GetCreated()) {

@@ -24,6 +24,8 @@ const (
 	Quota Kind = 1
 	// Revocation has a serial or a site.NameKey as its key, and a site.Revocation as its value.
 	Revocation Kind = 2
+	// Suspension is like Revocation, for a person's credential that one site has revoked alone. It can be removed.
+	Suspension Kind = 20
 	// Bucket has a bucket's name as its key, and an api.Bucket as its value.
 	Bucket Kind = 3
 	// S3Key has an access key as its key, and a sealed api.S3Key as its value.
@@ -31,7 +33,7 @@ const (
 )
 
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.
-func (k Kind) OnNodes() bool { return k == Quota || k == Revocation }
+func (k Kind) OnNodes() bool { return k == Quota || k == Revocation || k == Suspension }
 
 // AnyKind accepts every kind.
 func AnyKind(Kind) bool { return true }

@@ -165,6 +165,10 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_SourceHolds:
 		m.setSourceHolds(op.SourceHolds)
 		return nil, nil
+	case *Command_HoldAlone:
+		return nil, m.holdAlone(c.Ticket, op.HoldAlone)
+	case *Command_MergeHolds:
+		return m.mergeHolds(op.MergeHolds)
 	case *Command_RecoverTrail:
 		m.takeCopy(op.RecoverTrail)
 		return nil, nil

@@ -73,6 +73,8 @@ type Command struct {
 	//	*Command_AwaitOfficer
 	//	*Command_DropParked
 	//	*Command_Expect
+	//	*Command_HoldAlone
+	//	*Command_MergeHolds
 	//	*Command_Release
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -488,6 +490,24 @@ func (x *Command) GetExpect() *Expect {
 	return nil
 }
 
+func (x *Command) GetHoldAlone() *LoneHold {
+	if x != nil {
+		if x, ok := x.Op.(*Command_HoldAlone); ok {
+			return x.HoldAlone
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMergeHolds() *LoneHolds {
+	if x != nil {
+		if x, ok := x.Op.(*Command_MergeHolds); ok {
+			return x.MergeHolds
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRelease() *Release {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Release); ok {
@@ -669,6 +689,15 @@ type Command_Expect struct {
 	Expect *Expect `protobuf:"bytes,465,opt,name=expect,proto3,oneof"`
 }
 
+type Command_HoldAlone struct {
+	// At either (R26): a client's hold, and copies of lone holds. The second's result is a LoneHolds with their states.
+	HoldAlone *LoneHold `protobuf:"bytes,466,opt,name=hold_alone,json=holdAlone,proto3,oneof"`
+}
+
+type Command_MergeHolds struct {
+	MergeHolds *LoneHolds `protobuf:"bytes,467,opt,name=merge_holds,json=mergeHolds,proto3,oneof"`
+}
+
 type Command_Release struct {
 	// At either, from cleanup.
 	Release *Release `protobuf:"bytes,70,opt,name=release,proto3,oneof"`
@@ -751,6 +780,10 @@ func (*Command_AwaitOfficer) isCommand_Op() {}
 func (*Command_DropParked) isCommand_Op() {}
 
 func (*Command_Expect) isCommand_Op() {}
+
+func (*Command_HoldAlone) isCommand_Op() {}
+
+func (*Command_MergeHolds) isCommand_Op() {}
 
 func (*Command_Release) isCommand_Op() {}
 
@@ -3180,7 +3213,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xb2\x11\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xb3\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12.\n" +
@@ -3231,7 +3264,11 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\rawait_officer\x18\xcf\x03 \x01(\v2\x16.lockvault.audit.EventH\x00R\fawaitOfficer\x12A\n" +
 	"\vdrop_parked\x18\xd0\x03 \x01(\v2\x1d.lockvault.catalog.DropParkedH\x00R\n" +
 	"dropParked\x124\n" +
-	"\x06expect\x18\xd1\x03 \x01(\v2\x19.lockvault.catalog.ExpectH\x00R\x06expect\x126\n" +
+	"\x06expect\x18\xd1\x03 \x01(\v2\x19.lockvault.catalog.ExpectH\x00R\x06expect\x12=\n" +
+	"\n" +
+	"hold_alone\x18\xd2\x03 \x01(\v2\x1b.lockvault.catalog.LoneHoldH\x00R\tholdAlone\x12@\n" +
+	"\vmerge_holds\x18\xd3\x03 \x01(\v2\x1c.lockvault.catalog.LoneHoldsH\x00R\n" +
+	"mergeHolds\x126\n" +
 	"\arelease\x18F \x01(\v2\x1a.lockvault.catalog.ReleaseH\x00R\areleaseB\x04\n" +
 	"\x02opB\b\n" +
 	"\x06_fence\"?\n" +
@@ -3458,12 +3495,14 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Bucket)(nil),      // 42: lockvault.catalog.Bucket
 	(*SourceHolds)(nil), // 43: lockvault.catalog.SourceHolds
 	(*audit.Event)(nil), // 44: lockvault.audit.Event
-	(*Backup)(nil),      // 45: lockvault.catalog.Backup
-	(*Size)(nil),        // 46: lockvault.catalog.Size
-	(*Refusal)(nil),     // 47: lockvault.catalog.Refusal
-	(*History)(nil),     // 48: lockvault.catalog.History
-	(*Wrap)(nil),        // 49: lockvault.catalog.Wrap
-	(*audit.Seal)(nil),  // 50: lockvault.audit.Seal
+	(*LoneHold)(nil),    // 45: lockvault.catalog.LoneHold
+	(*LoneHolds)(nil),   // 46: lockvault.catalog.LoneHolds
+	(*Backup)(nil),      // 47: lockvault.catalog.Backup
+	(*Size)(nil),        // 48: lockvault.catalog.Size
+	(*Refusal)(nil),     // 49: lockvault.catalog.Refusal
+	(*History)(nil),     // 50: lockvault.catalog.History
+	(*Wrap)(nil),        // 51: lockvault.catalog.Wrap
+	(*audit.Seal)(nil),  // 52: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	39, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
@@ -3501,51 +3540,53 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	44, // 32: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
 	38, // 33: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
 	36, // 34: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
-	34, // 35: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	0,  // 36: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 37: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	41, // 38: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 39: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	45, // 40: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 41: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	39, // 42: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	13, // 43: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
-	12, // 44: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
-	46, // 45: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
-	16, // 46: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	18, // 47: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 48: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	47, // 49: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	40, // 50: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	47, // 51: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	40, // 52: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	45, // 53: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 54: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	22, // 55: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	45, // 56: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	45, // 57: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	47, // 58: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	48, // 59: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	45, // 60: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	49, // 61: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	44, // 62: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	29, // 63: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	50, // 64: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	45, // 65: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 66: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	44, // 67: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	40, // 68: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	44, // 69: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	33, // 70: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	7,  // 71: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
-	49, // 72: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
-	13, // 73: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
-	44, // 74: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	45, // 35: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
+	46, // 36: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
+	34, // 37: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	0,  // 38: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 39: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	41, // 40: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 41: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	47, // 42: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 43: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	39, // 44: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	13, // 45: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	12, // 46: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
+	48, // 47: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	16, // 48: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	18, // 49: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 50: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	49, // 51: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	40, // 52: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	49, // 53: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	40, // 54: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	47, // 55: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 56: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	22, // 57: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	47, // 58: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	47, // 59: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	49, // 60: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	50, // 61: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	47, // 62: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	51, // 63: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	44, // 64: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	29, // 65: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	52, // 66: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	47, // 67: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 68: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	44, // 69: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	40, // 70: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	44, // 71: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	33, // 72: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	7,  // 73: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
+	51, // 74: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
+	13, // 75: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
+	44, // 76: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -3594,6 +3635,8 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_AwaitOfficer)(nil),
 		(*Command_DropParked)(nil),
 		(*Command_Expect)(nil),
+		(*Command_HoldAlone)(nil),
+		(*Command_MergeHolds)(nil),
 		(*Command_Release)(nil),
 	}
 	file_internal_log_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{

@@ -53,9 +53,9 @@ func Orders(r rsm.Reader, planner *policy.Planner, source string) (orders []Orde
 // Foresee is Orders for rules that will act after a wait. It has the locks that will pass from one backup to another too.
 func Foresee(r rsm.Reader, planner *policy.Planner, source string, wait time.Duration) []Order {
 	backups, facts := factsOf(r, source)
-	held, now := len(GetSourceHolds(r).On(source)) > 0, Now(r)
+	holds, now := GetHolds(r), Now(r)
 	for i, b := range backups {
-		if facts[i].Stays = max(b.Lock.left(r, now), b.Keep.left(r, now)); held || len(b.Holds) > 0 {
+		if facts[i].Stays = max(b.Lock.left(r, now), b.Keep.left(r, now)); len(holds.Of(b)) > 0 {
 			facts[i].Stays = policy.Forever
 		}
 	}

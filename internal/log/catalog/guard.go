@@ -45,7 +45,7 @@ func (m *machine) protectedFrom(b *Backup, removal *Intent, copied *Tombstone) b
 	// A cell takes up its twin's holds on sources before its records. So one that was released is gone by now,
 	// and one that was placed after a lawful removal is among the late.
 	onSources := GetSourceHolds(m)
-	return anyBut(b.Holds, copied.Released) || anyBut(onSources.On(b.Source), onSources.GetLate())
+	return anyBut(b.Holds, copied.Released) || anyBut(onSources.On(b.Source), onSources.GetLate()) || heldAlone(m, b)
 }
 
 // holdDigest tells a hold from any other, even a later one of the same name.

@@ -25,7 +25,7 @@ func (m *machine) setSourceHolds(holds *SourceHolds) {
 	for _, hold := range before.GetHolds() {
 		known[holdDigest(hold)] = true
 	}
-	next := &SourceHolds{Revision: holds.Revision, Holds: holds.Holds}
+	next := &SourceHolds{Revision: holds.Revision, Holds: holds.Holds, TakenOver: holds.TakenOver}
 	for _, hold := range holds.Holds {
 		digest := holdDigest(hold)
 		if holds.CatchingUp && !known[digest] || slices.Contains(before.GetLate(), digest) {
@@ -61,16 +61,13 @@ func (h *SourceHolds) On(source string) (holds []*api.Hold) {
 	return holds
 }
 
-// Listing is the backup's, with the holds on its source among its own.
-func (h *SourceHolds) Listing(b *Backup) *api.Backup {
-	listing := b.Listing()
-	listing.Holds = append(slices.Clip(listing.Holds), h.On(b.Source)...)
-	return listing
-}
-
-func checkSourceHolds(r rsm.Reader, b *Backup, in *Intent) (refusal *Refusal) {
-	all := GetSourceHolds(r)
-	if holds := all.On(b.Source); len(holds) > 0 {
+// checkOtherHolds judges a removal by the holds that are not in the backup's record.
+func checkOtherHolds(r rsm.Reader, b *Backup, in *Intent) (refusal *Refusal) {
+	all := GetHolds(r)
+	if lone := all.lone[b.ID()]; len(lone) > 0 {
+		refusal = Refused(vault.Locked, "backup %s is under the legal hold %q", b.ID(), lone[0].Name)
+		refusal.Wait = int64(sourceHoldRecheck)
+	} else if holds := all.On(b.Source); len(holds) > 0 {
 		refusal = Refused(vault.Locked, "backup %s is under the legal hold %q, which covers its whole source", b.ID(), holds[0].Name)
 		refusal.Wait = int64(sourceHoldRecheck)
 	} else if all.GetRevision() < in.HoldsRevision {

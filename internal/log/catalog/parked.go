@@ -80,7 +80,7 @@ func GetAloneTotals(r rsm.Reader) *AloneTotals {
 }
 
 // Pending reports whether the cell has anything that its twin may lack.
-func (t *AloneTotals) Pending() bool { return t.Parked > 0 }
+func (t *AloneTotals) Pending() bool { return t.Parked+t.Holds > 0 }
 
 // ParkedIDs yields the IDs that have a parked record, oldest first, from after a position. Some may have ended.
 func ParkedIDs(r rsm.Reader, after []byte) iter.Seq[vault.BackupID] {

@@ -24,7 +24,7 @@ func checkParked(r rsm.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 		return Refused(vault.Failed, "backup %s is not waiting for an officer", b.ID())
 	case in.Action != Action_ERASE || in.Redacts:
 		return Refused(vault.Unavailable, "backup %s is parked: that can be done once it is committed", b.ID())
-	case NewPeriod(b.Created, b.Parking.Lock) != nil && !b.AwaitsOfficer():
+	case NewPeriod(b.Created, b.Parking.Lock) != nil && !b.AwaitsOfficer() && !b.Damaged: // those two may never be committed
 		return Refused(vault.Locked, "backup %s is parked, and has asked for a lock", b.ID())
 	}
 	return checkRemoval(r, now, b, in)

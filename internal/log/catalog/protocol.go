@@ -29,6 +29,9 @@ func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (co
 		b, _ := settledRecord(r, id)
 		decide.Standing = changesOf(r, b)
 	}
+	if in.Action.removes() && heldAlone(r, changeable(r, id)) { // the twin may not have that hold yet (R26)
+		decide.Cancel = true
+	}
 	if in.Action == Action_COMMIT {
 		b := liveBackup(r, id)
 		decide.Backup = b.shared()

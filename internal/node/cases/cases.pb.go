@@ -870,8 +870,10 @@ func (x *NamesRequest) GetSearch() *api.SearchRequest {
 
 // HoldList is what the cluster's map holds, sealed, of the holds on whole sources.
 type HoldList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holds         []*api.Hold            `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Holds []*api.Hold            `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// As in catalog.SourceHolds.
+	TakenOver     []uint64 `protobuf:"fixed64,460,rep,packed,name=taken_over,json=takenOver,proto3" json:"taken_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +911,13 @@ func (*HoldList) Descriptor() ([]byte, []int) {
 func (x *HoldList) GetHolds() []*api.Hold {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *HoldList) GetTakenOver() []uint64 {
+	if x != nil {
+		return x.TakenOver
 	}
 	return nil
 }
@@ -1151,9 +1160,11 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x05share\x18\x03 \x01(\v2\x16.lockvault.cases.ShareR\x05share\"\\\n" +
 	"\fNamesRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x124\n" +
-	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\";\n" +
+	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\"[\n" +
 	"\bHoldList\x12)\n" +
-	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holdsJ\x04\b\x02\x10\x03\"Y\n" +
+	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holds\x12\x1e\n" +
+	"\n" +
+	"taken_over\x18\xcc\x03 \x03(\x06R\ttakenOverJ\x04\b\x02\x10\x03\"Y\n" +
 	"\vSealedHolds\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x16\n" +

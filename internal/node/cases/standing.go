@@ -149,7 +149,7 @@ func (s *service) holdersAmong(
 func (s *service) judge(holders map[vault.BackupID]bool) *Share {
 	state, release := s.Log.Snapshot()
 	defer release()
-	share, holds, owed := new(Share), catalog.GetSourceHolds(state), s.Twin.OwedLocks(state)
+	share, holds, owed := new(Share), catalog.GetHolds(state), s.Twin.OwedLocks(state)
 	for id := range holders {
 		switch b := catalog.GetBackup(state, id); {
 		case b == nil:

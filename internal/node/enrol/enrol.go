@@ -191,9 +191,8 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 	found, err := findRecords.Call(ctx, s.config.Peers.Cell(s.site(), registryCell), request)
 	state := s.config.Peers.Map().GetCredentials()
 	otherLife := sync.OnceValue(func() uint64 { return s.otherLifeIfKnown(ctx) })
-	for _, r := range found.GetCredentials() {
-		// The revocations decide, and a revocation may have been interrupted before it marked the records.
-		r.Revoked = r.Revoked || s.config.Revocations.revokes(r.Name, r.Serial, r.Made)
+	// The revocations decide, and a revocation may have been interrupted before it marked the records.
+	for _, r := range s.asTheyStand(found.GetCredentials()).Credentials {
 		if r.Expires != 0 {
 			r.Expired = r.Expires < state.GetDate()
 		} else if r.TokenExpires != 0 && len(r.PublicKey) == 0 && r.Recovery == nil {

@@ -1,7 +1,6 @@
 package enrol
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -30,6 +29,9 @@ func (r Revocations) Admit(id *vault.Identity) error {
 	if r.revokes(id.Name, id.Serial, id.Made) {
 		return errRevoked(id)
 	}
+	if r.suspends(id.Name, id.Serial, id.Made) {
+		return vault.Errorf(vault.Denied, "the credential for %q is suspended, since one site has revoked it", id.Name)
+	}
 	if id.Expires != 0 && id.Expires < r.date() {
 		return vault.Errorf(vault.Denied, "the credential for %q has expired: enrol again", id.Name)
 	}
@@ -44,23 +46,21 @@ func (r Revocations) date() int64 { return r.Map().GetCredentials().GetDate() }
 
 // revokes reports whether a credential is revoked, by its name or by its serial.
 func (r Revocations) revokes(name, serial string, made int64) bool {
-	return made < r.leastMade(name) || r.of(serial) != nil
+	return covering(r.of, name, serial, made) != nil
 }
 
-// RevokedAlone returns the date at which a site revoked a credential without the other, or 0.
-func (r Revocations) RevokedAlone(at vault.Site, id *vault.Identity) (date int64) {
-	if named := r.of(site.NameKey(id.Name)); named != nil && id.Made <= named.Before {
-		date = named.MadeAlone[uint32(at)]
+// covering returns what a credential's name and serial have together, of those that a look-up gives, or nil.
+func covering(of func(key string) *site.Revocation, name, serial string, made int64) *site.Revocation {
+	named := of(site.NameKey(name))
+	if named == nil || made > named.Before {
+		return of(serial)
 	}
-	if bySerial := r.of(id.Serial).GetMadeAlone()[uint32(at)]; bySerial != 0 {
-		date = min(bySerial, cmp.Or(date, bySerial))
-	}
-	return date
+	return named.With(of(serial))
 }
 
-// leastMade returns the lowest Identity.Made that the revocations of a name so far leave in force.
+// leastMade returns the lowest Identity.Made that the revocations and suspensions of a name so far leave in force.
 func (r Revocations) leastMade(name string) int64 {
-	if named := r.of(site.NameKey(name)); named != nil {
+	if named := r.of(site.NameKey(name)).With(r.suspensionOf(site.NameKey(name))); named != nil {
 		return named.Before + 1
 	}
 	return 0

@@ -187,7 +187,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	s.Log.View(func(r rsm.Reader) {
 		totals := catalog.GetAloneTotals(r)
 		report.Cell.Parked, report.Cell.AwaitingOfficer = totals.Parked, totals.AwaitingOfficer
-		report.Cell.OldestParked = catalog.OldestParked(r)
+		report.Cell.OldestParked, report.Cell.LoneHolds = catalog.OldestParked(r), totals.UncopiedHolds
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -16,6 +16,7 @@ func (s *Service) UseHolds(log func(context.Context) error) { s.logHolds = log }
 func (s *Service) copyHolds(ctx context.Context, from *twinReader) error {
 	if from.Holds.GetRevision() > view(s, catalog.GetSourceHolds).GetRevision() {
 		command := catalog.ToSetSourceHolds(from.Holds.Revision, from.Holds.Holds, true)
+		command.GetSourceHolds().TakenOver = from.Holds.TakenOver
 		if err := s.adopt(ctx, []*catalog.Command{command}); err != nil {
 			return err
 		}

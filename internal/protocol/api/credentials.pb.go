@@ -48,7 +48,9 @@ type Credential struct {
 	// By site, the life of cell 0 in which a token or a recovery credential was issued; 0 for a site that took no part.
 	Lives []uint64 `protobuf:"fixed64,270,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	// By site, the run time of cell 0 at which an ordinary token ends, whatever the clocks say.
-	TokenRunEnds  []int64 `protobuf:"varint,271,rep,packed,name=token_run_ends,json=tokenRunEnds,proto3" json:"token_run_ends,omitempty"`
+	TokenRunEnds []int64 `protobuf:"varint,271,rep,packed,name=token_run_ends,json=tokenRunEnds,proto3" json:"token_run_ends,omitempty"`
+	// Only in a listing: it is a person's, and one site has revoked it alone.
+	Suspended     bool `protobuf:"varint,460,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *Credential) GetTokenRunEnds() []int64 {
 		return x.TokenRunEnds
 	}
 	return nil
+}
+
+func (x *Credential) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 // Recovery is the life of a credential that one site has issued alone.
@@ -609,8 +618,12 @@ type RevokeRequest struct {
 	// A serial, or a name for all the credentials that have it.
 	Match string `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
 	// Only the recovery credentials that the site which is asked has issued.
-	Recovery      bool    `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Recovery bool    `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Ticket   *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// At the site that is asked alone, which has given the ticket (R26).
+	Alone bool `protobuf:"varint,460,opt,name=alone,proto3" json:"alone,omitempty"`
+	// In place of a revocation: end the suspension.
+	Resume        bool `protobuf:"varint,461,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +677,20 @@ func (x *RevokeRequest) GetTicket() *Ticket {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *RevokeRequest) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *RevokeRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
 }
 
 type LeastMadeRequest struct {
@@ -759,7 +786,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\x9b\x03\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xba\x03\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -777,7 +804,8 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\aexpires\x18\x96\x01 \x01(\x03R\aexpires\x12\x19\n" +
 	"\aexpired\x18\x97\x01 \x01(\bR\aexpired\x12\x15\n" +
 	"\x05lives\x18\x8e\x02 \x03(\x06R\x05lives\x12%\n" +
-	"\x0etoken_run_ends\x18\x8f\x02 \x03(\x03R\ftokenRunEnds\"F\n" +
+	"\x0etoken_run_ends\x18\x8f\x02 \x03(\x03R\ftokenRunEnds\x12\x1d\n" +
+	"\tsuspended\x18\xcc\x03 \x01(\bR\tsuspended\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +
@@ -807,11 +835,13 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1f\n" +
 	"\vonly_serial\x18\t \x01(\bR\n" +
 	"onlySerial\x12\x13\n" +
-	"\x04tick\x18\x8e\x02 \x01(\bR\x04tick\"w\n" +
+	"\x04tick\x18\x8e\x02 \x01(\bR\x04tick\"\xa7\x01\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\bR\brecovery\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x03\x10\x04\"&\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x15\n" +
+	"\x05alone\x18\xcc\x03 \x01(\bR\x05alone\x12\x17\n" +
+	"\x06resume\x18\xcd\x03 \x01(\bR\x06resumeJ\x04\b\x03\x10\x04\"&\n" +
 	"\x10LeastMadeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
 	"\x0eLeastMadeReply\x12\x12\n" +

@@ -327,8 +327,10 @@ type CellReport struct {
 	Parked          uint64 `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
 	AwaitingOfficer uint64 `protobuf:"varint,461,opt,name=awaiting_officer,json=awaitingOfficer,proto3" json:"awaiting_officer,omitempty"`
 	OldestParked    int64  `protobuf:"varint,462,opt,name=oldest_parked,json=oldestParked,proto3" json:"oldest_parked,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The holds that it took alone, and that its twin may lack.
+	LoneHolds     uint64 `protobuf:"varint,463,opt,name=lone_holds,json=loneHolds,proto3" json:"lone_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -536,6 +538,13 @@ func (x *CellReport) GetOldestParked() int64 {
 	return 0
 }
 
+func (x *CellReport) GetLoneHolds() uint64 {
+	if x != nil {
+		return x.LoneHolds
+	}
+	return 0
+}
+
 var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
@@ -578,7 +587,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\arelease\x18\xc0\x02 \x01(\tR\arelease\x12 \n" +
 	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
 	"knownLevel\x12(\n" +
-	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\xf3\x06\n" +
+	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\x93\a\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -609,7 +618,9 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\tunchecked\x18\xc8\x01 \x01(\bR\tunchecked\x12\x17\n" +
 	"\x06parked\x18\xcc\x03 \x01(\x04R\x06parked\x12*\n" +
 	"\x10awaiting_officer\x18\xcd\x03 \x01(\x04R\x0fawaitingOfficer\x12$\n" +
-	"\roldest_parked\x18\xce\x03 \x01(\x03R\foldestParkedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\roldest_parked\x18\xce\x03 \x01(\x03R\foldestParked\x12\x1e\n" +
+	"\n" +
+	"lone_holds\x18\xcf\x03 \x01(\x04R\tloneHoldsB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_status_proto_rawDescOnce sync.Once

@@ -109,6 +109,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.Parked = m.Parked
 	r.AwaitingOfficer = m.AwaitingOfficer
 	r.OldestParked = m.OldestParked
+	r.LoneHolds = m.LoneHolds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -405,6 +406,13 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LoneHolds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoneHolds))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.OldestParked != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestParked))
@@ -756,6 +764,9 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.OldestParked != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestParked))
+	}
+	if m.LoneHolds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoneHolds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1976,6 +1987,25 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestParked |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 463:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoneHolds", wireType)
+			}
+			m.LoneHolds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoneHolds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3233,6 +3263,25 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestParked |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 463:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoneHolds", wireType)
+			}
+			m.LoneHolds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoneHolds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -66,6 +66,8 @@ type Site struct {
 	OldestParked time.Time `json:"oldest_parked,omitzero"`
 	// AwaitingOfficer counts those of them that were parked after the other site had revoked their credentials.
 	AwaitingOfficer uint64 `json:"awaiting_officer"`
+	// LoneHolds says that the site has legal holds which the other has yet to get.
+	LoneHolds bool `json:"lone_holds"`
 
 	Backups     uint64 `json:"backups"`
 	OpenUploads uint64 `json:"open_uploads"`

@@ -10,6 +10,7 @@ import (
 
 func (s *Site) addParked(c *api.CellReport) {
 	s.Parked, s.AwaitingOfficer = s.Parked+c.Parked, s.AwaitingOfficer+c.AwaitingOfficer
+	s.LoneHolds = s.LoneHolds || c.LoneHolds > 0
 	oldest := time.UnixMilli(c.OldestParked).UTC()
 	if c.Parked > 0 && (s.OldestParked.IsZero() || oldest.Before(s.OldestParked)) {
 		s.OldestParked = oldest
@@ -28,6 +29,9 @@ func (j *judge) explainParked(s *Site) {
 	if s.Parked > s.AwaitingOfficer {
 		j.problem("%s has %s, not saved until both sites have them; the oldest is from %s",
 			s.Name, human.Count(s.Parked, "parked backup"), human.Time(s.OldestParked))
+	}
+	if s.LoneHolds {
+		j.problem("%s has legal holds that the other site has yet to get", s.Name)
 	}
 	if s.AwaitingOfficer > 0 {
 		j.Warnings = append(j.Warnings, fmt.Sprintf(

@@ -104,7 +104,7 @@ func (s *Service) withheld(r rsm.Reader, b *catalog.Backup) bool {
 
 // Lister returns what gives a backup's listing at this site, or nil for one that it withholds.
 func (s *Service) Lister(r rsm.Reader) func(*catalog.Backup) *api.Backup {
-	holds, whole := catalog.GetSourceHolds(r), packdir.SiteWhole(r)
+	holds, whole := catalog.GetHolds(r), packdir.SiteWhole(r)
 	return func(b *catalog.Backup) *api.Backup {
 		if s.withheld(r, b) {
 			return nil

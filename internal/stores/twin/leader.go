@@ -41,6 +41,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		rsm.Task{Name: "hear what the other site has settled", WakesOn: catalog.WakesLeader, Gap: rsm.Every(doubtGap), Run: l.askAboutDoubts},
 		rsm.Task{Name: "finish changes", WakesOn: catalog.WakesLeader, Gap: rsm.Every(pursuitGap), Run: l.pursueIntents},
 		rsm.Task{Name: "end orphaned groups", WakesOn: catalog.WakesLeader, Gap: rsm.Every(pursuitGap), Run: l.endOrphans},
+		rsm.Task{Name: "hand over lone holds", WakesOn: catalog.TookAlone, Gap: rsm.Every(handOverGap), Run: l.handOverHolds},
 		rsm.Task{Name: "copy the audit trail", WakesOn: catalog.WakesLeader, Gap: rsm.Every(mirrorGap), Run: l.mirrorTrail},
 	)
 }

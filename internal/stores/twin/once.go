@@ -91,7 +91,7 @@ func (s *Service) Prolong(ctx context.Context, b *catalog.Backup, u *catalog.Upl
 	if catalog.NewPeriod(date, u.Lock).GetUntil() > b.Lock.GetUntil() {
 		changes = append(changes, &Change{Intent: &catalog.Intent{Action: catalog.Action_LOCK}, Lock: u.Lock})
 	}
-	listing := view(s, catalog.GetSourceHolds).Listing(b)
+	listing := view(s, catalog.GetHolds).Listing(b)
 	for _, change := range changes {
 		change.Id, change.Intent.By = b.Id, u.By
 		reply, err := s.ChangeAtHome(ctx, b.ID(), change)

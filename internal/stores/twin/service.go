@@ -84,6 +84,10 @@ type Config struct {
 	RaiseMarks func(ctx context.Context, copied uint64) error
 	// MarkCommit, if set, returns once the high-water marks of both sites cover a settled commit, and all of its group.
 	MarkCommit func(context.Context, vault.BackupID) error
+	// MarkAlone returns once this site's high-water marks cover the lone holds that this node has applied.
+	MarkAlone func(context.Context) error
+	// RefreshMap takes up another node's map and records.
+	RefreshMap func(context.Context, wire.Caller) error
 	// FlagCopying, if set, changes the rows of the backups that this site has lost too many shards of.
 	FlagCopying func(ctx context.Context, state rsm.Reader, rows []*api.Backup)
 	// Credential is the node's own. It signs erasure receipts and the audit trail.
@@ -106,12 +110,16 @@ type Service struct {
 	touched     atomic.Pointer[touch]     // the last call that the twin answered
 	touchFailed atomic.Bool               // and whether it has failed to answer a later one
 	allCutOff   atomic.Pointer[time.Time] // when no cellmate was last found to reach it
-	separation  separation
-	rolling     singleflight.Group
-	calendar    calendar
-	denials     denials
-	leading     atomic.Pointer[leader]
-	tasks       rsm.Tasks
+	// The calls to the twin that have failed, and how many had before the last Reunite.
+	missedTouches, reunitedAfter atomic.Uint64
+	reunions                     *batch.Batcher[struct{}, struct{}]
+
+	separation separation
+	rolling    singleflight.Group
+	calendar   calendar
+	denials    denials
+	leading    atomic.Pointer[leader]
+	tasks      rsm.Tasks
 }
 
 // New registers the service's calls and its work as leader.
@@ -125,6 +133,7 @@ func New(config Config) (*Service, error) {
 		s.probes[kind] = probers{newProber(s.readHere), newProber(s.readThere)}
 	}
 	s.trailCopies = batch.New(trailLimits, s.copyTrailBatch)
+	s.reunions = batch.New(reuniteLimits, s.reunite)
 	s.calendar.refreshes = batch.New(refreshLimits, s.refreshCalendar)
 
 	on := config.Server
@@ -142,6 +151,7 @@ func New(config Config) (*Service, error) {
 	committedCall.Handle(on, s.serveCommitted)
 	precedentCall.Handle(on, s.servePrecedent)
 	s.registerTickets()
+	s.registerLoneHolds()
 	finishRemovalsCall.Handle(on, s.serveFinishRemovals)
 	settledCall.Handle(on, s.serveSettled)
 	touchCall.Handle(on, s.serveTouch)

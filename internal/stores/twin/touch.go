@@ -58,6 +58,7 @@ func (s *Service) callTwin(ctx context.Context) bool {
 	_, err := touchCall.Call(ctx, s.twin(), &api.Empty{})
 	s.touchFailed.Store(err != nil)
 	if err != nil {
+		s.missedTouches.Add(1)
 		return false
 	}
 	s.touched.Store(&sent)

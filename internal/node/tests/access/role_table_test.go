@@ -51,6 +51,8 @@ var mayCall = map[string]string{
 	"case.search":           "compliance",
 	"catalog.details":       "source restore recovery",
 	"catalog.stream":        "source restore recovery",
+	"cell.twin-away":        "compliance admin",
+	"hold.alone":            "compliance",
 	"cell.count":            "source",
 	"check.cell":            "restore auditor admin",
 	"cleanup.gc":            "compliance admin",

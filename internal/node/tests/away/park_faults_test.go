@@ -1,6 +1,7 @@
 package away_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -206,5 +208,75 @@ func TestR24_ParkedBackupsAreCommittedToASiteThatWasReplaced(t *testing.T) {
 		c.CutPower(c.Site(west), 0, rand.New(rand.NewPCG(1, 1)))
 		c.RestoresVictim("east", saved)
 		nodetest.Restores(t, c.Client("east"), parked.ID, nodetest.NoiseBytes(1, noiseBytes))
+	})
+}
+
+func TestR24_ADamagedParkedBackupHasAWayOut(t *testing.T) {
+	const size = 8 << 20 // so that it is kept as shards
+	for _, way := range []string{"erased", "mended"} {
+		t.Run(way, func(t *testing.T) {
+			withSites(t, 1, func(t *testing.T, c twoSites) {
+				losing := c.at(east)[3:] // any pack then loses three shards
+				spare := c.CopyDisks(losing)
+				c.cut()
+				id := c.park("east", nodetest.Noise(1, size), client.BackupOptions{Source: "records", Lock: client.Span{Duration: time.Hour}}).ID
+				swap := func() {
+					c.Halt(losing)
+					for i, m := range losing {
+						m.Disk, spare[i] = spare[i], m.Disk
+					}
+					c.BootAndSettle(losing)
+				}
+				swap()
+				nodetest.Join(c.at(east), c.at(west))
+				time.Sleep(2 * time.Minute)
+				admin := c.Client("")
+				listed := nodetest.Collect(t, admin.Backups(c.ctx, client.ListOptions{Parked: true}))
+				require.Len(t, listed, 1)
+				require.True(t, listed[0].Damaged)
+				if way == "mended" {
+					swap()
+					require.Zero(t, c.Damaged(true))
+					c.Healthy()
+					nodetest.Restores(t, c.Client("west"), id, nodetest.NoiseBytes(1, size))
+					return
+				}
+				_, err := admin.Erase(c.ctx, id)
+				require.NoError(t, err)
+				c.collectGarbage()
+				c.Healthy()
+				require.Empty(t, append(c.parked(""), c.saved("")...))
+			})
+		})
+	}
+}
+
+func TestR24_AReplacedSiteThatStillRunsDoesNotPassForParking(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		old, source := c.at(east), c.Client("east")
+		c.cut()
+		time.Sleep(time.Minute)
+		change := &client.Reshaping{Lost: true, WholeSite: true}
+		for i := range old {
+			name := fmt.Sprint("new-", i)
+			change.Add = append(change.Add, &site.Node{Id: uint32(len(c.Machines) + 1 + i), Name: name, Address: name + ":1"})
+		}
+		var err error
+		c.Secrets.Map, err = c.Client("west").Reshape(c.ctx, change)
+		require.NoError(t, err)
+		for i, n := range change.Add {
+			cfg, err := c.Secrets.Node(n.NodeID(), "/data")
+			require.NoError(t, err)
+			c.Machines[i] = &nodetest.Machine{Config: cfg, Disk: disktest.New()}
+		}
+		defer c.Halt(old)
+		c.start(east)
+
+		options := client.BackupOptions{Source: "records", Park: true}
+		_, err = source.Backup(c.ctx, nodetest.Noise(1, noiseBytes), options)
+		require.ErrorIs(t, err, client.Unavailable)
+		saved, err := source.Backup(c.ctx, nodetest.Noise(1, noiseBytes), options)
+		require.NoError(t, err)
+		c.restores("west", saved.ID, 1)
 	})
 }

@@ -108,6 +108,9 @@ func (l *life) operations(until time.Duration) (operations []porcupine.Operation
 	for _, e := range l.events {
 		switch {
 		case e.Start > until:
+		case e.End <= until && e.OneSite && e.Verb == verbHold:
+			perhaps(e.Start, l.change(e)...)
+			add(e.Start, e.End, func(s *state) bool { return (s.holds[home]|s.holds[twin])&l.bits(e.Hold) != 0 })
 		case e.End > until || e.Answer == unknown || e.Answer == hung:
 			perhaps(e.Start, l.change(e)...)
 		case e.Verb == verbRestore && e.Answer == done:

@@ -68,7 +68,7 @@ const (
 var answers = map[client.Kind]string{
 	0: done, client.Locked: locked, client.NotFound: notFound, client.Unknown: unknown, client.Damaged: damaged,
 	client.Failed: failed, client.Invalid: "invalid", client.Unavailable: "unavailable", client.Incomplete: "incomplete",
-	client.Denied: denied, client.Full: "full", client.Busy: "busy",
+	client.Denied: denied, client.Full: "full", client.Busy: "busy", client.OneSite: unknown,
 }
 
 // Event is one line of a record. Times count from the start of the run, on the monotonic clock.
@@ -88,6 +88,8 @@ type Event struct {
 	Cases []string `json:"cases,omitzero"`
 	// Policy is how long a policy keeps every backup of the source. It also locks each day's first.
 	Policy time.Duration `json:"policy,omitzero"`
+	// OneSite means that one site took the change alone. What is unknown is when the other does.
+	OneSite bool `json:"one_site,omitzero"`
 	// Held means that a backup's source is under a hold that is never released.
 	Held bool `json:"held,omitzero"`
 	// Bytes is a backup's size. No two attempts of a source have the same, so it
@@ -209,7 +211,7 @@ func (r *recorder) begin(e *Event) {
 func (r *recorder) add(e *Event, err error) {
 	e.End = r.now()
 	if e.Answer == "" {
-		e.Answer = answers[client.KindOf(err)]
+		e.Answer, e.OneSite = answers[client.KindOf(err)], client.KindOf(err) == client.OneSite
 	}
 	if err != nil {
 		e.Error = err.Error()

@@ -2,6 +2,7 @@ package api
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // OnlyParked is the error for a stream's name that only a parked backup has. It must never pass for "no such backup".
@@ -9,3 +10,9 @@ func OnlyParked(backup []byte) error {
 	id, _ := vault.ID16[vault.BackupID](backup) // it is only printed
 	return vault.Errorf(vault.Unavailable, "only backup %s has that name, and it is parked at one site: add --parked to read it", id)
 }
+
+// The calls for a hold or a revocation while a site is away.
+var (
+	TwinAway  = wire.NewMethod[Empty, AwayReply]("cell.twin-away", vault.RoleCompliance|vault.RoleAdmin, wire.NeedsLeader)
+	HoldAlone = wire.NewMethod[LoneHoldRequest, LoneHoldReply]("hold.alone", vault.RoleCompliance, wire.NeedsLeader)
+)

@@ -1,0 +1,256 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// One site may take a legal hold alone (R26). That is safe, since every removal needs both sites, and each judges it
+// by its own holds. Such a lone hold is a row beside the ordinary ones, which only moves forward:
+//
+//	UNCOPIED --the twin logs it--> COPIED --an ordinary hold has taken its place--> ENDED
+//
+// For example, west holds backup X while the link is cut. When it is mended, west sends the row to east, X's home.
+// East's leader places the same hold by the steps of R5, and each site ends its row as it enacts that.
+// A release then works as for any hold. An ended row is remembered for good, so that no late copy brings the hold back.
+
+const loneHoldTable table = 'G'
+
+// MaxLoneHolds bounds those that one cell takes, so that all fit in a few commands.
+const MaxLoneHolds = 4096
+
+// The first byte of a key in the table.
+const inForce, ended = 'f', 'e'
+
+// Digest tells the hold from any other.
+func (h *LoneHold) Digest() uint64 { return holdDigest(h.Hold) }
+
+func (h *LoneHold) key(part byte) key {
+	return append(append(loneHoldTable.key(), part), h.Backup...).u64(h.Digest())
+}
+
+// GetLoneHolds returns those that have not ended.
+func GetLoneHolds(r rsm.Reader) (holds []*LoneHold) {
+	if GetAloneTotals(r).Holds == 0 {
+		return nil
+	}
+	for _, raw := range values(r, append(loneHoldTable.key(), inForce)) {
+		holds = append(holds, decode[LoneHold](raw))
+	}
+	slices.SortStableFunc(holds, func(a, b *LoneHold) int { return cmp.Compare(a.Hold.Placed, b.Hold.Placed) })
+	return holds
+}
+
+// Holds is all the holds of a cell that are not in its backups' records.
+type Holds struct {
+	// SourceHolds has the lone ones too.
+	*SourceHolds
+	lone map[vault.BackupID][]*api.Hold
+}
+
+// GetHolds reads them.
+func GetHolds(r rsm.Reader) *Holds {
+	return withLoneHolds(r, cmp.Or(GetSourceHolds(r), new(SourceHolds)))
+}
+
+func withLoneHolds(r rsm.Reader, onSources *SourceHolds) *Holds {
+	all := &Holds{onSources, map[vault.BackupID][]*api.Hold{}}
+	for _, h := range GetLoneHolds(r) {
+		for id := range idsIn(h.Backup) {
+			all.lone[id] = append(all.lone[id], h.Hold)
+		}
+		if len(h.Backup) == 0 && !slices.Contains(onSources.TakenOver, h.Digest()) {
+			onSources.Holds = append(onSources.Holds, h.Hold)
+		}
+	}
+	return all
+}
+
+// Of returns every hold that covers a backup.
+func (h *Holds) Of(b *Backup) []*api.Hold {
+	return slices.Concat(b.Holds, h.lone[b.ID()], h.On(b.Source))
+}
+
+// Listing is the backup's, with all of those.
+func (h *Holds) Listing(b *Backup) *api.Backup {
+	listing := b.Listing()
+	listing.Holds = h.Of(b)
+	return listing
+}
+
+// HasLone reports whether a backup has a lone hold of a name.
+func (h *Holds) HasLone(id vault.BackupID, name string) bool {
+	return slices.ContainsFunc(h.lone[id], func(hold *api.Hold) bool { return hold.Name == name })
+}
+
+// heldAlone reports whether a lone hold covers a backup, which may be nil.
+func heldAlone(r rsm.Reader, b *Backup) bool {
+	if b == nil || GetAloneTotals(r).Holds == 0 {
+		return false
+	}
+	lone := withLoneHolds(r, &SourceHolds{TakenOver: GetSourceHolds(r).GetTakenOver()})
+	return len(lone.lone[b.ID()])+len(lone.On(b.Source)) > 0
+}
+
+// RemovalsUnderWay returns the backups that a hold covers, and whose removals one site has logged and the other may have.
+func RemovalsUnderWay(r rsm.Reader, h *LoneHold) (ids [][]byte) {
+	covers := func(id vault.BackupID, source string) bool {
+		if len(h.Backup) > 0 {
+			return bytes.Equal(id[:], h.Backup)
+		}
+		return source == "" || policy.Matches([]string{h.Hold.Sources}, source) // some tombstones name no source
+	}
+	for _, o := range Intents(r, math.MaxInt) {
+		if o.Intent.Action.removes() && !o.Intent.Decided && covers(o.ID, changeable(r, o.ID).GetSource()) {
+			ids = append(ids, o.ID[:])
+		}
+	}
+	for id := range idsIn(Doubts(r, math.MaxInt/idSize)) {
+		if doubt := doubtOf(r, id); bytes.HasPrefix(doubt, removalInDoubt) && covers(id, leavingRow(doubt).GetSource()) {
+			ids = append(ids, id[:])
+		}
+	}
+	return ids
+}
+
+func (h *LoneHold) wellFormed() bool {
+	return h.GetHold() != nil && (len(h.Backup) == idSize && h.Hold.Sources == "" || len(h.Backup) == 0 && h.Hold.Sources != "")
+}
+
+// Standing returns the hold that has this one's name and subject, lone or not, or nil.
+func (h *LoneHold) Standing(r rsm.Reader) *api.Hold {
+	all := GetHolds(r)
+	holds := all.Holds
+	for id := range idsIn(h.Backup) {
+		holds = slices.Concat(changeable(r, id).GetHolds(), all.lone[id])
+	}
+	for _, hold := range holds {
+		if hold.Name == h.Hold.Name && hold.Sources == h.Hold.Sources {
+			return hold
+		}
+	}
+	return nil
+}
+
+// holdAlone takes a client's hold. If a lone one of that name stands, it takes that for the same, so that a repeat
+// finishes a hold that had reached only some cells.
+func (m *machine) holdAlone(t *api.Ticket, h *LoneHold) error {
+	if !h.wellFormed() || t == nil {
+		return malformed("hold")
+	}
+	q := &requests.Request{Ticket: t}
+	if repeat, err := q.Used(m); repeat || err != nil {
+		return err
+	}
+	if err := q.Admit(m, int64(m.meta.runTime)); err != nil {
+		return err
+	}
+	source := h.Hold.Sources
+	for id := range idsIn(h.Backup) {
+		b := cmp.Or(changeable(m, id), leavingRow(doubtOf(m, id)))
+		if b == nil {
+			return absent(m, id).Err()
+		}
+		source = b.Source
+	}
+	switch standing := h.Standing(m); {
+	case standing != nil && m.Get((&LoneHold{Backup: h.Backup, Hold: standing}).key(inForce)) != nil:
+		q.Use(m)
+		return nil
+	case standing != nil:
+		return vault.Errorf(vault.Failed, "there is already a hold named %q on that", h.Hold.Name)
+	case GetAloneTotals(m).Holds >= MaxLoneHolds:
+		return vault.Errorf(vault.Failed, "one site takes up to %d holds alone: hold whole sources", MaxLoneHolds)
+	}
+	q.Use(m)
+	m.mergeHold(h)
+	m.record(&Event{
+		Date: h.Hold.Placed, Action: "hold-alone", By: h.Hold.PlacedBy, Backup: h.Backup, Source: source,
+		Detail: fmt.Sprintf("%q: %s", h.Hold.Name, h.Hold.Reason),
+	})
+	return nil
+}
+
+// ToMergeHolds returns the command that brings a log's lone holds at least as far as these.
+func ToMergeHolds(holds []*LoneHold) *Command {
+	return &Command{Op: &Command_MergeHolds{MergeHolds: &LoneHolds{Holds: holds}}}
+}
+
+func (m *machine) mergeHolds(c *LoneHolds) ([]byte, error) {
+	if slices.ContainsFunc(c.GetHolds(), func(h *LoneHold) bool { return !h.wellFormed() }) {
+		return nil, malformed("holds")
+	}
+	for _, h := range c.GetHolds() {
+		m.mergeHold(h)
+	}
+	return encode(c), nil
+}
+
+// mergeHold stores a lone hold, and leaves in it the state that it then has here.
+func (m *machine) mergeHold(h *LoneHold) {
+	stored := decode[LoneHold](m.Get(h.key(inForce)))
+	h.State = max(h.State, stored.GetState())
+	if m.Get(h.key(ended)) != nil || h.Superseded(m) {
+		h.State = LoneState_ENDED
+	}
+	if stored != nil && stored.State == h.State {
+		return
+	}
+	m.changeTotals(func(t *AloneTotals) {
+		t.count(stored, -1)
+		t.count(h, 1)
+		if h.State == LoneState_UNCOPIED {
+			t.stamp(h.Hold.Placed)
+		}
+	})
+	if h.State == LoneState_ENDED {
+		m.Delete(h.key(inForce))
+		m.Set(h.key(ended), present)
+		return
+	}
+	m.Set(h.key(inForce), encode(h))
+	m.at.Emit(aloneEvent)
+}
+
+// count adds a hold, which may be nil, to the totals, or with a sign of -1 takes it off.
+func (t *AloneTotals) count(h *LoneHold, sign int64) {
+	if h == nil || h.State == LoneState_ENDED {
+		return
+	}
+	t.Holds += uint64(sign) // it wraps round
+	if h.State == LoneState_UNCOPIED {
+		t.UncopiedHolds += uint64(sign)
+	}
+}
+
+// Superseded reports whether a lone hold's backup has an ordinary hold of that name, has had this very one, or is gone.
+func (h *LoneHold) Superseded(r rsm.Reader) bool {
+	if len(h.Backup) == 0 {
+		return false
+	}
+	id := vault.BackupID(h.Backup)
+	b := storedBackup(r, id)
+	switch {
+	case b == nil:
+		return false
+	case b.Gone != nil:
+		return b.Gone.HeldBack == nil && !InDoubt(r, id)
+	}
+	return b.holdNamed(h.Hold.Name) >= 0 || slices.Contains(b.Released, h.Digest())
+}
+
+// endSuperseded follows a change to a backup's holds.
+func (m *machine) endSuperseded(id vault.BackupID) {
+	for _, raw := range values(m, append(loneHoldTable.key(), inForce).id(id)) {
+		m.mergeHold(decode[LoneHold](raw))
+	}
+}
