@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from checker.clients import backups, chain, credentials, late_copies, lookalikes, officers, once, own_case, patients
-from checker.clients import policies, restores, settings, streams, views, watchers
+from checker.clients import policies, restores, settings, snapshots, streams, views, watchers
 from checker.rig.record import SITES
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -45,6 +45,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
         add(patients.records, ward, source)
     add_each(patients.vault, "vault", 1, ward)
     add(patients.cases, ward)
+    add_each(snapshots.snapshots, "rec-snapshot", 1, ward)
 
     add_each(backups.big, "big", 2)
     add_each(backups.dump, "dump", 1)
