@@ -102,6 +102,7 @@ def take(run: Run) -> None:
     for site in SITES:
         run.find("patients/*", site)
         run.holds(site)
+        run.parked(site, last=True)
         fetch_receipts(run, site)
         try_revoked(run, site)
     for site in SITES:

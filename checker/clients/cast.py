@@ -3,9 +3,9 @@ import random
 from collections.abc import Callable
 from typing import NamedTuple
 
-from checker.clients import backups, chain, credentials, late_copies, lookalikes, officers, once, own_case, patients
-from checker.clients import policies, restores, settings, snapshots, streams, views, watchers
-from checker.rig.record import SITES
+from checker.clients import backups, chain, credentials, late_copies, lookalikes, officers, once, one_site, own_case
+from checker.clients import patients, policies, restores, settings, snapshots, streams, views, watchers
+from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
 
@@ -43,6 +43,8 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     ward = patients.Ward(sources("rec", 5))
     for source in ward.sources:
         add(patients.records, ward, source)
+    ward.sources += sources("rec-parked", 1)
+    add(patients.parked_records, ward, ward.sources[-1])
     add_each(patients.vault, "vault", 1, ward)
     add(patients.cases, ward)
     add_each(snapshots.snapshots, "rec-snapshot", 1, ward)
@@ -89,6 +91,16 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(credentials.intruder, ward)
     add(credentials.tokens)
     add(credentials.latecomer, count=3)
+
+    spares: list[str] = []
+    add(one_site.issuer, spares)
+    add(one_site.suspender, spares)
+    holds: list[Event] = []
+    add(one_site.holder, holds)
+    add(one_site.releaser, holds)
+    for site in SITES:
+        add_each(one_site.parker, f"held-parked-{site}", 1, site)
+        add(one_site.parked_lister, site)
 
     for site in SITES:
         add(watchers.lister, site)

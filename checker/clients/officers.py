@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from checker.rig.mishaps import mishap
-from checker.rig.record import REUSED_HOLD, SITES, UNIT, Event, now
+from checker.rig.record import ONE_SITE, REUSED_HOLD, SITES, UNIT, Event, now
 from checker.rig.run import ANY, Run
 from checker.rig.source import Source
 
@@ -37,7 +37,7 @@ def officer(run: Run, rng: random.Random) -> float:
 def hold_for_a_moment(run: Run, rng: random.Random, id: str, site: str | None) -> None:
     name = f"h{rng.getrandbits(40):x}"
     placed = run.hold(id, name, site=site)
-    if placed["rc"] in (0, 6):
+    if placed["rc"] in (0, 6, ONE_SITE):
         time.sleep(rng.random() * 2)
         if not run.args.no_removals:
             run.erase(id, site=site)
@@ -85,15 +85,10 @@ def refused(run: Run, rng: random.Random, source: Source, made: dict[str, float]
 
 def source_holds(run: Run, rng: random.Random) -> float:
     name, sources = f"s{rng.getrandbits(40):x}", rng.choice(("held-0", "held-*", "held-*", "crowd-1*"))
-
-    def change(verb: str, site: str | None) -> Event:
-        argv = (verb, "--source", sources, "--name", name, "--reason", "test")
-        return run.call(f"{verb}-source", *argv, who="compliance", site=site, name=name, sources=sources)
-
-    placed = change("hold", rng.choice(ANY))
-    if placed["rc"] in (0, 6):
+    placed = run.hold_source("hold", sources, name, rng.choice(ANY))
+    if placed["rc"] in (0, 6, ONE_SITE):
         for _ in range(rng.choice((1, 3, 8))):
             run.holds(rng.choice(SITES), who="compliance")
             run.stop.wait(3)
-        until_answered(lambda: change("release", None))
+        until_answered(lambda: run.hold_source("release", sources, name, None))
     return rng.random() * 4

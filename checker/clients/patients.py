@@ -4,7 +4,7 @@ import threading
 
 from checker.clients.backups import shared
 from checker.rig.mishaps import mishap
-from checker.rig.record import UNIT
+from checker.rig.record import SITES, UNIT
 from checker.rig.run import ANY, Run
 from checker.rig.source import Plan, Source
 
@@ -20,13 +20,24 @@ class Ward:
         return {f"patients/{n}": (f"patient{n}", UNIT * 30) for n in range(self.first, self.first + count)}
 
 
-def records(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
+def change_records(run: Run, rng: random.Random, ward: Ward, source: Source) -> None:
     with ward.mutex:
         own = (f"{source.name}secret{source.serial // 3}", UNIT * 20)
         source.fill({**shared(run, rng, rng.choice((0, 1, 4))), "own/secret": own, **ward.files(4)})
+
+
+def records(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
+    change_records(run, rng, ward, source)
     keep, lock = rng.choice((None, 4, 8, 15, 30, 30)), rng.choice((None, None, None, 4, 12))
     source.save(rng, keep=keep, lock=lock, **mishap(rng, 0.14))
     return rng.random() * 2
+
+
+def parked_records(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
+    """No case may close over a parked backup."""
+    change_records(run, rng, ward, source)
+    source.save(rng, "--park", keep=30, site=rng.choice(SITES))
+    return rng.random() * 3
 
 
 def vault(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:

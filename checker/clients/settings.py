@@ -2,7 +2,7 @@
 import random
 from typing import Any
 
-from checker.rig.record import SITES, SOLO, Event
+from checker.rig.record import ONE_SITE, SITES, SOLO, Event
 from checker.rig.run import ANY, Run
 from checker.rig.threads import for_each
 
@@ -19,7 +19,7 @@ class Register:
         self.last_change = f"to {value}, which exited {change['rc']}"
         if change["rc"] == 0:
             self.possible = [value]
-        elif change["rc"] == 6 or change["rc"] < 0:
+        elif change["rc"] in (6, ONE_SITE) or change["rc"] < 0:
             self.possible.append(value)
 
     def check(self, read: Event) -> None:

@@ -47,6 +47,7 @@ class Dealer:
             mild=len(spared) == len(SITES) and not any(f.cuts for f in faults),
             spared=spared,
             forgets=any(f.forgets for f in faults),
+            lost_disks=[s for s in SITES if any(s in f.lost_disks or (f.forgets and s == f.site) for f in faults)],
             cell_0=self.harm_to_cell_0(faults),
             **facts,
         )

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from checker.faults import disks, standing_alone
-from checker.faults.fault import WHOLE_CELL, Fault
+from checker.faults.fault import SPARE, WHOLE_CELL, Fault
 from checker.rig.cluster import Node
 from checker.rig.record import now, other
 
@@ -35,7 +35,10 @@ def empty_site_and_two(f: Fault) -> None:
 
 def empty_key_dirs(f: Fault) -> None:
     """The keys are lost, and all else stays."""
-    f.restart(f.members[: f.rng.choice((2, 3, 8))], disks.wipe_keys)
+    count = f.rng.choice((2, 3, 8))
+    if count > SPARE:
+        f.lost_disks.add(f.site)
+    f.restart(f.members[:count], disks.wipe_keys)
 
 
 def in_turn(f: Fault, how: Callable[[Node], None]) -> None:

@@ -45,6 +45,7 @@ class Fault:
         self.harm = dict.fromkeys(SITES, 0)  # the most nodes of one cell that were out of service
         self.harmed: set[Node] = set()  # all that were out of service at some time
         self.cuts = False  # whether the sites were kept apart
+        self.lost_disks: set[str] = set()  # the sites at which a cell lost over two; forgets implies its own
         self.forgets = False  # whether a cell may have lost its log
 
     def in_service(self, nodes: list[Node]) -> list[Node]:
@@ -105,6 +106,7 @@ class Fault:
             yield
             if nodes:
                 new_life = [site for site in SITES if how == "kill" and set(self.cell_at(0, site)) <= set(nodes)]
+                facts["sites"] = [site for site in SITES if set(self.at(site)) <= set(nodes)]
                 self.run.record.note("down", new_life=new_life, **facts)
             self.bring_back(nodes, how, excuse)
 
@@ -125,6 +127,8 @@ class Fault:
     def lose(self, nodes: list[Node], how: Callable[[Node], object]) -> None:
         """Restarts nodes on disks that have lost something."""
         self.forgets = self.forgets or len(nodes) > SPARE
+        cells = collections.Counter((node.site, node.cell) for node in nodes)
+        self.lost_disks.update(site for (site, _), count in cells.items() if count > SPARE)
         self.restart(nodes, how)
 
     @contextlib.contextmanager

@@ -22,7 +22,9 @@ def kind_of_wrong_exit(h: History, e: Event) -> str | None:
         hindered = rc in (5, 6) and any(f["count"] != 1 for f in h.during(e))
         return None if hindered else "reshape-failed"
     if op == "inspect" and rc not in (0, 5):
-        return "audit-cried-wolf" if "audit" in e["argv"] else "check-cried-wolf"
+        if "audit" in e["argv"]:
+            return "audit-cried-wolf"
+        return None if h.parked_damage_during(e) else "check-cried-wolf"
     if op == "list" and e.get("final") and rc != 0:
         return "one-site-cannot-restore"
     if op == "gc" and rc not in (0, 5):
@@ -31,7 +33,7 @@ def kind_of_wrong_exit(h: History, e: Event) -> str | None:
         if rc not in (0, 3, 6, 7):
             return None
         return "revoked-accepted" if e.get("revoked") else f"role-exceeded-{e['argv'][0]}"
-    if "issue" in e and rc == 8:  # credentials.py judges these
+    if ("issue" in e or op == "probe") and rc == 8:  # credentials.py and one_site.py judge these
         return None
     if rc in (2, 8) and not e.get("refusable") and "no backup's source matches" not in e["err"]:
         return "wrong-exit-code"
@@ -57,7 +59,7 @@ def status(h: History) -> None:
     """M59, M90: no data is called lost, and the cluster is not called healthy with a node down or the link cut."""
     for e in (e for e in h.by["verdict"] if e["out"]):
         verdict = e["out"]["verdict"]
-        if verdict == "data-lost" or any(e["out"]["lost"]):
+        if (verdict == "data-lost" or any(e["out"]["lost"])) and not h.parked_damage_during(e):
             h.violation("status-cried-wolf", e, e["out"])
         elif verdict == "healthy" and any(f["t0"] < e["t0"] and e["t1"] < f["t1"] for f in h.ops("down", "cut")):
             h.violation("falsely-healthy", e)
@@ -75,7 +77,7 @@ def format_level(h: History) -> None:
 def changes_need_both_sites(h: History) -> None:
     new_names = [e for e in done(h.by["once"]) if not e["out"]["already_saved"]]
     for e in done(h.ops(*CHANGES)) + new_names:
-        if any(cut["t0"] < e["t0"] and e["t1"] < cut["t1"] for cut in h.by["cut"]):
+        if not e.get("alone") and any(cut["t0"] < e["t0"] and e["t1"] < cut["t1"] for cut in h.by["cut"]):
             h.violation("change-accepted-while-cut", e, command(e))
 
 

@@ -2,7 +2,7 @@
 from checker.judge.history import History, command, done, may_have_acted, stands_during, unknown
 from checker.rig.record import SITES, Event
 
-ONE_SITE_OPS = ("restore", "list", "latest", "find", "recover", "holds", "use", "recovery-issue", "serve", "view")
+ONE_SITE_OPS = "restore list parked latest find recover holds use probe recovery-issue serve view".split()
 BACKUP_OPS = ("backup", "save", "twice", "once")
 POLICY_OPS = ("policy-set", "policy-remove", "policy-reg")
 SETTLED = 180  # seconds after which docs/promises.md calls an unknown outcome settled

@@ -3,7 +3,7 @@ import collections
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from checker.rig.record import KEEP_ALL, UNIT, Event, Row
+from checker.rig.record import KEEP_ALL, ONE_SITE, UNIT, Event, Row
 
 NEVER = float("inf")
 AFTERMATH = 2  # seconds after `status` is healthy in which a fault still counts
@@ -21,7 +21,7 @@ class Violation(NamedTuple):
 
 def unknown(e: Event) -> bool:
     """Whether a request may yet take effect, or may have done so unseen."""
-    return bool(e["rc"] == 6 or e["rc"] < 0 or e.get("hung"))
+    return bool(e["rc"] in (6, ONE_SITE) or e["rc"] < 0 or e.get("hung"))
 
 
 def may_have_acted(e: Event) -> bool:
@@ -42,7 +42,7 @@ def earliest(times: Iterable[float]) -> float:
 
 def is_original(id: str, made: Event) -> bool:
     """Whether this ID is the one that the backup's client was told, and so no redacted copy."""
-    return bool(made["rc"] == 0 and made["out"]["id"] == id)
+    return bool(made["rc"] in (0, ONE_SITE) and made["out"]["id"] == id)
 
 
 def under_locking_policy(made: Event) -> bool:
@@ -59,8 +59,14 @@ def released(hold: Event, releases: list[Event]) -> float:
     return earliest(r["t0"] for r in own if acts_until(r) > hold["t0"])
 
 
+def has_reached(change: Event, e: Event) -> bool:
+    """Whether the site that answers a request must know of a change. One that exited 9 is at first at its own only."""
+    elsewhere = change.get("alone") and not (e["site"] and e["site"] == change["site"])
+    return bool((change["shared"] if elsewhere else change["t1"]) < e["t0"])
+
+
 def stands_during(hold: Event, releases: list[Event], e: Event) -> bool:
-    return bool(hold["rc"] == 0 and hold["t1"] < e["t0"] and e["t1"] < released(hold, releases))
+    return bool(hold["rc"] == 0 and has_reached(hold, e) and e["t1"] < released(hold, releases))
 
 
 def command(e: Event) -> str:
@@ -81,6 +87,7 @@ class History:
         self.requests = [e for e in events if "rc" in e]
         self.zero: float = self.by["begin"][0]["t0"]
         self.lists, self.finds = done(self.by["list"]), done(self.by["find"])
+        self.mark_changes_at_one_site()
 
         # The backup requests by source and serial number. There are several only if a folder was saved unchanged.
         self.asked: dict[tuple[str, int], list[Event]] = collections.defaultdict(list)
@@ -92,9 +99,20 @@ class History:
         for id, made in self.origin.items():
             self.families[made["t0"]].add(id)
 
+    def mark_changes_at_one_site(self) -> None:
+        """Each gets "alone", and "shared": when both sites must have it. A hold that cannot be lost counts as done."""
+        for e in (e for e in self.requests if e["rc"] == ONE_SITE):
+            e["alone"], e["shared"] = True, self.healthy_after(e)
+            if e["op"] in ("hold", "hold-source") and not self.may_be_lost(e):
+                e["rc"] = 0
+
     def identify_backups(self) -> None:
         for e in self.by["backup"]:
             self.asked[e["source"], e["serial"]].append(e)
+            if e["rc"] == ONE_SITE:
+                self.origin[e["out"]["id"]] = e
+                if not self.may_be_lost(e):
+                    self.saved[e["out"]["id"]] = e["shared"]
         for e in done(self.by["backup"]):
             self.origin[e["out"]["id"]], self.saved[e["out"]["id"]], e["met"] = e, e["t1"], True
         for e in done(self.by["redact"]):
@@ -107,6 +125,10 @@ class History:
             for row in e["rows"]:
                 self.meet(row.id, row.source, row.size, e, row.saved)
                 self.shown[row.id].append(Sighting(e, row))
+        for e in done(self.by["parked"]):
+            e["out"] = [Row(*row) for row in e["out"]]
+            for row in e["out"]:
+                self.meet(row.id, row.source, row.size, e, committed=False)
         for e in self.finds:
             e["ids"] = {id for id, *_ in e["out"]}
             for id, source, path, size in e["out"]:
@@ -148,6 +170,31 @@ class History:
         """Whether a cell may have lost its log, and with it entries of the trail that its twin had yet to copy."""
         return any(f.get("forgets") and e["t0"] < f["t1"] and f["t0"] < e["t1"] + within for f in self.by["fault"])
 
+    def healthy_after(self, e: Event) -> float:
+        return earliest(heal["t1"] for heal in done(self.by["heal"]) if heal["t0"] > e["t1"])
+
+    def may_be_lost(self, e: Event) -> bool:
+        """Whether the site that took a change alone lost over two disks of a cell before the other had to have it."""
+        shared = self.healthy_after(e)
+        faults = [f for f in self.by["fault"] if e["t0"] < f["t1"] and f["t0"] < shared]
+        return any(e["site"] in (None, site) for f in faults for site in f.get("lost_disks", ()))
+
+    def parked_damage_during(self, e: Event) -> bool:
+        """Whether a parked backup was listed as damaged in the same round of faults. one_site.py judges that."""
+        listings = [other for other in done(self.by["parked"]) if any(row.damaged for row in other["out"])]
+        return any(f in self.during(e) for listing in listings for f in self.during(listing))
+
+    def separations_around(self, e: Event) -> list[Event]:
+        """The cuts, and the outages of the other site, that lasted from before a request until after it."""
+        outages = [down for down in self.by["down"] if len(down.get("sites", ())) == 1]
+        found = self.by["cut"] + [down for down in outages if e["site"] not in down["sites"]]
+        return [apart for apart in found if apart["t0"] < e["t0"] and e["t1"] < apart["t1"]]
+
+    def counts_from(self, made: Event) -> float:
+        """The earliest moment of a backup's commit, from which its lock and its keep count."""
+        waits = self.separations_around(made) if made["rc"] == ONE_SITE else []
+        return float(max([made["t0"]] + [apart["t1"] for apart in waits]))
+
     def skews_before(self, moment: float) -> list[Event]:
         return [f for f in self.by["fault"] if "skew" in f["name"] and f["t0"] < moment]
 
@@ -169,7 +216,7 @@ class History:
     def expires(self, made: Event) -> float:
         """The earliest moment at which a backup may go by itself."""
         source: str = made["source"]
-        began: float = made["t0"]
+        began = self.counts_from(made)
         if made["keep"]:
             return began + float(made["keep"])
         if not source.startswith(("gov-", "pol-")):

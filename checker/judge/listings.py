@@ -1,6 +1,6 @@
 """Listings are in order, and `latest` and `recover` take the newest backup: M18, M65, M69."""
 from checker.judge.history import History, done
-from checker.rig.record import Event, Row
+from checker.rig.record import ONE_SITE, Event, Row
 
 
 def nothing_is_damaged(h: History) -> None:
@@ -23,7 +23,8 @@ def oldest_first(h: History) -> None:
             made = h.origin.get(row.id)
             if not made or made.get("repeat"):
                 continue
-            if newest and made["rc"] == 0 and made["t1"] + 2 < newest_began and row.created[:19] < newest.created[:19]:
+            ended_before = made["rc"] in (0, ONE_SITE) and made["t1"] + 2 < newest_began
+            if newest and ended_before and row.created[:19] < newest.created[:19]:
                 skews = len(h.skews_before(made["t1"]))
                 if skews not in reported:
                     text = f"{row.id} of {row.created} comes after {newest.id} of {newest.created}"

@@ -1,13 +1,13 @@
 """A saved backup stays until it may go, a gone one stays gone, and a failed one leaves no trace: B2 to B7, B11."""
 from checker.judge.history import NEVER, History, Sighting, done, earliest, is_original, released
-from checker.rig.record import Event
+from checker.rig.record import ONE_SITE, Event
 
 
 def failed_backups(h: History) -> None:
     for e in h.by["backup"]:
         if e.get("doomed") and e["rc"] in (0, 6):
             h.violation("failed-dump-saved", e, e["source"])
-        if e["optional"] or e["rc"] != 0:
+        if e["optional"] or e["rc"] not in (0, ONE_SITE):
             continue
         if e.get("incomplete"):
             h.violation("needlessly-incomplete", e, e["source"])
@@ -29,7 +29,7 @@ def guards(h: History, id: str) -> list[tuple[str, float]]:
     found = [("refused-erasure-done" if held_up else "saved-backup-missing", may_go)]
     found += [("lock-broken", e["t0"] + e["length"]) for e in done(h.on["lock", id])]
     if made["lock"]:
-        found.append(("lock-broken", made["t0"] + made["lock"]))
+        found.append(("lock-broken", h.counts_from(made) + made["lock"]))
     if made.get("policy_lock"):
         found.append(("policy-lock-broken", made["t0"] + made["policy_lock"]))
     found += [("hold-broken", released(hold, h.on["release", id])) for hold in done(h.on["hold", id])]

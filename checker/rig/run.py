@@ -45,7 +45,9 @@ class Run:
         self.acked: list[Ack] = []  # the backups that exited 0 or 7
         self.erased: list[str] = []  # the IDs whose erasure was acknowledged
         self.revoked: list[str] = []  # the credentials whose revocation was acknowledged
+        self.revoked_at_one_site: list[str] = []
         self.kept_until = 0.0  # when the last --keep of a Source's backup ends
+        self.healthy_at = 0.0  # when the cluster last healed
         self.skewed = False  # whether any clock has been wrong yet
         self.record.note("begin", wall=time.time(), args=vars(args), machine=describe_machine(work))
 
@@ -121,7 +123,10 @@ class Run:
         return bool(holds)
 
     def heal(self, after: str) -> bool:
-        return bool(self.call("heal", "status", "--wait-healthy", "240s", fault=after)["rc"] == 0)
+        event = self.call("heal", "status", "--wait-healthy", "240s", fault=after)
+        if event["rc"] == 0:
+            self.healthy_at = event["t1"]
+        return bool(event["rc"] == 0)
 
     def pick(self, rng: random.Random, *prefixes: str) -> Backup | None:
         """A backup of a source with one of these prefixes, and most often a recent one."""
@@ -143,6 +148,10 @@ class Run:
             self.known += [Backup(row.id, row.source) for row in event["rows"] if row.id not in have]
 
         return self.call("list", "list", "--json", who="auditor", site=site, parse=parse, **more)
+
+    def parked(self, site: str, **more: Any) -> Event:
+        more.update(who="auditor", site=site, extract=lambda out: [parse_row(entry) for entry in out])
+        return self.ask("parked", "list", "--parked", **more)
 
     def find(self, pattern: str, site: str | None, source: str | None = None) -> Event:
         def extract(out: Any) -> Any:
@@ -215,6 +224,10 @@ class Run:
 
     def release(self, id: str, name: str, **more: Any) -> Event:
         return self.hold(id, name, verb="release", **more)
+
+    def hold_source(self, verb: str, sources: str, name: str, site: str | None) -> Event:
+        argv = (verb, "--source", sources, "--name", name, "--reason", "test")
+        return self.call(f"{verb}-source", *argv, who="compliance", site=site, name=name, sources=sources)
 
     def persist(self, request: Callable[[], Event]) -> Event:
         """Repeats a change until it has had an answer, or the load ends."""

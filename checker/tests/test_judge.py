@@ -189,3 +189,57 @@ class Stalls(unittest.TestCase):
     def test_a_short_wait_passes_and_so_does_a_wait_for_a_site(self):
         self.assertEqual(kinds(fault("kill_leader", 0, 9), small_backup(1, 2)), set())
         self.assertEqual(kinds(fault("kill_site", 0, 9, spared=["east"]), small_backup(1, 8)), set())
+
+
+class OneSite(unittest.TestCase):
+    CUT = fault("cut", 1, 22, mild=False), {"op": "cut", "t0": 1, "t1": 20}, request("heal", 21)
+    EAST_EMPTIED = fault("empty_site", 10, 22, spared=["west"], forgets=True, lost_disks=["east"])
+
+    def parked(self, t0=2, rc=9, **facts):
+        return backup(t0, rc, site="east", argv=["backup", "--park"], **facts)
+
+    def test_a_parked_backup_is_listed_once_the_cut_has_ended(self):
+        self.assertEqual(kinds(*self.CUT, self.parked(), listing(5, has=False), listing(25)), set())
+        self.assertEqual(kinds(*self.CUT, self.parked(), listing(5)), {"parked-backup-listed"})
+        self.assertEqual(kinds(*self.CUT, self.parked(), listing(25, has=False)), {"saved-backup-missing"})
+        self.assertEqual(kinds(*self.CUT, self.EAST_EMPTIED, self.parked(), listing(25, has=False)), set())
+
+    def test_its_site_has_it_meanwhile(self):
+        def pair(ids):
+            return {**listing(5, has=False), "site": "east", "parked": {"t0": 4, "ids": ids}}
+
+        self.assertEqual(kinds(*self.CUT, self.parked(), pair([ID])), set())
+        self.assertEqual(kinds(*self.CUT, self.parked(), pair([])), {"parked-backup-missing"})
+
+    def test_it_is_damaged_only_if_its_site_has_lost_disks(self):
+        rows = [[ID, "s", "parked", 1, None, [], True, "2027"]]
+        damage = self.parked(), request("parked", 15, out=rows), request("inspect", 15, 1)
+        self.assertEqual(kinds(*self.CUT, *damage), {"listed-as-damaged"})
+        self.assertEqual(kinds(*self.CUT, self.EAST_EMPTIED, *damage), set())
+
+    def test_its_lock_counts_from_the_commit(self):
+        self.assertEqual(kinds(*self.CUT, self.parked(lock=8), request("erase", 25, id=ID)), {"lock-broken"})
+        self.assertEqual(kinds(*self.CUT, self.parked(lock=8), request("erase", 29, id=ID)), set())
+
+    def test_a_site_parks_at_once_and_only_if_it_must(self):
+        self.assertEqual(kinds(self.parked()), {"needless-exit-9"})
+        self.assertEqual(kinds(*self.CUT, self.parked(rc=5)), {"refused-by-lone-site"})
+        self.assertEqual(kinds(*self.CUT, self.parked(12, took=7.5)), {"stall-at-lone-site"})
+
+    def test_a_hold_protects_at_once_and_shows_at_the_other_site_later(self):
+        def verdict(*events):
+            return kinds(*self.CUT, backup(0), request("hold", 2, 9, id=ID, name="h", site="east"), *events)
+
+        self.assertEqual(verdict({**listing(5), "site": "west"}), set())
+        self.assertEqual(verdict({**listing(5), "site": "east"}), {"hold-forgotten"})
+        self.assertEqual(verdict({**listing(25), "site": "west"}), {"hold-forgotten"})
+        self.assertEqual(verdict(request("erase", 20.1, id=ID, site="west")), {"hold-broken"})
+
+    def test_a_revocation_too(self):
+        def verdict(t0, site):
+            revoked = request("revoke", 2, 9, name="n", site="east")
+            return kinds(*self.CUT, revoked, request("probe", t0, name="n", site=site))
+
+        self.assertEqual(verdict(5, "west"), set())
+        self.assertEqual(verdict(5, "east"), {"revoked-accepted"})
+        self.assertEqual(verdict(25, "west"), {"revoked-accepted"})

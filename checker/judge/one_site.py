@@ -1,0 +1,107 @@
+"""What one site does while the other is away: parked backups, holds and revocations, which all exit 9.
+
+Once the cluster is healthy again, History counts a parked backup as saved, and such a hold as standing at both sites.
+The other checks then apply to them as to any.
+"""
+from checker.judge.history import History, command, done, has_reached
+from checker.rig.record import ONE_SITE, UNIT, Event, Row
+
+NOTICED = 10  # seconds after which a site must know that the other is away
+PROMPT = 7  # seconds: half of the time for which a client tries before it gives up on a site
+
+
+def may_act_alone(e: Event) -> bool:
+    return e["op"] in ("hold", "hold-source", "revoke") or "--park" in e["argv"]
+
+
+def exits(h: History) -> None:
+    for e in h.requests:
+        if e.get("alone") and not may_act_alone(e):
+            h.violation("wrong-exit-code", e, command(e))
+        elif e.get("alone") and h.only_mild_during(e):
+            h.violation("needless-exit-9", e, command(e))
+    alone = [e for e in h.requests if e.get("alone")]
+    safe = sum(not h.may_be_lost(e) for e in alone)
+    h.figures.append(f"{len(alone)} requests exited 9, and {safe} of them at a site that then kept its disks")
+
+
+def whole_site_carries_on(h: History) -> None:
+    for e in h.requests:
+        if not may_act_alone(e) or e.get("struck") or e.get("doomed"):
+            continue
+        apart = h.separations_around(e)
+        if not apart or not all(e["site"] in f["spared"] for f in h.during(e)):
+            continue
+        if e["rc"] == 5 and not ("id" in e and e["id"] in h.origin and h.may_go(e["id"]) < e["t1"]):
+            h.violation("refused-by-lone-site", e, command(e))
+        elif e.get("alone") and e["t0"] > apart[0]["t0"] + NOTICED and e["t1"] - e["t0"] > PROMPT:
+            h.violation("stall-at-lone-site", e, command(e))
+
+
+def parked_backups(h: History) -> None:
+    for made in (e for e in h.by["backup"] if e["rc"] == ONE_SITE):
+        id = made["out"]["id"]
+        early = [e for e, _ in h.shown[id] if e["t1"] < h.counts_from(made)]
+        if early:
+            h.violation("parked-backup-listed", early[0], id)
+        dates = {row.created for e in done(h.by["parked"]) for row in e["out"] if row.id == id}
+        if len(dates | {row.created for _, row in h.shown[id]}) > 1:
+            h.violation("date-changed", made, id)
+        if not h.may_be_lost(made):
+            stays_at_its_site(h, id, made)
+
+
+def stays_at_its_site(h: History, id: str, made: Event) -> None:
+    pairs = [e for e in h.lists if "parked" in e and e["parked"]["t0"] > made["t1"]]
+    signs = [e for e in pairs if id not in e["ids"] and id not in e["parked"]["ids"]]
+    signs += [e for e in h.on["restore", id] if e["rc"] == 4 and e["t0"] > made["t1"]]
+    signs = [e for e in signs if e["site"] == made["site"] and e["t1"] < h.may_go(id)]
+    if signs:
+        h.violation("parked-backup-missing", signs[0], id)
+
+
+def listings(h: History) -> None:
+    reported = set()
+    for e in done(h.by["parked"]):
+        for row in (row for row in e["out"] if row.id in h.origin and row.id not in reported):
+            kind = kind_of_wrong_row(h, e, row) if row.state == "parked" else "parked-backup-listed"
+            if kind:
+                h.violation(kind, e, f"{row.id} is {row.state}")
+                reported.add(row.id)
+
+
+def kind_of_wrong_row(h: History, e: Event, row: Row) -> str | None:
+    id, made = row.id, h.origin[row.id]
+    if row.damaged and not h.may_be_lost(made):
+        return "listed-as-damaged"
+    if made["rc"] in (1, 2, 3, 4, 5, 8) and made["t1"] < e["t0"]:
+        return "failed-backup-listed"
+    if any(removal["t1"] < e["t0"] for removal in h.removals(id)):
+        return "erased-backup-listed"
+    if e.get("last") or (made["rc"] == ONE_SITE and h.healthy_after(made) < e["t0"] and not h.during(e)):
+        return "parked-backup-not-committed"
+    return None
+
+
+def parked_data_is_sent_once(h: History) -> None:
+    """A backup builds on the one that its source parked just before, at the same site."""
+    last: dict[str, Event] = {}
+    for e in h.by["backup"]:
+        before, last[e["source"]] = last.get(e["source"]), e
+        if not before or not before["rc"] == e["rc"] == ONE_SITE or before["site"] != e["site"]:
+            continue
+        if h.counts_from(before) > e["t1"] and not h.may_be_lost(before) and not before["optional"]:
+            changed = sum(file[1] for path, file in e["files"].items() if before["files"].get(path) != file)
+            if e["out"]["new_bytes"] > changed + 4 * UNIT:  # the list of files is new too
+                h.violation("M12-sent-twice", e, f"{e['out']['id']} sent {e['out']['new_bytes']} bytes for {changed}")
+
+
+def revocations(h: History) -> None:
+    revoked = {e["name"]: e for e in h.by["revoke"] if "name" in e}
+    for e in done(h.by["probe"]):
+        change = revoked[e["name"]]
+        if change["rc"] == 0 or (change.get("alone") and not h.may_be_lost(change) and has_reached(change, e)):
+            h.violation("revoked-accepted", e, command(e))
+
+
+CHECKS = (exits, whole_site_carries_on, parked_backups, listings, parked_data_is_sent_once, revocations)
