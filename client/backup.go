@@ -39,7 +39,7 @@ const (
 	NoteWarning    = backup.Warning    // a pattern to exclude that seems mistyped
 )
 
-// Input is what to back up. Paths, Snapshot, SnapshotAs, Stream, Command and FromFS make one.
+// Input is what to back up. Paths, Snapshot, SnapshotAs, Image, Stream, Command and FromFS make one.
 type Input struct {
 	paths   []string
 	files   FS
@@ -47,6 +47,7 @@ type Input struct {
 	stream  io.Reader
 	command *exec.Cmd
 	check   func() error
+	image   *backup.Image
 
 	// With either of these, paths has the one live path.
 	snapshot     *string
@@ -165,7 +166,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	defer done()
 	ctx, release := c.untilClosed(ctx)
 	defer release()
-	made, err := backup.Run(ctx, job)
+	made, err := c.run(ctx, job)
 	if vault.KindOf(err) == vault.Stale {
 		err = vault.Rekind(Unavailable, err) // a later backup will succeed
 	}
@@ -199,9 +200,9 @@ func (o *BackupOptions) check(input Input) error {
 		return vault.Errorf(vault.Invalid, "the rate limit is negative")
 	case o.Once && !streamed:
 		return vault.Errorf(vault.Invalid, "only a stream can be saved once")
-	case streamed && !tree.ValidName(input.name):
+	case (streamed || input.image != nil) && !tree.ValidName(input.name):
 		return vault.Errorf(vault.Invalid, "%q is not a file's name: give one without a folder", input.name)
-	case (streamed || input.files != nil) && (len(o.Exclude) > 0 || o.OneFileSystem || o.ExcludeCaches):
+	case (streamed || input.files != nil || input.image != nil) && (len(o.Exclude) > 0 || o.OneFileSystem || o.ExcludeCaches):
 		return vault.Errorf(vault.Invalid, "files can be excluded only from a backup of paths")
 	}
 	return nil
@@ -211,6 +212,9 @@ func (o *BackupOptions) check(input Input) error {
 func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Secrets) (done func(), err error) {
 	job.CheckStream = in.check
 	switch {
+	case in.image != nil:
+		job.StreamName, job.Paths, job.Image = in.name, []string{in.name}, new(*in.image)
+		return func() {}, nil
 	case in.files != nil:
 		job.Tree = source.Virtual(in.files)
 		return func() {}, nil

@@ -22,6 +22,8 @@ type Details struct {
 	Top    string
 	Paths  []string
 	Labels map[string]string
+
+	image *api.Image
 }
 
 // ListOptions narrow a listing. The zero value lists all that the credential may see.
@@ -149,7 +151,7 @@ func detailsOf(manifest *api.Manifest) *Details {
 	if manifest == nil {
 		return nil
 	}
-	d := &Details{Labels: map[string]string{}}
+	d := &Details{Labels: map[string]string{}, image: manifest.Image}
 	maps.Copy(d.Labels, manifest.Labels)
 	for _, path := range manifest.Paths {
 		d.Paths = append(d.Paths, string(path))

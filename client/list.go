@@ -38,6 +38,9 @@ type Listing struct {
 	Incomplete, Damaged             bool
 	Created, LockedUntil, KeepUntil time.Time
 	Holds                           []Hold
+	// Suspect marks an image that was saved by a dirty bitmap which was later found to have missed a write, so that
+	// some ranges may hold older bytes. It is set only along with Details, and for ReadOptions.Opened.
+	Suspect bool
 	// ShrunkFrom, if not 0, is the size of its series' last backup that had not shrunk. This one is under half of it.
 	ShrunkFrom uint64
 	// Series is equal for a source's backups of the same paths. It is 0 for those of releases up to 0.5.0.
@@ -115,6 +118,7 @@ func (c *Client) list(ctx context.Context, request *api.ListRequest) iter.Seq2[*
 func (c *Client) merge(ctx context.Context, request *api.ListRequest, ask pager) iter.Seq2[*Listing, error] {
 	return func(yield func(*Listing, error) bool) {
 		pages, err := c.firstPages(ctx, request, ask)
+		flagged := suspects{}
 		for err == nil {
 			if pages = slices.DeleteFunc(pages, func(p *cellPage) bool { return len(p.Backups) == 0 }); len(pages) == 0 {
 				return
@@ -132,6 +136,9 @@ func (c *Client) merge(ctx context.Context, request *api.ListRequest, ask pager)
 			}
 			if listing.Alone = oldest.Alone; len(oldest.details) > 0 {
 				listing.Details, oldest.details = oldest.details[0], oldest.details[1:]
+			}
+			if listing.Details != nil {
+				flagged.mark(ctx, c, listing, listing.Details.image)
 			}
 			if !yield(listing, nil) {
 				return

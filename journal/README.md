@@ -22,6 +22,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Reading the source](reading-the-source.md) | A backup notices memory maps, missing mounts, moved folders and secrets. | |
 | [Snapshots](snapshots.md) | A snapshot is saved under the live name, and only its changed files are read. | |
 | [Restarts](restarts.md) | Clean unmounts are proved from the volume's own count of mounts. | |
+| [Disk images](images.md) | A dirty bitmap spares reading, and samples check it. | |
 | [Lost and duplicate chunks](lost-and-duplicate-chunks.md) | Each cell logs a list of the refs that a backup must not inherit. | |
 | [Bytes go straight to their cell](direct-bytes.md) | Any node takes a Put or a Read, with a one-use permit from the catalog cell. | |
 | [What a byte costs](cost-of-a-byte.md) | Fewer copies, larger queries and packs of 8 MiB. The aims for the nodes' CPU were missed. | |

@@ -30,13 +30,14 @@ type backupFlags struct {
 	dryRun, trustPipe    bool
 	snapshot             bool
 	as                   string
+	image                imageFlags
 	withheld             *withheldPipe // nil unless standard input is kept from the command
 }
 
 func (a *app) backupCommand() *cobra.Command {
 	f := &backupFlags{}
 	command := &cobra.Command{
-		Use:   "backup {PATH... | --stdin-name FILE [-- COMMAND ARG...]} [--source NAME]",
+		Use:   "backup {PATH... | --image DISK --name FILE | --stdin-name FILE [-- COMMAND ARG...]} [--source NAME]",
 		Short: "Back up folders, standard input or a command's output",
 		Long: `Makes a backup, and exits 0 only once it is durable at both sites. If some files
 could not be read whole, it names them, commits the rest and exits 7. A command's
@@ -80,6 +81,7 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	// when the source has those. See journal/snapshots.md.
 	flags.BoolVar(&f.snapshot, "snapshot", false, "take a snapshot of PATH's file system, save it as PATH, and remove it")
 	flags.StringVar(&f.as, "as", "", "save a snapshot that you have taken as if it were this `PATH`")
+	f.image.addTo(command)
 	flags.StringArrayVar(&f.labels, "label", nil, "note `NAME=VALUE` with the backup; may be repeated")
 	flags.StringArrayVar(&f.Exclude, "exclude", nil, "leave out what matches `PATTERN`; may be repeated")
 	flags.StringArrayVar(&f.excludeFiles, "exclude-file", nil, "read such patterns from `FILE`, one a line; may be repeated")
@@ -122,9 +124,12 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 		f.Labels[name] = value
 	}
 	streamed, dash := command.Flags().Changed("stdin-name"), command.ArgsLenAtDash()
+	isImage, imageErr := f.image.check(command, args)
 	switch {
 	case f.Source == "" && command.Flags().Changed("source"):
 		return errors.New("--source is empty: name this machine or data set")
+	case isImage:
+		return imageErr
 	case !streamed && len(args) == 0:
 		return errors.New("give a PATH to back up, or --stdin-name FILE")
 	case f.as == "" && command.Flags().Changed("as"):
@@ -150,6 +155,9 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 // backupInput also prepares the process to outlive its terminal.
 func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
 	a.outliveOutput()
+	if f.image.disk != "" {
+		return f.image.input(), nil
+	}
 	if f.stdinName == "" {
 		return f.pathInput(args), nil
 	}
@@ -227,7 +235,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		return vault.Errorf(vault.Invalid, "give --source NAME: the name of this machine or data set")
 	}
 	var total atomic.Uint64
-	if f.stdinName == "" && human.IsTerminal(a.stderr) {
+	if f.stdinName == "" && f.image.disk == "" && human.IsTerminal(a.stderr) {
 		measuring, stop := context.WithCancel(ctx)
 		defer stop()
 		go func() {

@@ -19,20 +19,28 @@ func (a *app) addRealNight(cmd *cobra.Command, target *benchTarget, seed *uint64
 With --real it plays 30 nights of 64 file servers, disk images and dumps instead, 16 GiB in all at
 the default chunk size, on a cluster on this machine. That needs 70 GB of disk; --scale multiplies
 the machines' sizes. Each night 1 to 3% of the bytes change. All but the last five nights and the
-first of each week are erased, and routine cleanup runs. Then every backup left is restored and compared.`
+first of each week are erased, and routine cleanup runs. Then every backup left is restored and compared.
+
+With --on-disk too, the file servers are btrfs subvolumes that are saved by snapshots, and the images are
+qcow2 disks that are saved by dirty bitmaps. That needs root, btrfs-progs, qemu-utils and 14 GB more.`
 	// Gains figures for a month of large machines. Off, since it makes 16 GiB of sources. Turn it on when sizing for file servers, images and
 	// dumps. See journal/real-night.md.
 	large := cmd.Flags().Bool("real", false, "play 30 nights of large machines instead")
 	firstAtOnce := cmd.Flags().Int("first-at-once", 0, "with --real, first backups that run at the same time (default all)")
+	onDisk := cmd.Flags().String("on-disk", "", "with --real, keep the machines in this `DIR` on btrfs, and use snapshots and dirty bitmaps")
 	for _, name := range []string{"at-once", "every", "no-cleanup", "kill-leader", "kill-nodes"} {
 		cmd.MarkFlagsMutuallyExclusive("real", name)
 	}
 	small := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if !*large && *onDisk != "" {
+			return vault.Errorf(vault.Invalid, "--on-disk needs --real")
+		}
 		if !*large {
 			return small(cmd, args)
 		}
 		options := realnight.Options{Seed: *seed, Scale: *scale, Nights: realnight.Nights, FirstAtOnce: *firstAtOnce, Report: a.printRealNight}
+		options.OnDisk = *onDisk
 		if cmd.Flags().Changed("nights") {
 			options.Nights = *nights
 		}
@@ -67,8 +75,8 @@ func (a *app) printRealNight(f *realnight.Figures) {
 	if a.json {
 		w = a.stderr
 	}
-	human.Printf(w, "Night %d: window %.2f s; CPU s: nodes %.1f, clients %.1f; sent %s in %s; now %s in %s; rewrote %s, freed %s\n",
-		f.Night, f.Window, f.NodeCPU, f.ClientCPU, human.Bytes(f.SentBytes), human.Count(f.PacksMade, "pack"),
+	human.Printf(w, "Night %d: window %.2f s; CPU s: nodes %.1f, clients %.1f; read %s; sent %s in %s; now %s in %s; rewrote %s, freed %s\n",
+		f.Night, f.Window, f.NodeCPU, f.ClientCPU, human.Bytes(f.ReadBytes), human.Bytes(f.SentBytes), human.Count(f.PacksMade, "pack"),
 		human.Bytes(f.ChunkBytes), human.Count(f.Packs, "pack"), human.Bytes(f.RewrittenBytes), human.Bytes(f.FreedBytes))
 }
 

@@ -26,6 +26,7 @@ type listingJSON struct {
 	Files        uint64          `json:"files"`
 	Incomplete   bool            `json:"incomplete"`
 	Damaged      bool            `json:"damaged"`
+	Suspect      bool            `json:"suspect"`
 	Shrunk       bool            `json:"shrunk"`
 	Holds        []holdJSON      `json:"holds"`
 	// These appear only for a backup that is or was parked.
@@ -74,7 +75,7 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 		return nil
 	}
 	out := &listingJSON{
-		ID: l.ID, Source: l.Source, State: stateOf(l), LogicalBytes: l.LogicalBytes,
+		ID: l.ID, Source: l.Source, Suspect: l.Suspect, State: stateOf(l), LogicalBytes: l.LogicalBytes,
 		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: l.Created,
 		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Shrunk: l.ShrunkFrom > 0, Holds: []holdJSON{}, listing: l,
 		Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes,
@@ -169,6 +170,9 @@ func remarks(l *client.Listing) string {
 	}
 	if l.ShrunkFrom > 0 {
 		all = append(all, "shrunk from "+human.Bytes(l.ShrunkFrom))
+	}
+	if l.Suspect {
+		all = append(all, "suspect")
 	}
 	if l.Damaged {
 		all = append(all, "damaged")

@@ -24,7 +24,8 @@ func (a *app) restoreCommand() *cobra.Command {
 		Short: "Make a folder a copy of a backup",
 		Long: `Makes DEST a copy of a backup. Files appear only once all are fetched and verified.
 If it is interrupted, the same command resumes. ID may be a unique prefix, or
-"latest" with --source.`,
+"latest" with --source. If DEST is a block device or an NBD address, the backup's
+one file is written straight to it.`,
 		Example: `  lockvault restore 3fa9 /srv/restored
   lockvault restore latest /home/ana --source laptop-ana --path Documents/thesis.tex --overwrite
   lockvault restore 3fa9 /var/lib/records --site west --critical
@@ -67,7 +68,7 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		defer limitMemory()()
 		switch {
-		case errors.Is(err, client.NotFound) && !asTar && !options.DryRun:
+		case errors.Is(err, client.NotFound) && !asTar && !options.DryRun && !client.IsDisk(args[1]):
 			// "latest" may have named a backup that was half restored here, and then erased.
 			return cmp.Or(c.DiscardErased(command.Context(), args[1]), err)
 		case err != nil:
@@ -76,6 +77,8 @@ If it is interrupted, the same command resumes. ID may be a unique prefix, or
 			return a.restoreTar(command.Context(), c, id, options.ReadOptions)
 		case args[1] == "":
 			return vault.Errorf(vault.Invalid, "DEST is empty: name a folder")
+		case client.IsDisk(args[1]):
+			return a.restoreImage(command.Context(), c, id, args[1], options)
 		case options.DryRun:
 			return a.previewRestore(command.Context(), c, id, args[1], options)
 		}
@@ -111,6 +114,9 @@ func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
 }
 
 func (a *app) noteIncomplete(l *client.Listing) {
+	if l.Suspect {
+		a.note("backup %s is suspect: its dirty bitmap was later found to miss writes, so it may hold older bytes in places", l.ID)
+	}
 	if l.Incomplete {
 		a.note("backup %s is incomplete: when it was made, some files could not be read or kept changing", l.ID)
 	}

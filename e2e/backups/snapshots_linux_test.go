@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/bench/realnight"
 )
 
 // A volume in these tests has a folder m/srv with the files 1 to 90. At most mostInTurn have their turn in one night.
@@ -227,4 +228,17 @@ func snapshotUsage(t *testing.T, c *e2e.Cluster) {
 	require.NotContains(t, c.OK("backup", copied, "--as", live, "--exclude", live+"/dir1", "--dry-run"), "dir1")
 	id := c.Backup(copied+"/dir0/file0", "usage-file", "--as", live+"/chart").ID
 	require.Equal(t, string(must(os.ReadFile(copied+"/dir0/file0"))), c.OK("cat", id, live+"/chart"))
+}
+
+func TestTheRealNightReadsLittleWithSnapshotsAndBitmaps(t *testing.T) {
+	t.Parallel()
+	e2e.TakeSeat(t)
+	m := newMachine(t, &e2e.Cluster{User: e2e.NewUser(t, "")}, `command -v qemu-nbd; `+newBtrfs)
+	short := e2e.ShortTempDir(t) + "/m"
+	require.NoError(t, os.Symlink(m.dir+"/m", short))
+	var result realnight.Result
+	m.WithNoLimit().JSON(&result, "bench", "night", "--real", "--on-disk", short, "--scale", "0.005", "--nights", "3", "--chunk-size", "8KiB")
+	last := result.Nights[2]
+	require.Less(t, last.ReadBytes, last.LogicalBytes/2, "the images and dumps alone are three quarters")
+	require.Equal(t, "out srv", m.sh(`ls -A m`))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/details"
 	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/node/gateway"
+	"github.com/lockvault/lockvault/internal/node/images"
 	"github.com/lockvault/lockvault/internal/node/objects"
 	"github.com/lockvault/lockvault/internal/node/parking"
 	"github.com/lockvault/lockvault/internal/node/quota"
@@ -175,6 +176,7 @@ func (n *node) openRecords() error {
 	}
 	quotas := &quota.Admin{Store: n.records, Old: &n.oldQuotas, Spread: n.settings.Spread}
 	quotas.Register(twinChecked{n})
+	images.Flags{Store: n.records}.Register(twinChecked{n})
 	n.moveOutOfMap(quotas.Move())
 	return nil
 }

@@ -48,6 +48,8 @@ type Job struct {
 	StreamName string
 	// CheckStream, if set, is called at the end of the stream, and can still fail it.
 	CheckStream func() error
+	// Image, if set, takes the place of Stream.
+	Image *Image
 	// Once commits the stream only if the source has no backup of its name.
 	Once bool
 	// Object is set if the stream is one.
@@ -92,7 +94,7 @@ type Result struct {
 func Run(ctx context.Context, job *Job) (*Result, error) {
 	noted, start := map[Note]bool{}, &outset{began: time.Now()}
 	defer start.dropStandIn()
-	small := job.repeatable() && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
+	small := job.repeatable() && job.Image == nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
 	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted, outset: start})
 	if job.Park && job.repeatable() && result != nil && vault.KindOf(err) == vault.Unavailable { // the site that has gone may be its own
 		result, hadParent, err = attempt(ctx, job, tactics{noted: noted, outset: start})
@@ -105,7 +107,7 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 			result.SentBytes, result.Retries = result.SentBytes+first.SentBytes, result.Retries+first.Retries
 		}
 	}
-	if vault.KindOf(err) == vault.Damaged && hadParent && job.Tree != nil && (result.Files > 0 || job.AllowEmpty) {
+	if vault.KindOf(err) == vault.Damaged && hadParent && (job.Tree != nil || job.Image != nil) && (result.Files > 0 || job.AllowEmpty) {
 		// What was inherited is lost, though the cache still had the parent's tree.
 		result, _, err = attempt(ctx, job, tactics{noParent: true, noted: noted, outset: start})
 	}
@@ -245,6 +247,8 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 	p := r.newPipeline(0)
 	if r.Tree != nil {
 		r.check(source.Walk(r.ctx, r.Tree, p.visit))
+	} else if r.Image != nil {
+		r.check(p.image(manifest))
 	} else if r.Object != nil && len(r.Object.Stretches) > 0 {
 		r.check(r.join())
 	} else {
@@ -257,6 +261,9 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 		if manifest.Object, err = r.Object.Describe(); err != nil {
 			return nil, err
 		}
+	}
+	if r.Image != nil {
+		r.check(r.Image.failure(r.Image.Unchanged()))
 	}
 	r.finishReview(manifest)
 	if r.counts.Files == 0 && r.counts.Unreadable > 0 {

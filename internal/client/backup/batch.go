@@ -18,7 +18,8 @@ type step struct {
 	node *source.Node
 	file *file // nil for a finished node
 
-	hole   int64 // the zeros before it
+	kept   []tree.Extent // of an image: what comes before it, and is not read
+	hole   int64         // the zeros before it
 	offset int64
 	length int
 	// unfinished marks a batch's last step if its last chunk goes on in the next batch.
@@ -99,7 +100,8 @@ func (p *pipeline) read(b *batch) (wants []want) {
 // file is one reading of a file, by one step or by many at once.
 type file struct {
 	old      *tree.Entry // in the parent
-	streamed bool        // its bytes are in the batches already
+	streamed bool        // its bytes are in the batches already, or else in image
+	image    *Image
 	handle   source.File
 	settled  bool
 	readers  atomic.Int32 // steps that have yet to read; the last step counts from the start
@@ -157,6 +159,10 @@ func (f *file) hopeless() bool {
 
 // read returns how much of into it has filled.
 func (f *file) read(r *run, s *step, into []byte) int {
+	if f.image != nil && len(into) > 0 {
+		_, err := f.image.ReadAt(into, s.offset)
+		r.check(f.image.failure(err))
+	}
 	if f.streamed {
 		return len(into)
 	}

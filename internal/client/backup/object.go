@@ -43,7 +43,7 @@ type Stretch struct {
 
 // repeatable reports whether the job can read its input a second time.
 func (j *Job) repeatable() bool {
-	return j.Tree != nil || j.Object != nil && j.Object.InMemory && !j.Object.Conditional
+	return j.Tree != nil || j.Image != nil || j.Object != nil && j.Object.InMemory && !j.Object.Conditional
 }
 
 // independent reports whether the backup stands for no earlier one, and so has no use for a parent.

@@ -22,6 +22,11 @@ func (p *pipeline) recordStep(s *step, pieces []piece) (err error) {
 	} else if s.file == nil {
 		return p.recordInOrder(s.node)
 	}
+	for _, kept := range s.kept {
+		if err := p.content.Add(kept); err != nil {
+			return err
+		}
+	}
 	if s.hole > 0 {
 		if err := p.content.Add(tree.Extent{Length: s.hole}); err != nil {
 			return err

@@ -174,6 +174,14 @@ func (r *contentReader) Read(into []byte) (int, error) {
 	return int(length), nil
 }
 
+// SkipHole passes over the hole that comes next, if any, in whole units. It returns how many bytes that was.
+func (r *contentReader) SkipHole(unit int64) (length int64) {
+	if len(r.part.Extents) > 0 && r.part.Extents[0].IsHole() {
+		_, length = r.advance((r.part.Extents[0].Length - r.read) / unit * unit)
+	}
+	return length
+}
+
 func (r *contentReader) skipRest() error {
 	for {
 		if _, length := r.advance(tree.MaxFileSize); length == 0 {

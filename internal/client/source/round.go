@@ -30,10 +30,17 @@ func NextRound(parentEnd uint32, age time.Duration) Round {
 	return Round{parentEnd, circle*seconds/uint64(roundNights*day/time.Second) + 1}
 }
 
-// Has reports whether it is the turn of what has a name, such as a file's path or the number of a disk's extent.
+// Has reports whether it is the turn of what has a name, such as a file's path.
 func (r Round) Has(name string) bool {
 	sum := sha256.Sum256([]byte(name))
 	return uint64(binary.BigEndian.Uint32(sum[:])-r.start) < r.length
+}
+
+// HasNumber is Has for things that are numbered in a row, such as a disk's regions. Steps of the golden ratio spread
+// them evenly, so each round has almost exactly its share of them, and one of any 55 neighbours.
+func (r Round) HasNumber(number uint32) bool {
+	const goldenStep = 0x9E3779B9
+	return uint64(number*goldenStep-r.start) < r.length
 }
 
 // End is for the backup to record.

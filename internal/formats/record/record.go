@@ -30,6 +30,8 @@ const (
 	Bucket Kind = 3
 	// S3Key has an access key as its key, and a sealed api.S3Key as its value.
 	S3Key Kind = 4
+	// FlaggedImages has a source as its key, and an api.FlaggedChains as its value.
+	FlaggedImages Kind = 30
 )
 
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.

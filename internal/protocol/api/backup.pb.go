@@ -460,6 +460,8 @@ type Manifest struct {
 	ZoneOffset int32 `protobuf:"zigzag32,400,opt,name=zone_offset,json=zoneOffset,proto3" json:"zone_offset,omitempty"`
 	// Absent unless the backup is of paths, and was made by a program that records this.
 	Coverage *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Absent unless the backup is of a whole disk.
+	Image *Image `protobuf:"bytes,520,opt,name=image,proto3" json:"image,omitempty"`
 	// Absent unless the backup is an object of a bucket. Its one path is then that of its file in the tree.
 	Object        *Object `protobuf:"bytes,490,opt,name=object,proto3" json:"object,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -541,6 +543,13 @@ func (x *Manifest) GetZoneOffset() int32 {
 func (x *Manifest) GetCoverage() *Coverage {
 	if x != nil {
 		return x.Coverage
+	}
+	return nil
+}
+
+func (x *Manifest) GetImage() *Image {
+	if x != nil {
+		return x.Image
 	}
 	return nil
 }
@@ -1112,7 +1121,7 @@ var File_internal_protocol_api_backup_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\x1a\"internal/protocol/api/object.proto\x1a#internal/protocol/api/history.proto\"\x84\x01\n" +
+	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\x1a\"internal/protocol/api/object.proto\x1a#internal/protocol/api/history.proto\x1a!internal/protocol/api/image.proto\"\x84\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05years\x18\x01 \x01(\rR\x05years\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x17\n" +
@@ -1155,7 +1164,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
-	"\asources\x18\x05 \x01(\tR\asources\"\xf6\x02\n" +
+	"\asources\x18\x05 \x01(\tR\asources\"\xa3\x03\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +
@@ -1166,7 +1175,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\vzone_offset\x18\x90\x03 \x01(\x11R\n" +
 	"zoneOffset\x123\n" +
 	"\bcoverage\x18\n" +
-	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x12.\n" +
+	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x12+\n" +
+	"\x05image\x18\x88\x04 \x01(\v2\x14.lockvault.api.ImageR\x05image\x12.\n" +
 	"\x06object\x18\xea\x03 \x01(\v2\x15.lockvault.api.ObjectR\x06object\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1243,27 +1253,29 @@ var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Account)(nil),       // 10: lockvault.api.Account
 	(*Mount)(nil),         // 11: lockvault.api.Mount
 	nil,                   // 12: lockvault.api.Manifest.LabelsEntry
-	(*Object)(nil),        // 13: lockvault.api.Object
-	(*VolumeHistory)(nil), // 14: lockvault.api.VolumeHistory
+	(*Image)(nil),         // 13: lockvault.api.Image
+	(*Object)(nil),        // 14: lockvault.api.Object
+	(*VolumeHistory)(nil), // 15: lockvault.api.VolumeHistory
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
 	2,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
 	12, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
 	5,  // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	13, // 4: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
-	11, // 5: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	10, // 6: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
-	8,  // 7: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
-	7,  // 8: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
-	6,  // 9: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
-	14, // 10: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
-	9,  // 11: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 4: lockvault.api.Manifest.image:type_name -> lockvault.api.Image
+	14, // 5: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
+	11, // 6: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	10, // 7: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	8,  // 8: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
+	7,  // 9: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
+	6,  // 10: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
+	15, // 11: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
+	9,  // 12: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -1273,6 +1285,7 @@ func file_internal_protocol_api_backup_proto_init() {
 	}
 	file_internal_protocol_api_object_proto_init()
 	file_internal_protocol_api_history_proto_init()
+	file_internal_protocol_api_image_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -59,9 +59,11 @@ const (
 
 // Flags of an export.
 const (
-	exportHasFlags  = 1 << 0
-	exportReadOnly  = 1 << 1
-	exportMultiConn = 1 << 8
+	exportHasFlags    = 1 << 0
+	exportReadOnly    = 1 << 1
+	exportFlush       = 1 << 2
+	exportWriteZeroes = 1 << 6
+	exportMultiConn   = 1 << 8
 )
 
 // Commands, and their flag that asks for only one extent.
@@ -79,7 +81,9 @@ const (
 
 // Types of structured reply, and the flag of a request's last.
 const (
+	replyNone        = 0
 	replyData        = 1
+	replyHole        = 2
 	replyBlockStatus = 5
 	replyError       = 1<<15 + 1
 
@@ -91,6 +95,7 @@ const (
 	errPermission = 1
 	errIO         = 5
 	errInvalid    = 22
+	errNoSpace    = 28
 )
 
 // The metadata context that tells where holes are, and its states.

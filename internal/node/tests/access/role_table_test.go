@@ -68,6 +68,8 @@ var mayCall = map[string]string{
 	"peers.doubt":           "source restore compliance auditor admin recovery",
 	"policy.change":         "admin",
 	"policy.preview":        "compliance auditor admin",
+	"image.flag":            "source",
+	"image.flagged":         "source restore",
 	"quota.list":            "source restore compliance auditor admin",
 	"quota.set":             "admin",
 	"quota.usage":           "source auditor admin",

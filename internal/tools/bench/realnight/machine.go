@@ -49,6 +49,8 @@ type machine struct {
 	number int
 	kind   kind
 	files  []file // sorted by path
+	// written has the offset and length of each of the day's changes.
+	written [][2]int64
 }
 
 func newRand(seed uint64, machine, night int) *rand.Rand {
@@ -91,7 +93,7 @@ func newMachines(seed uint64, scale float64) (all []*machine) {
 // next returns the machine after a day's changes. An image's stay in place; the others' shift what follows.
 func (m *machine) next(seed uint64, night int) *machine {
 	rng, next := newRand(seed, m.number, night), *m
-	next.files = slices.Clone(m.files)
+	next.files, next.written = slices.Clone(m.files), nil
 	ends, total := make([]int64, len(m.files)), int64(0)
 	for i := range m.files {
 		total += m.files[i].size()
@@ -106,6 +108,7 @@ func (m *machine) next(seed uint64, night int) *machine {
 			written = max(1, length+rng.Int64N(pageBytes)-pageBytes/2)
 		}
 		f.content, f.night = f.replace(from, from+length, newContent(rng, written)), night
+		next.written = append(next.written, [2]int64{from, written})
 		left -= length
 	}
 	return &next

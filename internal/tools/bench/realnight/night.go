@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +44,9 @@ type Options struct {
 	Nights int
 	// FirstAtOnce, if set, limits how many first backups run at the same time.
 	FirstAtOnce int
+	// OnDisk, if set, is a folder on btrfs in which the machines are kept, and backed up by snapshots and dirty bitmaps.
+	// That mode is not frozen.
+	OnDisk string
 	// Around, if set, is called just before and just after each window.
 	Around func(ctx context.Context, night int, starting bool) error
 	// Report gets each night's figures as they come.
@@ -57,6 +62,7 @@ type Figures struct {
 	NodeCPU      float64 `json:"node_cpu_seconds"`
 	ClientCPU    float64 `json:"client_cpu_seconds"`
 	LogicalBytes uint64  `json:"logical_bytes"`
+	ReadBytes    uint64  `json:"read_bytes"`
 	SentBytes    uint64  `json:"sent_bytes"`
 	PacksMade    uint64  `json:"packs_made"`
 
@@ -89,6 +95,7 @@ type run struct {
 	configs  []*config.Client
 	caches   string
 	kept     []saved
+	disks    []onDisk // one for each machine, with OnDisk
 	shards   shardFiles
 }
 
@@ -111,6 +118,15 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 		}
 		r.configs = append(r.configs, issued)
 	}
+	if r.OnDisk != "" {
+		dir, err := r.placeOnDisk()
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = os.RemoveAll(dir) }()
+	}
+	ctx, stopServers := context.WithCancel(ctx)
+	defer stopServers()
 	pool() // not inside the first window
 	if _, _, err := r.shards.scan(cluster.Dev); err != nil {
 		return nil, err
@@ -132,6 +148,31 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 	return result, r.verify(ctx, result)
 }
 
+// placeOnDisk gives each machine a path in a new folder.
+func (r *run) placeOnDisk() (dir string, err error) {
+	dir, err = filepath.Abs(r.OnDisk)
+	if err == nil {
+		dir, err = os.MkdirTemp(dir, "night-")
+	}
+	for i, m := range r.machines {
+		r.machines[i], r.disks = m.inWholeSectors(), append(r.disks, onDisk{path: filepath.Join(dir, strconv.Itoa(i))})
+	}
+	return dir, err
+}
+
+// inputs returns each machine's for a night.
+func (r *run) inputs(ctx context.Context, night int) ([]client.Input, error) {
+	inputs := make([]client.Input, len(r.machines))
+	return inputs, stage.Each(ctx, r.machines, runtime.GOMAXPROCS(0), func(_ context.Context, i int, m *machine) (err error) {
+		if r.disks == nil {
+			inputs[i] = m.input()
+		} else {
+			inputs[i], err = r.disks[i].prepare(ctx, m, night)
+		}
+		return err
+	})
+}
+
 func (r *run) around(ctx context.Context, night int, starting bool) (stage.Usage, error) {
 	if r.Around != nil {
 		if err := r.Around(ctx, night, starting); err != nil {
@@ -143,11 +184,15 @@ func (r *run) around(ctx context.Context, night int, starting bool) (stage.Usage
 
 // window backs up every machine at once, each with its own credential, cache and connections.
 func (r *run) window(ctx context.Context, figures *Figures) error {
+	inputs, err := r.inputs(ctx, figures.Night)
+	if err != nil {
+		return err
+	}
 	before, err := r.around(ctx, figures.Night, true)
 	if err != nil {
 		return err
 	}
-	var logical, sent atomic.Uint64
+	var logical, read, sent atomic.Uint64
 	atOnce := len(r.machines)
 	if figures.Night == 1 && r.FirstAtOnce > 0 {
 		atOnce = r.FirstAtOnce
@@ -160,11 +205,15 @@ func (r *run) window(ctx context.Context, figures *Figures) error {
 			return err
 		}
 		defer c.Close()
-		result, err := c.Backup(ctx, m.input(), client.BackupOptions{Source: m.name})
+		result, err := c.Backup(ctx, inputs[i], client.BackupOptions{Source: m.name})
 		if err != nil {
 			return fmt.Errorf("back up %s: %w", m.name, err)
 		}
 		made[i] = saved{result.ID, figures.Night, m}
+		if r.disks != nil {
+			r.disks[i].last = result.ID
+		}
+		read.Add(result.ReadBytes)
 		logical.Add(result.LogicalBytes)
 		sent.Add(result.SentBytes)
 		return nil
@@ -176,7 +225,7 @@ func (r *run) window(ctx context.Context, figures *Figures) error {
 	if err != nil {
 		return err
 	}
-	figures.LogicalBytes, figures.SentBytes = logical.Load(), sent.Load()
+	figures.LogicalBytes, figures.ReadBytes, figures.SentBytes = logical.Load(), read.Load(), sent.Load()
 	figures.NodeCPU, figures.ClientCPU = (after.NodeCPU - before.NodeCPU).Seconds(), (after.OwnCPU - before.OwnCPU).Seconds()
 	figures.PacksMade = after.Sites[0].Packs - min(before.Sites[0].Packs, after.Sites[0].Packs)
 	return nil

@@ -1,0 +1,34 @@
+package browse
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/e2e"
+)
+
+func TestPostgreSQLAnswersFromAMountedBackupAsTheManualSays(t *testing.T) {
+	needFUSE(t)
+	programs, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
+	if os.Geteuid() != 0 || len(programs) == 0 {
+		t.Skip("this needs root and Debian's PostgreSQL")
+	}
+	t.Parallel()
+	c, dir, bin := e2e.StartCluster(t), e2e.ShortTempDir(t), filepath.Dir(programs[0])
+	c.Env = []string{"dir=" + dir, "bin=" + bin}
+	c.Shell(`chown postgres $dir; cd $dir
+		runuser -u postgres -- $bin/initdb --pgdata live --no-sync --locale C
+		sql() { echo "$2" | runuser -u postgres -- $bin/postgres --single -F -D live $1; }
+		sql postgres 'CREATE DATABASE records'
+		sql records 'CREATE TABLE admissions AS SELECT generate_series(1, 44710)'
+		lockvault backup live --source records-db; rm -r live`)
+	places := []string{"/var/tmp", dir, "/mnt/backups", mount(t, c.User).path, "/usr/lib/postgresql/15/bin", bin}
+	output, err := c.TryShell(e2e.Recipe(t, "mount.md", "pg_ctl start", places...))
+	_, _ = t.Output().Write([]byte(output))
+	c.Shell("look=$dir/look; cd $look; " + e2e.Recipe(t, "mount.md", "pg_ctl stop"))
+	require.NoError(t, err)
+	require.Contains(t, output, "44710")
+}

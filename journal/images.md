@@ -1,0 +1,43 @@
+# Disk images
+
+0.5.0 could save a disk only as a stream or a file, and read all of it: 2,049 MiB where QEMU's bitmap said 21 MB.
+
+## Building on the parent
+
+The plan walks the parent's chunks beside the export's extents. A chunk that no dirty range touches is kept. The others are read, and neighbours are cut as one.
+
+| Option | Verdict |
+| --- | --- |
+| Chunks of a fixed 64 KiB, which match the bitmap | It would read exactly the dirty bytes. But no chunk would match the same disk's earlier backups as a stream, or a file inside it that is backed up too. Not built. |
+| Cut by content, and widen each dirty range to the parent's chunk boundaries | Chosen. A lone 64 KiB costs 80 KiB more on average, which is 2.25 times. |
+| Fetch the ends of those chunks from the cluster | It trades a local read for a remote one. |
+| Keep whole nodes of the parent's list without opening them | With 1% of a disk dirty at random, nearly every node of about 900 chunks is touched. Not built. |
+
+The server chooses the parent, which is the source's newest usable backup. `--since` only has to name that one. So two disks in one source are always read whole.
+
+## A wrong bitmap
+
+A chunk's key is a hash of its bytes, so a sample needs nothing from the cluster. Regions take their turns by steps of the golden ratio. A hash, as for files, would
+read an uneven share each night, and one contiguous thirtieth would take weeks to meet a large missed write. Ranges that have turned to zeros or from them are always checked.
+
+A difference must mark backups that are already committed.
+
+| Option | Verdict |
+| --- | --- |
+| Name them in the new backup's manifest | The flag would go when that backup expires, and would not exist if the full read failed. |
+| A field in each backup's row | One two-site change for each of hundreds of backups. |
+| A random chain number in each manifest, and a keyed record of a source's flagged chains | Chosen. It is one change, made before the full read. Only backups that were made by bitmap cost a look-up. |
+
+The whole chain is flagged, and not its last 30 nights: a stale range that was overwritten before its turn was never checked.
+
+## The recipe
+
+Swapping two bitmaps and merging them back after a failure loses bits if the script is killed before the merge. So the lasting bitmap is only copied.
+It is reset in one transaction, after the new ID is on the disk. A kill at any point leaves it with too many bits, never too few.
+
+## The NBD client
+
+It is written here, beside the server, and shares that one's messages. A structured read may come in pieces, so the client checks that they cover each byte once.
+Only the flag for zeros makes a hole: an unallocated range may still have a backing file's bytes.
+
+A wrong guess: the test of a bad sector expected an error reply. qemu-nbd 7.2 closes the connection instead. A scripted server covers the reply.
