@@ -36,7 +36,7 @@ func (*homeAlone) Each(int, func(int))                  {}
 func (*homeAlone) Today(context.Context) (int64, error) { return 1, nil }
 func (h *homeAlone) View(read func(rsm.Reader))         { read(&h.state) }
 func (*homeAlone) Abandon(vault.BackupID)               {}
-func (*homeAlone) NewPack() (id vault.PackID)           { return id }
+func (*homeAlone) NewPack([]string) (id vault.PackID)   { return id }
 func (*homeAlone) Epochs() (epochs vault.Cycles)        { return epochs }
 
 func (h *homeAlone) Propose(_ context.Context, command *catalog.Command) ([]byte, error) {

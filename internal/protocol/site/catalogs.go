@@ -1,9 +1,11 @@
 package site
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -120,6 +122,15 @@ func (m *Map) MayHaveHeld(source string) []vault.CellID {
 		last = (&Map{Cells: m.Cells[:last]}).preferred(key, 0)
 	}
 	return cells
+}
+
+// PackCellFor returns the one of some cells that takes a source's small packs. It changes only if that cell
+// leaves them, or a new one wins it.
+func PackCellFor(source string, cells []vault.CellID) vault.CellID {
+	key := sourceKey(source)
+	return slices.MaxFunc(cells, func(a, b vault.CellID) int {
+		return cmp.Compare(Rendezvous(key, uint64(a)), Rendezvous(key, uint64(b)))
+	})
 }
 
 func sourceKey(source string) uint64 {

@@ -1,7 +1,10 @@
 package packs
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -70,31 +73,65 @@ func (s *Service) isDown(cell vault.CellID) bool {
 	return wire.Down(s.config.Peers.Cell(here, cell)) || wire.Down(s.config.Peers.Cell(here.Other(), cell)) && !s.TwinIsDown()
 }
 
-// BatchCell picks the cell for a pack of small backups. Each of their later commits must ask every cell that holds one
-// of their chunks (R19), so two cells stand in for all: this node's own for the catalog cells, and a partner for the others.
-func (s *Service) BatchCell() vault.CellID {
-	own, turn := s.self.CellID(), s.chooseCell(InTurn)
-	switch {
-	case s.config.Peers.Map().Cells[turn].Joining:
-		return s.partnerOr(turn)
-	case s.config.Peers.Health().Has(own, site.Full):
-		return turn
+// sourcesWeighed is how many of a group's sources have a say in where its pack goes.
+const sourcesWeighed = 16
+
+// BatchCell picks the cell for a pack of small backups. Each later commit of a source must ask every cell that holds
+// one of its chunks (R19), so each source has a usual cell, which takes all that it saves alone. A group's pack goes to
+// the least used of its sources' cells. One of unknown sources goes to the cells in turn.
+func (s *Service) BatchCell(sources ...string) vault.CellID {
+	candidates := s.roomyCells()
+	if len(sources) == 0 || len(candidates) == 0 {
+		return s.ownForCatalogs(s.chooseCell(InTurn))
+	}
+	var usual []vault.CellID
+	for _, source := range sources[:min(len(sources), sourcesWeighed)] {
+		usual = append(usual, site.PackCellFor(source, candidates))
+	}
+	return s.ownForCatalogs(s.groupPacks.takeLeastUsed(usual))
+}
+
+// ownForCatalogs lets this node's cell stand in for every catalog cell, so that no source depends on two of those.
+func (s *Service) ownForCatalogs(cell vault.CellID) vault.CellID {
+	own := s.self.CellID()
+	if s.config.Peers.Map().Cells[cell].Joining || s.config.Peers.Health().Has(own, site.Full) {
+		return cell
 	}
 	return own
 }
 
-// partnerOr returns the first cell without a catalog, in an order that this cell and its twin share, that has not
-// become much fuller than this one. So they fill one after another, and all nodes agree without a word.
-func (s *Service) partnerOr(other vault.CellID) vault.CellID {
-	own, cells := s.self.CellID(), s.config.Peers.Map().Cells
-	best, highest := other, uint64(0)
-	for i := range cells {
-		cell := vault.CellID(i)
-		rank, free := site.Rendezvous(uint64(own), uint64(cell)), s.freeIn(cell)
-		crowded := free != 0 && muchEmptier(s.freeIn(own), free)
-		if rank > highest && cells[cell].Joining && !crowded && s.takesPacks(cell) {
-			best, highest = cell, rank
+// roomyCells returns the cells that take packs, and are not known to be much fuller than their mean.
+func (s *Service) roomyCells() (cells []vault.CellID) {
+	var mean, known int64
+	for cell := range vault.CellID(len(s.config.Peers.Map().Cells)) {
+		if !s.takesPacks(cell) {
+			continue
+		}
+		cells = append(cells, cell)
+		if free := s.freeIn(cell); free != 0 {
+			known++
+			mean += (free - mean) / known
 		}
 	}
-	return best
+	return slices.DeleteFunc(cells, func(cell vault.CellID) bool {
+		free := s.freeIn(cell)
+		return free != 0 && muchEmptier(mean, free)
+	})
+}
+
+// packCounts is how many packs this node has given to each cell.
+type packCounts struct {
+	mu     sync.Mutex
+	byCell map[vault.CellID]uint64
+}
+
+func (p *packCounts) takeLeastUsed(cells []vault.CellID) vault.CellID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.byCell == nil {
+		p.byCell = map[vault.CellID]uint64{}
+	}
+	least := slices.MinFunc(cells, func(a, b vault.CellID) int { return cmp.Compare(p.byCell[a], p.byCell[b]) })
+	p.byCell[least]++
+	return least
 }

@@ -25,7 +25,7 @@ func (s *Service) NewLonePack(where Placement, chunks []pack.Chunk) vault.PackID
 		size += len(chunks[i].Sealed)
 	}
 	if size < ownPackBytes {
-		return s.NewGroupPack().Lone()
+		return s.NewGroupPack(nil).Lone()
 	}
 	return s.NewPack(where).Lone()
 }

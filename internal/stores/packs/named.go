@@ -11,7 +11,9 @@ import (
 func (s *Service) NewPack(where Placement) vault.PackID { return s.newPack(s.chooseCell(where)).id }
 
 // NewGroupPack names a pack for a group of small backups, whose trees hold its refs before it is stored.
-func (s *Service) NewGroupPack() vault.PackID { return s.newPack(s.BatchCell()).id }
+func (s *Service) NewGroupPack(sources []string) vault.PackID {
+	return s.newPack(s.BatchCell(sources...)).id
+}
 
 // Store is AppendAs and Wait, for a writer that has a deadline. The pack goes ahead of any that wait.
 func (s *Service) Store(id vault.PackID, chunks []pack.Chunk) (vault.Cycles, error) {

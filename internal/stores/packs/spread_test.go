@@ -1,6 +1,7 @@
 package packs_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -13,54 +14,64 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
 
-func TestSmallBackupsGoToTheirOwnCellAndAPartnerThatTakesPacks(t *testing.T) {
+// withPackCells runs a test on a cluster whose cell 0 is the only catalog cell.
+func withPackCells(t *testing.T, cells int, test func(*testing.T, *packstest.Cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := packstest.New(t, 4)
-		synctest.Wait()
-		*c.Net.Map.Cells[1], *c.Net.Map.Cells[2] = site.Cell{Joining: true, HoldsPacks: true}, site.Cell{Joining: true, HoldsPacks: true}
-		c.Net.Map.Cells[3].Joining = true
-		const draws = 3000
-		chosen := map[vault.CellID]int{}
-		for range draws {
-			chosen[c.Nodes[0].BatchCell()]++
-		}
-		require.Len(t, chosen, 2)
-		require.NotContains(t, chosen, vault.CellID(3))
-		require.InEpsilon(t, draws/3, chosen[0], 0.3)
-	})
-}
-
-func TestSmallPacksKeepToOnePartnerUntilItIsMuchFuller(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const cells, room = 6, 1 << 30
 		c := packstest.New(t, cells)
 		synctest.Wait()
 		for _, cell := range c.Net.Map.Cells[1:] {
 			*cell = site.Cell{Joining: true, HoldsPacks: true}
 		}
-		partnerOf := func(node *packstest.Node) vault.CellID {
-			chosen := map[vault.CellID]bool{}
-			for range 10 * cells {
-				chosen[node.BatchCell()] = true
-			}
-			delete(chosen, 0)
-			require.Len(t, chosen, 1)
-			return slices.Collect(maps.Keys(chosen))[0]
-		}
-		node := c.Nodes[0]
-		require.Equal(t, partnerOf(node), partnerOf(c.Nodes[1]))
+		test(t, c)
+	})
+}
 
-		filled := map[vault.CellID]bool{}
-		for cell := range vault.CellID(cells) {
-			node.SetFree(cell, room)
+func TestSmallPacksAvoidOtherCatalogCellsAndCellsThatAreJoining(t *testing.T) {
+	withPackCells(t, 4, func(t *testing.T, c *packstest.Cluster) {
+		*c.Net.Map.Cells[1], *c.Net.Map.Cells[3] = site.Cell{}, site.Cell{Joining: true}
+		const sources = 3000
+		chosen := map[vault.CellID]int{}
+		for i := range sources {
+			chosen[c.Nodes[0].BatchCell(fmt.Sprint("laptop-", i))]++
+			chosen[c.Nodes[0].BatchCell()] += 0
 		}
-		for range cells - 1 {
-			partner := partnerOf(node)
-			require.False(t, filled[partner])
-			node.SetFree(partner, room*9/10)
-			require.Equal(t, partner, partnerOf(node))
-			node.SetFree(partner, room*8/10)
-			filled[partner] = true
+		require.ElementsMatch(t, []vault.CellID{0, 2}, slices.Collect(maps.Keys(chosen)))
+		require.InEpsilon(t, sources/3, chosen[2], 0.1)
+	})
+}
+
+func TestGroupsFillTheCellsEvenly(t *testing.T) {
+	const cells, packsEach = 10, 10
+	withPackCells(t, cells, func(t *testing.T, c *packstest.Cluster) {
+		chosen := make([]int, cells)
+		for group := range cells * packsEach {
+			var sources []string
+			for member := range 20 {
+				sources = append(sources, fmt.Sprint("laptop-", group, "-", member))
+			}
+			chosen[c.Nodes[0].BatchCell(sources...)]++
+		}
+		require.LessOrEqual(t, slices.Max(chosen), packsEach+1)
+	})
+}
+
+func TestASourceKeepsToOneCellUntilThatIsMuchFuller(t *testing.T) {
+	const cells, room = 6, 1 << 30
+	withPackCells(t, cells, func(t *testing.T, c *packstest.Cluster) {
+		node := c.Nodes[0]
+		for i := range 20 {
+			source := fmt.Sprint("laptop-", i)
+			usual := node.BatchCell(source)
+			require.Equal(t, usual, c.Nodes[1].BatchCell(source))
+			for cell := range vault.CellID(cells) {
+				node.SetFree(cell, room)
+			}
+			node.SetFree(usual, room*9/10)
+			require.Equal(t, usual, node.BatchCell(source))
+			node.SetFree(usual, room*8/10)
+			require.NotEqual(t, usual, node.BatchCell(source))
+			node.SetFree(usual, room)
+			require.Equal(t, usual, node.BatchCell(source))
 		}
 	})
 }
