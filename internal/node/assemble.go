@@ -342,7 +342,7 @@ func (n *node) openEnrolment() error {
 }
 
 func (n *node) openGateway() error {
-	claims, err := claim.New(claim.Config{Peers: n.gated, Server: n.server, Log: n.cell, Complete: n.packs.Complete, Unreadable: n.packs.Unreadable})
+	claims, err := claim.New(claim.Config{Peers: n.gated, Server: n.server, Log: n.cell, Complete: n.packs.Complete, Poll: n.packs.Poll})
 	if err != nil {
 		return err
 	}

@@ -92,8 +92,12 @@ func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
 	}
 	select {
 	case <-ctx.Done():
-		return out, vault.Errorf(vault.Unknown, "gave up waiting: %w", context.Cause(ctx))
 	case <-t.group.done:
+	}
+	select {
+	case <-t.group.done: // an answer that is there counts, even if ctx has ended too
+	default:
+		return out, vault.Errorf(vault.Unknown, "gave up waiting: %w", context.Cause(ctx))
 	}
 	if t.group.err != nil {
 		return out, t.group.err

@@ -80,6 +80,8 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	// Applied returns the index of the last entry that View reflects.
 	Applied() uint64
+	// Tip returns where this node's log ends.
+	Tip() Tip
 	// WaitApplied returns once Applied is at least index. It fails as Unavailable if that stands still for long.
 	WaitApplied(ctx context.Context, index uint64) error
 	// Leader returns who this node believes to lead, or 0, and the term.

@@ -99,6 +99,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.store.Serve(config.Server)
+	s.store.ServePolls(config.Server, config.Log.Tip)
 	storeMethod.Borrow(config.Server, s.serveStore)
 	for _, m := range []wire.Spec{readMethod.Spec, lendMethod.Spec} {
 		wire.NewMethod[ReadRequest, bufferedReply](m.Name, m.Roles, m.Traits).Handle(config.Server, s.serveRead)

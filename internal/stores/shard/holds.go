@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -46,9 +47,8 @@ func (n *Needed) count(lacking refset.Slots) {
 
 // Poll asks the nodes what they hold, and takes out of each Slots those that can be read now. A node that does
 // not answer holds nothing. It returns once no slot is left, so two nodes that are down or slow delay nobody.
-func (c *Cell) Poll(ctx context.Context, needs []*Needed) {
-	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
-	defer cancel()
+// It gives the tips of the logs of the nodes that had answered by then.
+func (c *Cell) Poll(ctx context.Context, needs []*Needed) map[vault.NodeID]rsm.Tip {
 	type asked struct {
 		node    vault.NodeID
 		needs   []*Needed
@@ -78,18 +78,26 @@ func (c *Cell) Poll(ctx context.Context, needs []*Needed) {
 	answers := make(chan *asked, len(all))
 	for _, a := range all {
 		go func() {
+			// Cancelling a call that is no longer needed would cost more than its answer.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), site.CallTimeout)
+			defer cancel()
 			a.reply, _ = holdsMethod.Call(ctx, c.peers.Node(a.node), &a.request)
 			answers <- a
 		}()
 	}
+	tips := make(map[vault.NodeID]rsm.Tip, len(all))
 	for left := len(all); left > 0 && open > 0; left-- {
 		select {
 		case <-ctx.Done():
-			return
+			return tips
 		case a := <-answers:
 			open -= tally(a.needs, a.reply.GetLacking())
+			if r := a.reply; r != nil {
+				tips[a.node] = rsm.Tip{Lineage: r.Lineage, Life: r.Life, Index: r.LastIndex, Voter: r.Voter}
+			}
 		}
 	}
+	return tips
 }
 
 // tally takes a node's answer, and returns how many needs it has met.
@@ -110,18 +118,22 @@ func tally(needs []*Needed, answer [][]byte) (met int) {
 // holder answers Poll for one node.
 type holder struct {
 	store  *Store
+	tip    func() rsm.Tip
 	tables *lru.Cache[place, refset.Slots]
 }
 
-func (s *Store) serveHolds(on wire.Registrar) {
+// ServePolls lets the cell's other nodes ask what the store holds, and where this node's log ends.
+func (s *Store) ServePolls(on wire.Registrar, tip func() rsm.Tip) {
 	tables, _ := lru.New[place, refset.Slots](maxKnownTables) // it refuses only a size below one
-	holdsMethod.Handle(on, holder{s, tables}.serve)
+	holdsMethod.Handle(on, holder{s, tip, tables}.serve)
 }
 
 func (h holder) serve(ctx context.Context, _ *vault.Identity, request *HoldsRequest) (*HoldsReply, error) {
 	reader, sizes := h.store.NewReader(), map[uint64]int64{}
 	defer reader.Close()
-	reply := &HoldsReply{Lacking: make([][]byte, len(request.Shards))}
+	tip := h.tip()
+	reply := &HoldsReply{Lineage: tip.Lineage, Life: tip.Life, LastIndex: tip.Index, Voter: tip.Voter}
+	reply.Lacking = make([][]byte, len(request.Shards))
 	for i, q := range request.Shards {
 		if ctx.Err() != nil {
 			return nil, vault.Errorf(vault.Unavailable, "looking for shards: %v", context.Cause(ctx))

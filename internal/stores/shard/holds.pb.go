@@ -157,7 +157,12 @@ func (x *Holding) GetRegistered() uint64 {
 type HoldsReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each shard, as refset.Slots.Append writes them.
-	Lacking       [][]byte `protobuf:"bytes,1,rep,name=lacking,proto3" json:"lacking,omitempty"`
+	Lacking [][]byte `protobuf:"bytes,1,rep,name=lacking,proto3" json:"lacking,omitempty"`
+	// Where the node's log ends: see rsm.Tip.
+	Lineage       uint64 `protobuf:"fixed64,420,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Life          uint64 `protobuf:"varint,421,opt,name=life,proto3" json:"life,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,422,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Voter         bool   `protobuf:"varint,423,opt,name=voter,proto3" json:"voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +204,34 @@ func (x *HoldsReply) GetLacking() [][]byte {
 	return nil
 }
 
+func (x *HoldsReply) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *HoldsReply) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *HoldsReply) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *HoldsReply) GetVoter() bool {
+	if x != nil {
+		return x.Voter
+	}
+	return false
+}
+
 var File_internal_stores_shard_holds_proto protoreflect.FileDescriptor
 
 const file_internal_stores_shard_holds_proto_rawDesc = "" +
@@ -215,10 +248,15 @@ const file_internal_stores_shard_holds_proto_rawDesc = "" +
 	"\tuntrimmed\x18\x05 \x01(\rR\tuntrimmed\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x06 \x01(\x04R\n" +
-	"registered\"&\n" +
+	"registered\"\x8d\x01\n" +
 	"\n" +
 	"HoldsReply\x12\x18\n" +
-	"\alacking\x18\x01 \x03(\fR\alackingB6Z4github.com/lockvault/lockvault/internal/stores/shardb\x06proto3"
+	"\alacking\x18\x01 \x03(\fR\alacking\x12\x19\n" +
+	"\alineage\x18\xa4\x03 \x01(\x06R\alineage\x12\x13\n" +
+	"\x04life\x18\xa5\x03 \x01(\x04R\x04life\x12\x1e\n" +
+	"\n" +
+	"last_index\x18\xa6\x03 \x01(\x04R\tlastIndex\x12\x15\n" +
+	"\x05voter\x18\xa7\x03 \x01(\bR\x05voterB6Z4github.com/lockvault/lockvault/internal/stores/shardb\x06proto3"
 
 var (
 	file_internal_stores_shard_holds_proto_rawDescOnce sync.Once

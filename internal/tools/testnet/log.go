@@ -71,6 +71,7 @@ func (l *sharedLog) Watch(machine rsm.Machine, see func([]byte)) {
 	l.watchers[machine] = append(l.watchers[machine], see)
 }
 
+func (l *sharedLog) Tip() rsm.Tip                   { return rsm.Tip{} }
 func (l *sharedLog) Barrier(context.Context) error  { return nil }
 func (l *sharedLog) Voters() []vault.NodeID         { return l.voters }
 func (l *sharedLog) Leader() (vault.NodeID, uint64) { return l.leader, 1 }

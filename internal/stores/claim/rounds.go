@@ -1,0 +1,164 @@
+package claim
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A group of small backups has chunks in nearly every cell, and an answer costs a cell a call to each of its nodes.
+// So a question for many cells goes to one node at each site, the collector, which asks the cells in rounds.
+//
+// Say that groups A and B reach the collector while round 1 runs. They wait for round 2, which asks each cell once
+// about the refs of both. A question never joins a round that has started, so every answer is later than the question
+// and covers its refs (R19). The collector keeps nothing and decides nothing. If it or a cell is silent, the asker
+// turns to the cells themselves.
+
+const (
+	// A question for up to fewCells goes straight to them.
+	fewCells = 4
+	// Rounds start gapPerCell apart for each cell of the site, which bounds the calls that they make in a second.
+	gapPerCell = 2 * time.Millisecond
+	longestGap = 100 * time.Millisecond
+	// roundsAtOnce start without a gap after a pause, so that a lone backup waits for nobody.
+	roundsAtOnce = 4
+	// A round waits cellPatience for the cells, and an asker collectorPatience for the round. That leaves a group's
+	// claim time to ask the cells itself.
+	cellPatience      = 500 * time.Millisecond
+	collectorPatience = 700 * time.Millisecond
+	// maxQuestionPacks and maxRoundBytes bound the refs of a question, and the encoded refs of a round.
+	maxQuestionPacks = 32 << 10
+	maxRoundBytes    = 4 << 20
+)
+
+var roundMethod = wire.NewMethod[Request, RoundReply]("claim.round", vault.RoleNode, wire.NeedsLeader)
+
+// suitsRound reports whether refs lie in many cells, and are not so many that they had better go in parts.
+func suitsRound(refs refset.Set) bool {
+	if len(refs) > maxQuestionPacks {
+		return false
+	}
+	cells := make([]vault.CellID, 0, fewCells)
+	for pack := range refs {
+		if slices.Contains(cells, pack.Cell()) {
+			continue
+		}
+		if len(cells) == fewCells {
+			return true
+		}
+		cells = append(cells, pack.Cell())
+	}
+	return false
+}
+
+// collectorAt returns a node on which all agree while it is well: the last of cell 0.
+func (s *Service) collectorAt(at vault.Site) wire.Caller {
+	for _, member := range slices.Backward(s.peers.Map().Members(at, 0)) {
+		if node := s.peers.Node(member.NodeID()); !wire.Down(node) && !wire.Slow(node) {
+			return node
+		}
+	}
+	return wire.Failover()
+}
+
+// askCollector returns the misses that a round has found, and the refs of which it has no word.
+func (s *Service) askCollector(at vault.Site, request *Request) (missed, unanswered refset.Set, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), collectorPatience)
+	defer cancel()
+	reply, err := roundMethod.Call(ctx, s.collectorAt(at), request)
+	if err != nil {
+		return nil, nil, err
+	}
+	if missed, err = refset.Decode(reply.Missed); err != nil {
+		return nil, nil, err
+	}
+	unanswered, err = refset.Decode(reply.Unanswered)
+	return missed, unanswered, err
+}
+
+// collector gathers the questions for the next round.
+type collector struct {
+	pace *rate.Limiter
+
+	mu   sync.Mutex
+	next *round // it has not started
+}
+
+// round is one question to each cell, for each purpose.
+type round struct {
+	refs  map[Purpose]refset.Set
+	epoch vault.Cycle // the newest
+	bytes int
+
+	started  chan struct{} // closed once the rest is set
+	asked    map[target]question
+	deadline time.Time
+}
+
+// join adds a question to the next round.
+func (s *Service) join(request *Request, refs refset.Set) (*round, error) {
+	c := s.collector
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.next == nil {
+		c.next = &round{refs: map[Purpose]refset.Set{}, started: make(chan struct{}), asked: map[target]question{}}
+		c.pace.SetLimit(rate.Every(min(time.Duration(len(s.peers.Map().Cells))*gapPerCell, longestGap)))
+		time.AfterFunc(c.pace.Reserve().Delay(), s.startRound)
+	}
+	r := c.next
+	if r.bytes >= maxRoundBytes {
+		return nil, vault.Errorf(vault.Busy, "the next round of questions is full")
+	}
+	if r.refs[request.Purpose] == nil {
+		r.refs[request.Purpose] = refset.Set{}
+	}
+	r.refs[request.Purpose].Merge(refs)
+	r.epoch, r.bytes = max(r.epoch, vault.Cycle(request.Epoch)), r.bytes+request.SizeVT()
+	return r, nil
+}
+
+func (s *Service) startRound() {
+	s.collector.mu.Lock()
+	r := s.collector.next
+	s.collector.next = nil
+	s.collector.mu.Unlock()
+	here := s.peers.Self().SiteID()
+	for purpose, refs := range r.refs {
+		for _, q := range s.askCells(purpose, here, refs, r.epoch) {
+			r.asked[target{purpose, here, q.cell}] = q
+		}
+	}
+	r.deadline = time.Now().Add(cellPatience)
+	close(r.started)
+}
+
+// serveRound waits only for the cells that its own refs lie in.
+func (s *Service) serveRound(ctx context.Context, _ *vault.Identity, request *Request) (*RoundReply, error) {
+	refs, err := request.decodeRefs()
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.join(request, refs)
+	if err != nil {
+		return nil, err
+	}
+	<-r.started
+	ctx, cancel := context.WithDeadline(ctx, r.deadline)
+	defer cancel()
+	missed, unanswered, here := refset.Set{}, refset.Set{}, s.peers.Self().SiteID()
+	for cell, share := range refs.ByCell() {
+		q := r.asked[target{request.Purpose, here, cell}]
+		q.refs = share
+		if err := q.wait(ctx, missed); err != nil {
+			unanswered.Merge(share)
+		}
+	}
+	return &RoundReply{Missed: missed.Encode(), Unanswered: unanswered.Encode()}, nil
+}
