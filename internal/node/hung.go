@@ -48,7 +48,7 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 			return err
 		}
 		watching.Go(func() {
-			for pace.Sleep(ctx, pulseEvery) {
+			for pace.Tick(ctx, pulseEvery) {
 				if err := awaitPulse(dir, pulse); err != nil {
 					n.end(err)
 					return

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -46,8 +47,6 @@ func (n *node) errRetired() error {
 // watchMap ends the node once it is retired. A node in a working cell is told of
 // new maps; any other may be left over from an old one, and must ask.
 func (n *node) watchMap(ctx context.Context) error {
-	ticker := time.NewTicker(mapCheck)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -57,7 +56,7 @@ func (n *node) watchMap(ctx context.Context) error {
 				n.logger.Warn("this node may keep key shards of erased backups", "error", err)
 			}
 			return n.errRetired()
-		case <-ticker.C:
+		case <-time.After(pace.ToBeat(mapCheck)):
 		}
 		if leader, _ := n.cell.Leader(); leader == 0 || n.rebuild.Stage() < rebuild.Stage_SETTLED {
 			n.askForMap(ctx)

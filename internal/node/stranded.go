@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
 // A node is stranded if it has no way to the twin, while a cellmate has. It is alive, so Raft would leave it
@@ -23,13 +24,10 @@ const (
 	strandedGrace = 5 * time.Second
 )
 
-var (
-	hailCall    = wire.NewMethod[api.Empty, api.Empty]("node.hail", vault.RoleNode, wire.AnyStage)
-	tryTwinCall = wire.NewMethod[api.Empty, api.Empty]("node.try-twin", vault.RoleNode, wire.AnyStage)
-)
+var tryTwinCall = wire.NewMethod[api.Empty, api.Empty]("node.try-twin", vault.RoleNode, wire.AnyStage)
 
 func (n *node) watchTheWayOut() {
-	hailCall.Handle(n.server, func(context.Context, *vault.Identity, *api.Empty) (*api.Empty, error) { return new(api.Empty), nil })
+	twin.Hail.Handle(n.server, func(context.Context, *vault.Identity, *api.Empty) (*api.Empty, error) { return new(api.Empty), nil })
 	tryTwinCall.Handle(n.server, func(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.Empty, error) {
 		return new(api.Empty), n.tryTwin(ctx)
 	})
@@ -39,7 +37,7 @@ func (n *node) watchTheWayOut() {
 		}
 	})
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
-		for pace.Sleep(ctx, wayOutPatience) {
+		for pace.Tick(ctx, wayOutPatience) {
 			if !n.twinIsDown() { // a leader calls the twin every few seconds, and so comes to know
 				n.stranded.Store(nil)
 			} else if heirs := n.checkStranded(ctx); n.strandedFor() > strandedGrace {
@@ -66,7 +64,7 @@ func (n *node) tryTwin(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, wayOutPatience)
 	defer cancel()
-	_, err := hailCall.Call(ctx, site.Twin(n.peers), new(api.Empty))
+	_, err := twin.Hail.Call(ctx, site.Twin(n.peers), new(api.Empty))
 	return err
 }
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	latenessTick = 50 * time.Millisecond
-	// A reading lasts latenessMemory. One call in callsPerReading starts one, so an idle node takes almost none.
+	// A reading lasts latenessMemory. callsPerReading within that time start one, so a quiet node takes none.
 	latenessMemory  = 2 * time.Second
 	callsPerReading = 64
 )
@@ -17,7 +17,8 @@ const (
 // Lateness measures how long this process waits for a processor. Time that it spent so is no evidence
 // against another: the answer may be here, and unread.
 type Lateness struct {
-	calls atomic.Uint32
+	calls   atomic.Uint32
+	counted atomic.Pointer[time.Time] // when calls last reached a multiple of callsPerReading
 
 	mu      sync.Mutex
 	until   time.Time // when the reading ends
@@ -39,7 +40,12 @@ func (l *Lateness) Woke(due time.Time) time.Duration {
 
 // NoteCall counts an incoming call.
 func (l *Lateness) NoteCall() {
-	if l.calls.Add(1)%callsPerReading == 0 {
+	if l.calls.Add(1)%callsPerReading != 0 {
+		return
+	}
+	now := time.Now()
+	last := l.counted.Swap(&now)
+	if last == nil || now.Sub(*last) < latenessMemory {
 		l.Worst()
 	}
 }

@@ -35,7 +35,7 @@ func newRoutine(losses func() uint64, check func(context.Context) bool) *routine
 func (r *routine) lead(ctx context.Context, _ uint64) {
 	var seen uint64
 	unsure := r.marked != nil && r.marked()
-	for elected := time.Now(); pace.Sleep(ctx, lossCheck); {
+	for elected := time.Now(); pace.Tick(ctx, lossCheck); {
 		lost, due := r.losses(), time.Since(*r.last.Load()) >= routineEvery && time.Since(elected) >= leastReign
 		if lost == seen && !due && !unsure {
 			continue

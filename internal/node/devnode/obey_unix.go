@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -60,8 +61,6 @@ func Obey(node *config.Node, controls Controls, logger *slog.Logger) (stop func(
 }
 
 func (f *follower) run(signals <-chan os.Signal, stopping <-chan struct{}, logger *slog.Logger) {
-	ticker := time.NewTicker(orphanCheck)
-	defer ticker.Stop()
 	var retry <-chan time.Time
 	follow := func() {
 		retry = nil
@@ -76,7 +75,7 @@ func (f *follower) run(signals <-chan os.Signal, stopping <-chan struct{}, logge
 			follow()
 		case <-retry:
 			follow()
-		case <-ticker.C:
+		case <-time.After(pace.ToBeat(orphanCheck)):
 			if f.orphaned() {
 				_ = syscall.Kill(os.Getpid(), syscall.SIGTERM)
 			}

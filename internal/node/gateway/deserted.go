@@ -70,7 +70,7 @@ func (g *Gateway) endDeserted(ctx context.Context, _ uint64) {
 	var firstSeen map[vault.BackupID]time.Time
 	var before map[vault.BackupID]bool
 	var crowded time.Time
-	for pace.Sleep(ctx, desertionGap) {
+	for pace.Tick(ctx, desertionGap) {
 		firstSeen = g.openUploads(firstSeen)
 		deserted := g.findDeserted(ctx, firstSeen)
 		if len(firstSeen)-len(deserted) > crowd {

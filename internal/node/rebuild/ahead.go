@@ -25,6 +25,8 @@ import (
 const (
 	// watchGap is how often a leader asks how far the twin is.
 	watchGap = time.Second
+	// quietWatchGap is that for a cell without a catalog, which has no backups to fall behind in.
+	quietWatchGap = 10 * time.Second
 	// searchEvery is how often it reads the twin's summaries with no sign of a difference. No count shows a lock or a hold.
 	searchEvery = 2 * time.Minute
 	// searchRest keeps those readings to a small share of the time.
@@ -46,7 +48,7 @@ func (s *Service) watchTwin(ctx context.Context, _ uint64) {
 	defer s.unadopted.Store(nil)
 	var searched signs
 	var due time.Time
-	for pace.Sleep(ctx, watchGap) {
+	for pace.Tick(ctx, s.watchPeriod()) {
 		_ = s.endBacking(ctx) // a deposed leader may have begun a copy after this one's ended. The next round tries again.
 		now, err := s.readSigns(ctx)
 		if err != nil || now == searched && time.Now().Before(due) {
@@ -58,6 +60,13 @@ func (s *Service) watchTwin(ctx context.Context, _ uint64) {
 			searched, due = now, time.Now().Add(max(searchEvery, searchRest*time.Since(began)))
 		}
 	}
+}
+
+func (s *Service) watchPeriod() time.Duration {
+	if s.Peers.Map().Cells[s.Peers.Self().Cell].Joining {
+		return quietWatchGap
+	}
+	return watchGap
 }
 
 // actOn ends the cell's life, unless an earlier one was ended for just these records. That must not go on for ever.

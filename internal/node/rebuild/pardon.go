@@ -102,7 +102,7 @@ func (s *Service) endPardon(ctx context.Context, _ uint64) {
 				return
 			}
 		}
-		if !pace.Sleep(ctx, pardonCheck) {
+		if !pace.Tick(ctx, pardonCheck) {
 			return
 		}
 	}

@@ -55,6 +55,7 @@ func (s *Service) KeepMark(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-looks.C:
+			looks.Reset(pace.ToBeat(markEvery))
 			level := s.confirmed()
 			level.Removed, level.Era = 0, 0
 			err = errors.Join(s.Mark.Raise(level), s.markProtections(), s.clearAlone())

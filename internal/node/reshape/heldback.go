@@ -25,7 +25,7 @@ func (s *Service) keepDeclaring(ctx context.Context, _ uint64) {
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Logger.Warn("the trail does not say yet that a backup is held back", "error", err)
 		}
-		if failing = err != nil; !pace.Sleep(ctx, lookEvery) {
+		if failing = err != nil; !pace.Tick(ctx, lookEvery) {
 			return
 		}
 	}

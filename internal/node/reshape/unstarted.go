@@ -15,7 +15,7 @@ func (s *Service) dismissUnstarted(ctx context.Context, _ uint64) {
 		return
 	}
 	holdsNothing := func(m *site.Map, n *site.Node) bool { return n.Leaving && !m.Cells[n.Cell].TakesPacks() }
-	for pace.Sleep(ctx, lookEvery) {
+	for pace.Tick(ctx, lookEvery) {
 		var ids []uint32
 		known := s.Peers.Map()
 		for _, n := range known.Nodes {

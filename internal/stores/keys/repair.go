@@ -67,7 +67,7 @@ func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 	defer s.strandedKeys.Store(0)
 	var usable, clean map[uint32]bool // clean: the usable nodes when no key was stranded
 	var since time.Time
-	for pace.Sleep(ctx, memberCheck) {
+	for pace.Tick(ctx, memberCheck) {
 		now, dying := s.usableNodes()
 		if s.keylessFiled.Swap(false) {
 			clean = nil

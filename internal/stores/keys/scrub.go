@@ -57,7 +57,7 @@ func (s *Service) askScrub(ctx context.Context, node vault.NodeID) error {
 
 // scrubReturned asks the nodes that ScrubCell did not hear. One that was only frozen has no other cause to read its slots.
 func (s *Service) scrubReturned(ctx context.Context) {
-	for pace.Sleep(ctx, returnPoll) {
+	for pace.Tick(ctx, returnPoll) {
 		for key, missed := range s.unscrubbed.Range {
 			node := key.(vault.NodeID)
 			if !s.Peers.Alive(node) {

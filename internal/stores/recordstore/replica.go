@@ -97,7 +97,7 @@ func (r *Replica) OnChange(changed func()) { r.watch.Store(&changed) }
 func (r *Replica) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		r.TakeLog()
-		r.wake.WaitFor(ctx, saveAgainAfter)
+		r.wake.WaitFor(ctx, pace.ToBeat(saveAgainAfter))
 	}
 }
 

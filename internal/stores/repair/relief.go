@@ -33,7 +33,7 @@ const (
 
 // keepRoomy does nothing while the disk has room.
 func (s *Service) keepRoomy(ctx context.Context) {
-	for pause := reliefTick; pace.Sleep(ctx, pause); {
+	for pause := reliefTick; pace.Tick(ctx, pause); {
 		if pause = reliefTick; !s.packs.SpaceIsLow() || s.store.Space().Used == 0 || !s.mayTrade() {
 			continue
 		}

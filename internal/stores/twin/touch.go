@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -22,26 +23,28 @@ const (
 
 var touchCall = wire.NewMethod[api.Empty, api.Empty]("twin.touch", vault.RoleNode, wire.NeedsLeader)
 
+// Hail only shows that a node can be reached. Every node answers it.
+var Hail = wire.NewMethod[api.Empty, api.Empty]("node.hail", vault.RoleNode, wire.AnyStage)
+
 // touch is when a call to the twin was sent, by the monotonic clock and by the wall clock.
 type touch struct{ sent, date time.Time }
 
 // KeepInTouch calls the twin until ctx ends.
 func (s *Service) KeepInTouch(ctx context.Context) {
-	ticker := time.NewTicker(touchGap)
-	defer ticker.Stop()
 	beginCounting := sync.OnceFunc(s.separation.begin)
 	for gap := 0; ctx.Err() == nil; gap++ {
+		next := time.After(pace.ToBeat(touchGap))
 		if s.hasCatalog() {
 			beginCounting()
 			if s.callTwin(ctx) {
 				s.separation.heard()
 			}
 		} else if gap%quietGaps == 0 {
-			s.callTwin(ctx)
+			s.greetTwin(ctx)
 		}
 		select {
 		case <-ctx.Done():
-		case <-ticker.C:
+		case <-next:
 		}
 	}
 }
@@ -63,6 +66,13 @@ func (s *Service) callTwin(ctx context.Context) bool {
 	}
 	s.touched.Store(&sent)
 	return true
+}
+
+// greetTwin is callTwin without the barrier at the twin, and so proves nothing. The transport remembers its outcome.
+func (s *Service) greetTwin(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, inTouchFor)
+	defer cancel()
+	_, _ = Hail.Call(ctx, s.twin(), &api.Empty{})
 }
 
 // serveTouch answers only with the cell's quorum, since a node that is cut off may not know of a replacement.

@@ -26,7 +26,7 @@ func TestACellWithoutACatalogSeldomCallsItsTwin(t *testing.T) {
 		const seconds, nodes = 30, 2 * config.MinCellNodes
 		var calls [2]atomic.Int64
 		s.Steer(func(h *nodetest.HeldCall) error {
-			if h.Method == "twin.touch" {
+			if h.Method == "twin.touch" || h.Method == "node.hail" {
 				calls[h.From.Config.Self().Cell].Add(1)
 			}
 			return h.Send()
