@@ -155,13 +155,13 @@ func (s *Service) notice(event []byte) {
 // Run keeps this node's indexes until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	s.working.Go(func() {
-		for pace.Sleep(ctx, surveyGap) {
+		for pace.Tick(ctx, surveyGap) {
 			if s.Compared() {
 				s.survey(ctx)
 			}
 		}
 	})
-	for pace.Sleep(ctx, upkeepGap) {
+	for pace.Tick(ctx, upkeepGap) {
 		for _, x := range s.allIndexes() {
 			if x.isBehind() {
 				x.refreshes.Add(struct{}{}, 1) // a listing reports any failure

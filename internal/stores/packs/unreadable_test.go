@@ -58,6 +58,66 @@ func TestR19_FilesThatWereRemovedUnnoticedHoldNothing(t *testing.T) {
 	})
 }
 
+// harmSegments applies a harm to each of a node's segments.
+func harmSegments(t *testing.T, n *packstest.Node, harm func(path string) error) {
+	names, err := n.FS.List(n.Dir)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".seg") {
+			require.NoError(t, harm(n.FS.PathJoin(n.Dir, name)))
+		}
+	}
+}
+
+func TestR19_AStampFromAnEarlierPollHidesNoLoss(t *testing.T) {
+	for name, lose := range map[string]func(*testing.T, *packstest.Cluster, int){
+		"halted":    func(_ *testing.T, c *packstest.Cluster, i int) { c.Nodes[i].Halt() },
+		"wiped":     func(_ *testing.T, c *packstest.Cluster, i int) { c.Wipe(i) },
+		"forgotten": func(_ *testing.T, c *packstest.Cluster, i int) { c.Nodes[i].Disk().Remove(c.Nodes[i].Disk().List()) },
+		"removed":   func(t *testing.T, c *packstest.Cluster, i int) { harmSegments(t, c.Nodes[i], c.Nodes[i].FS.Remove) },
+		"cut short": func(t *testing.T, c *packstest.Cluster, i int) {
+			harmSegments(t, c.Nodes[i], func(path string) error {
+				empty, err := c.Nodes[i].FS.Create(path, "")
+				require.NoError(t, err)
+				return empty.Close()
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := packstest.New(t, 1)
+				s := c.Store(0, 10, 1000)
+				withoutWest(c)
+				holders := c.Holders(0, s)
+				require.Zero(t, unreadable(c, holders[5], s))
+				synctest.Wait()
+				c.Nodes[holders[0]].Halt()
+				c.Nodes[holders[1]].Halt()
+				require.Zero(t, unreadable(c, holders[5], s))
+				lose(t, c, holders[2])
+				require.Equal(t, len(s.Refs), unreadable(c, holders[5], s))
+			})
+		})
+	}
+}
+
+func TestR19_TwoNodesThatHangHardlyDelayAPollByStamps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1)
+		s := c.Store(0, 10, 1000)
+		holders := c.Holders(0, s)
+		for first := range 4 {
+			require.Zero(t, unreadable(c, holders[5], s))
+			synctest.Wait()
+			began, wakeOne, wakeOther := time.Now(), c.Nodes[holders[first]].Hang(), c.Nodes[holders[first+1]].Hang()
+			require.Zero(t, unreadable(c, holders[5], s))
+			require.LessOrEqual(t, time.Since(began), 25*time.Millisecond)
+			wakeOne()
+			wakeOther()
+		}
+	})
+}
+
 // Each of the cut shards has more slots than are asked for, so a count would pass them.
 func TestR19_PiecesAreCountedForEachSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

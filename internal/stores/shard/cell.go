@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -21,7 +23,8 @@ const (
 type Cell struct {
 	usualAnswer atomic.Int64 // a time.Duration: how long reads have lately taken
 
-	peers site.Peers
+	peers   site.Peers
+	stamped *lru.Cache[vault.PackID, *stampedPack]
 
 	mu   sync.Mutex
 	free map[vault.NodeID]int64 // as each node last told
@@ -32,7 +35,8 @@ type Cell struct {
 
 // NewCell returns a Cell.
 func NewCell(peers site.Peers) *Cell {
-	return &Cell{peers: peers, free: map[vault.NodeID]int64{}, dataGiven: map[vault.NodeID]int64{}}
+	stamped, _ := lru.New[vault.PackID, *stampedPack](maxStampedPacks) // it refuses only a size below one
+	return &Cell{peers: peers, stamped: stamped, free: map[vault.NodeID]int64{}, dataGiven: map[vault.NodeID]int64{}}
 }
 
 // Free estimates the bytes that the cell's disks can still take, from those that have told.

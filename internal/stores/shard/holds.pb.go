@@ -23,8 +23,10 @@ const (
 
 // HoldsRequest asks a node which slots its shards lack.
 type HoldsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Holding             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*Holding             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// From earlier replies of this node.
+	Stamps        []uint64 `protobuf:"fixed64,420,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -62,6 +64,13 @@ func (*HoldsRequest) Descriptor() ([]byte, []int) {
 func (x *HoldsRequest) GetShards() []*Holding {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *HoldsRequest) GetStamps() []uint64 {
+	if x != nil {
+		return x.Stamps
 	}
 	return nil
 }
@@ -159,10 +168,14 @@ type HoldsReply struct {
 	// For each shard, as refset.Slots.Append writes them.
 	Lacking [][]byte `protobuf:"bytes,1,rep,name=lacking,proto3" json:"lacking,omitempty"`
 	// Where the node's log ends: see rsm.Tip.
-	Lineage       uint64 `protobuf:"fixed64,420,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Life          uint64 `protobuf:"varint,421,opt,name=life,proto3" json:"life,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,422,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Voter         bool   `protobuf:"varint,423,opt,name=voter,proto3" json:"voter,omitempty"`
+	Lineage   uint64 `protobuf:"fixed64,420,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Life      uint64 `protobuf:"varint,421,opt,name=life,proto3" json:"life,omitempty"`
+	LastIndex uint64 `protobuf:"varint,422,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Voter     bool   `protobuf:"varint,423,opt,name=voter,proto3" json:"voter,omitempty"`
+	// For each shard, a stamp if it has every slot, or else zero.
+	Stamps []uint64 `protobuf:"fixed64,424,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
+	// For each of the request's stamps, whether the node still has all the shards that it was given for.
+	Standing      []bool `protobuf:"varint,425,rep,packed,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,13 +245,28 @@ func (x *HoldsReply) GetVoter() bool {
 	return false
 }
 
+func (x *HoldsReply) GetStamps() []uint64 {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+func (x *HoldsReply) GetStanding() []bool {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
 var File_internal_stores_shard_holds_proto protoreflect.FileDescriptor
 
 const file_internal_stores_shard_holds_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/shard/holds.proto\x12\x0flockvault.shard\"@\n" +
+	"!internal/stores/shard/holds.proto\x12\x0flockvault.shard\"Y\n" +
 	"\fHoldsRequest\x120\n" +
-	"\x06shards\x18\x01 \x03(\v2\x18.lockvault.shard.HoldingR\x06shards\"\xa6\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x18.lockvault.shard.HoldingR\x06shards\x12\x17\n" +
+	"\x06stamps\x18\xa4\x03 \x03(\x06R\x06stamps\"\xa6\x01\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -248,7 +276,7 @@ const file_internal_stores_shard_holds_proto_rawDesc = "" +
 	"\tuntrimmed\x18\x05 \x01(\rR\tuntrimmed\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x06 \x01(\x04R\n" +
-	"registered\"\x8d\x01\n" +
+	"registered\"\xc3\x01\n" +
 	"\n" +
 	"HoldsReply\x12\x18\n" +
 	"\alacking\x18\x01 \x03(\fR\alacking\x12\x19\n" +
@@ -256,7 +284,9 @@ const file_internal_stores_shard_holds_proto_rawDesc = "" +
 	"\x04life\x18\xa5\x03 \x01(\x04R\x04life\x12\x1e\n" +
 	"\n" +
 	"last_index\x18\xa6\x03 \x01(\x04R\tlastIndex\x12\x15\n" +
-	"\x05voter\x18\xa7\x03 \x01(\bR\x05voterB6Z4github.com/lockvault/lockvault/internal/stores/shardb\x06proto3"
+	"\x05voter\x18\xa7\x03 \x01(\bR\x05voter\x12\x17\n" +
+	"\x06stamps\x18\xa8\x03 \x03(\x06R\x06stamps\x12\x1b\n" +
+	"\bstanding\x18\xa9\x03 \x03(\bR\bstandingB6Z4github.com/lockvault/lockvault/internal/stores/shardb\x06proto3"
 
 var (
 	file_internal_stores_shard_holds_proto_rawDescOnce sync.Once

@@ -151,6 +151,7 @@ type txn struct {
 	// These are nil in a view.
 	writer *lsm.Writer
 	*summary
+	changed []uint64 // the segments in which a shard has changed or gone
 }
 
 func (t *txn) get(key []byte) (raw []byte) {
@@ -208,12 +209,19 @@ func (t *txn) segmentsIn(from, to uint64) iter.Seq[segment] {
 
 // setShard is for a shard that has no place, or one in the same segment.
 func (t *txn) setShard(key Key, p place) {
+	t.changed = append(t.changed, p.segment)
+	t.addShard(key, p)
+}
+
+// addShard is for a shard that has no place.
+func (t *txn) addShard(key Key, p place) {
 	raw := p.encode()
 	t.writer.Set(key.after([]byte(byKey)), raw)
 	t.writer.Set(key.after(numbered(bySegment, p.segment)), raw)
 }
 
 func (t *txn) deleteShard(key Key, p place) {
+	t.changed = append(t.changed, p.segment)
 	t.writer.Delete(key.after([]byte(byKey)))
 	t.writer.Delete(key.after(numbered(bySegment, p.segment)))
 }
@@ -230,7 +238,7 @@ func (t *txn) index(key Key, p place) {
 		t.disown(key, old)
 		p.begun = max(p.begun, old.begun)
 	}
-	t.setShard(key, p)
+	t.addShard(key, p)
 }
 
 // edit changes a segment's record, which it makes if there is none.

@@ -229,7 +229,8 @@ func withBadFile(cause error, kinds ...errorfs.OpKind) *badFile {
 func vouchesFor(s *Store, key Key) bool {
 	reader := s.NewReader()
 	defer reader.Close()
-	return !holder{store: s}.held(reader, map[uint64]int64{}, key, &Holding{PackSlots: 2}, firstSlot).Empty()
+	held, _ := holder{store: s}.held(reader, map[uint64]int64{}, key, &Holding{PackSlots: 2}, firstSlot)
+	return !held.Empty()
 }
 
 func TestAFileThatFailsIsNotVouchedForAndIsRepaired(t *testing.T) {
