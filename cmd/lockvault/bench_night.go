@@ -43,6 +43,9 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	// Gains night 5's time without erasures and cleanup (5.5 s on 0.4.0: docs/figures.md). Off, since a real night has them. Turn it on when
 	// looking for what they cost. See journal/figures-0.3.0.md.
 	cmd.Flags().BoolVar(&options.NoCleanup, "no-cleanup", false, "leave erasure and cleanup out of night 5")
+	// Gains a store that ages without growing. Off, since it changes the workload. Turn it on to see whether a node's memory
+	// levels off. See journal/age-of-the-store.md.
+	cmd.Flags().IntVar(&options.Keep, "keep-nights", 0, "lock nothing, and after each night erase and clean up all but this many")
 	// Gains the cost of an election (the slowest backup took 0.67 to 0.78 s on 0.4.0: docs/figures.md). Off, since it disturbs the night's
 	// time. Turn it on when failover has changed. See journal/failover.md.
 	cmd.Flags().BoolVar(&killLeader, "kill-leader", false, "kill a cell's leader halfway through night 5")

@@ -63,6 +63,19 @@ func (r *run) cleanUp(
 	})
 }
 
+// dropNight erases all of a night's backups, and cleans up after them.
+func (r *run) dropNight(ctx context.Context, night int) error {
+	var doomed []*stage.Saved
+	for i := range r.saved[night-1] {
+		doomed = append(doomed, &r.saved[night-1][i])
+	}
+	if err := stage.Each(ctx, doomed, r.AtOnce, r.erase); err != nil {
+		return err
+	}
+	_, err := r.Sites[0].GC(ctx)
+	return err
+}
+
 func (r *run) erase(ctx context.Context, i int, saved *stage.Saved) error {
 	if _, err := r.Sites[i%len(r.Sites)].Erase(ctx, saved.ID); err != nil {
 		return fmt.Errorf("erase %s: %w", saved.ID, err)

@@ -36,6 +36,8 @@ type Options struct {
 	Every time.Duration
 	// NoCleanup leaves erasure and cleanup out of the last night, to measure their cost.
 	NoCleanup bool
+	// Keep, if set, holds the live set constant: nothing is locked, and only so many nights are kept.
+	Keep int
 	// NoResume makes every machine start the last night without a TLS session.
 	NoResume bool
 	// AtPeak, if set, is called when half of the last night's backups have started.
@@ -117,12 +119,20 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 		}
 		options.Report(figures)
 		result.Nights = append(result.Nights, figures)
+		if r.Keep > 0 && night > r.Keep {
+			if err := r.dropNight(ctx, night-r.Keep); err != nil {
+				return nil, fmt.Errorf("after night %d: %w", night, err)
+			}
+		}
 	}
 	return result, r.verify(ctx, result)
 }
 
 func (r *run) play(ctx context.Context, night int) (*Figures, error) {
 	turns := r.Fleet.Schedule()
+	for i := range turns {
+		turns[i].Lock = turns[i].Lock && r.Keep == 0
+	}
 	saved := make([]stage.Saved, len(turns))
 	r.saved[night-1] = saved
 	if err := stage.Each(ctx, turns, runtime.GOMAXPROCS(0), func(_ context.Context, i int, turn fleet.Turn) error {
@@ -171,7 +181,7 @@ func (r *run) play(ctx context.Context, night int) (*Figures, error) {
 func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fleet.Turn, before stage.Usage, figures *Figures) error {
 	last := figures.Night == r.Nights
 	ending, cleaned := make(chan struct{}), make(chan struct{})
-	if last && !r.NoCleanup {
+	if last && !r.NoCleanup && r.Keep == 0 {
 		r.cleanUp(ctx, background, before, figures, ending, cleaned)
 	} else {
 		close(cleaned)
