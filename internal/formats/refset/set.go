@@ -142,31 +142,50 @@ func Decode(raw []byte) (Set, error) {
 
 // MergeEncoded adds the refs of an encoded set. After an error s holds some of them.
 func (s Set) MergeEncoded(raw []byte) error {
-	return Walk(raw, func(pack vault.PackID, slots Slots) { s[pack] = s[pack].Or(slots) })
+	_, err := s.MergeCounting(raw)
+	return err
+}
+
+// MergeCounting is MergeEncoded, and also returns how many packs the encoded set has.
+func (s Set) MergeCounting(raw []byte) (packs int, err error) {
+	err = eachPack(raw, func(pack vault.PackID, raw []byte) ([]byte, error) {
+		known := s[pack]
+		slots, rest, err := known.Read(raw) // in place, unless it has to grow
+		if len(slots) > len(known) {
+			s[pack] = slots
+		}
+		packs++
+		return rest, err
+	})
+	return packs, err
 }
 
 // Walk calls visit for each pack of an encoded set. slots is valid only during the call.
-func Walk(raw []byte, visit func(pack vault.PackID, slots Slots)) (err error) {
+func Walk(raw []byte, visit func(pack vault.PackID, slots Slots)) error {
+	var slots Slots
+	return eachPack(raw, func(pack vault.PackID, raw []byte) (rest []byte, err error) {
+		slots, rest, err = slots[:0].Read(raw)
+		if err == nil && len(slots) > 0 {
+			visit(pack, slots)
+		}
+		return rest, err
+	})
+}
+
+// eachPack has readSlots read each pack's slots from the start of some bytes, and return the rest.
+func eachPack(raw []byte, readSlots func(vault.PackID, []byte) ([]byte, error)) (err error) {
 	if len(raw) == 0 {
 		return nil
 	}
-	if raw, err = packsOf(raw); err != nil {
-		return err
-	}
-	var slots Slots
-	for len(raw) > 0 {
-		if len(raw) <= len(vault.PackID{}) {
+	raw, err = packsOf(raw)
+	for err == nil && len(raw) > 0 {
+		const idBytes = len(vault.PackID{})
+		if len(raw) <= idBytes {
 			return vault.Errorf(vault.Invalid, "truncated refset")
 		}
-		pack := vault.PackID(raw)
-		if slots, raw, err = slots[:0].Read(raw[len(pack):]); err != nil {
-			return err
-		}
-		if len(slots) > 0 {
-			visit(pack, slots)
-		}
+		raw, err = readSlots(vault.PackID(raw), raw[idBytes:])
 	}
-	return nil
+	return err
 }
 
 // packsOf returns what follows an encoded set's header.

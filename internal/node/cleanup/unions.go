@@ -135,12 +135,11 @@ func (u *union) trace(ctx context.Context, roots iter.Seq[[]byte], work *atomic.
 func (u *union) traceTask(set refset.Set, roots [][]byte, work *atomic.Uint64) error {
 	pairs := uint64(0)
 	for _, root := range roots {
-		if err := refset.Walk(root, func(pack vault.PackID, slots refset.Slots) {
-			set[pack] = set[pack].Or(slots)
-			pairs++
-		}); err != nil {
+		packs, err := set.MergeCounting(root)
+		if err != nil {
 			return vault.Errorf(vault.Damaged, "a backup's list of chunks is unreadable: %v", err)
 		}
+		pairs += uint64(packs)
 	}
 	if work.Add(pairs); len(set) < tracedPacks {
 		return nil
