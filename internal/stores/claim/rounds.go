@@ -25,7 +25,9 @@ const (
 	// A question for up to fewCells goes straight to them.
 	fewCells = 4
 	// Rounds start gapPerCell apart for each cell of the site, which bounds the calls that they make in a second.
-	gapPerCell = 2 * time.Millisecond
+	// With over manyCells, where rounds would take much of all the nodes' time, they start twice as far apart.
+	gapPerCell = time.Millisecond
+	manyCells  = 20
 	longestGap = 100 * time.Millisecond
 	// roundsAtOnce start without a gap after a pause, so that a lone backup waits for nobody.
 	roundsAtOnce = 4
@@ -102,6 +104,14 @@ type round struct {
 	deadline time.Time
 }
 
+func gapFor(cells int) time.Duration {
+	gap := time.Duration(cells) * gapPerCell
+	if cells > manyCells {
+		gap *= 2
+	}
+	return min(gap, longestGap)
+}
+
 // join adds a question to the next round.
 func (s *Service) join(request *Request, refs refset.Set) (*round, error) {
 	c := s.collector
@@ -109,7 +119,7 @@ func (s *Service) join(request *Request, refs refset.Set) (*round, error) {
 	defer c.mu.Unlock()
 	if c.next == nil {
 		c.next = &round{refs: map[Purpose]refset.Set{}, started: make(chan struct{}), asked: map[target]question{}}
-		c.pace.SetLimit(rate.Every(min(time.Duration(len(s.peers.Map().Cells))*gapPerCell, longestGap)))
+		c.pace.SetLimit(rate.Every(gapFor(len(s.peers.Map().Cells))))
 		time.AfterFunc(c.pace.Reserve().Delay(), s.startRound)
 	}
 	r := c.next
