@@ -226,6 +226,12 @@ func (c *Cell) WaitApplied(ctx context.Context, index uint64) error {
 	if c.Applied() >= index {
 		return nil
 	}
+	c.askForHeld()
+	return c.waitApplied(ctx, index)
+}
+
+// waitApplied waits for an entry that is on its way.
+func (c *Cell) waitApplied(ctx context.Context, index uint64) error {
 	defer c.need()()
 	for stalled := time.Duration(0); ; {
 		advanced := *c.advanced.Load()

@@ -750,8 +750,10 @@ type Envelope struct {
 	// The sender misses the leader: a leader answers, and a voter checks for itself.
 	LeaderMissed bool `protobuf:"varint,5,opt,name=leader_missed,json=leaderMissed,proto3" json:"leader_missed,omitempty"`
 	// The token of the sender's life.
-	Life          uint64 `protobuf:"fixed64,100,opt,name=life,proto3" json:"life,omitempty"`
-	Sure          bool   `protobuf:"varint,101,opt,name=sure,proto3" json:"sure,omitempty"`
+	Life uint64 `protobuf:"fixed64,100,opt,name=life,proto3" json:"life,omitempty"`
+	Sure bool   `protobuf:"varint,101,opt,name=sure,proto3" json:"sure,omitempty"`
+	// The sender waits for an entry that its leader may have held back.
+	Waiting       bool `protobuf:"varint,400,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *Envelope) GetLife() uint64 {
 func (x *Envelope) GetSure() bool {
 	if x != nil {
 		return x.Sure
+	}
+	return false
+}
+
+func (x *Envelope) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
 	}
 	return false
 }
@@ -1228,7 +1237,7 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05batch\x18\x03 \x01(\fR\x05batch\"\xf2\x01\n" +
+	"\x05batch\x18\x03 \x01(\fR\x05batch\"\x8d\x02\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x123\n" +
@@ -1236,7 +1245,8 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\tproposals\x18\x04 \x03(\v2\x18.lockvault.cell.ProposalR\tproposals\x12#\n" +
 	"\rleader_missed\x18\x05 \x01(\bR\fleaderMissed\x12\x12\n" +
 	"\x04life\x18d \x01(\x06R\x04life\x12\x12\n" +
-	"\x04sure\x18e \x01(\bR\x04sure\"\xaf\x04\n" +
+	"\x04sure\x18e \x01(\bR\x04sure\x12\x19\n" +
+	"\awaiting\x18\x90\x03 \x01(\bR\awaiting\"\xaf\x04\n" +
 	"\bStanding\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x121\n" +
 	"\acharter\x18\x02 \x01(\v2\x17.lockvault.cell.CharterR\acharter\x120\n" +

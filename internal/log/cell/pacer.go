@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -12,14 +14,20 @@ const (
 
 // pacer turns the batches that reach a leader into rounds of entries, one round at a time.
 type pacer struct {
-	queue       []*Proposal
+	queue       []queued
 	queuedBytes int
 	seen, older map[uint64]struct{}
 
 	roundEnd uint64 // the last round's last index
 }
 
-func (r *replica) enqueue(p *Proposal) {
+// queued is a batch, and the way to its proposer, which is nil for the leader's own.
+type queued struct {
+	batch []byte
+	from  *link
+}
+
+func (r *replica) enqueue(p *Proposal, from *link) {
 	_, seen := r.seen[p.Id]
 	_, older := r.older[p.Id]
 	if seen || older || !r.leading() || p.Term != r.term || r.queuedBytes+len(p.Batch) > maxQueuedBytes {
@@ -29,7 +37,7 @@ func (r *replica) enqueue(p *Proposal) {
 		r.seen, r.older = map[uint64]struct{}{}, r.seen
 	}
 	r.seen[p.Id] = struct{}{}
-	r.queue, r.queuedBytes = append(r.queue, p), r.queuedBytes+len(p.Batch)
+	r.queue, r.queuedBytes = append(r.queue, queued{p.Batch, from}), r.queuedBytes+len(p.Batch)
 }
 
 // startRound proposes the queue once the last round is committed, or sooner if the queue
@@ -43,10 +51,16 @@ func (r *replica) startRound() {
 	}
 	entries := make([]*raftpb.Entry, len(r.queue))
 	for i, p := range r.queue {
-		entries[i] = &raftpb.Entry{Data: p.Batch}
+		entries[i] = &raftpb.Entry{Data: p.batch}
 	}
 	if r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id), Entries: entries}) != nil {
 		return // too much is uncommitted, or the leadership is moving
+	}
+	r.countRequest()
+	for i, p := range r.queue {
+		if p.from != nil {
+			p.from.awaited, p.from.proposed = append(p.from.awaited, r.lastIndex+1+uint64(i)), time.Now()
+		}
 	}
 	r.queue, r.queuedBytes, r.roundEnd = nil, 0, r.lastIndex+uint64(len(entries))
 }

@@ -56,6 +56,7 @@ type replica struct {
 
 	proposer
 	pacer
+	thrift
 	watch
 	steward
 	deposing deposing
@@ -171,7 +172,7 @@ func (r *replica) leaderChanged() {
 		r.heardLeader()
 	}
 	for _, l := range r.links {
-		l.silentSince = time.Time{}
+		l.silentSince, l.awaited = time.Time{}, nil
 	}
 	r.resend(false)
 }
@@ -182,14 +183,21 @@ func (r *replica) receive(envelope *Envelope) {
 		r.lost.Ring()
 		return
 	}
-	r.linkTo(nodeOf(envelope.From)).heardFrom(envelope)
+	from := r.linkTo(nodeOf(envelope.From))
+	from.heardFrom(envelope)
+	if envelope.Waiting {
+		from.hurry()
+	}
 	for _, m := range envelope.Messages {
+		if m.kind() == raftpb.MsgReadIndex {
+			r.countRequest()
+		}
 		if m.To == r.id && m.wellFormed() && r.screen(envelope.From, m) {
 			r.step(m.toRaft(envelope.From))
 		}
 	}
 	for _, p := range envelope.Proposals {
-		r.enqueue(p)
+		r.enqueue(p, from)
 	}
 	if envelope.LeaderMissed {
 		r.noteLeaderMissed()

@@ -1,0 +1,140 @@
+package cell
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A round needs only a bare majority, and only a node that waits for an entry needs to hear that it is committed.
+// So a busy leader holds all other appends back, and sends them in one call. To Raft they are merely late.
+//
+// For example, B proposes an entry to A, which leads seven voters. A sends it to B, C and D at once, and then tells B
+// that it is committed. The others get it within longestHold, with all that has followed. If D has stalled, their
+// answers commit the entry, and one of them takes D's place.
+
+const (
+	longestHold = 50 * time.Millisecond
+	// maxHeldBytes are worth a call, and are far below what Raft lets be in flight.
+	maxHeldBytes = 512 << 10
+	// A leader is busy while it has busyRequests rounds and reads in each busySpan.
+	busyRequests = 40
+	busySpan     = time.Second
+)
+
+// thrift is what a leader needs to hold messages back.
+type thrift struct {
+	spanBegan time.Time
+	requests  int // since then
+	busyUntil time.Time
+	holding   bool // a timer will release all that is held
+}
+
+func (t *thrift) countRequest() {
+	now := time.Now()
+	if now.Sub(t.spanBegan) > busySpan {
+		t.spanBegan, t.requests = now, 0
+	}
+	t.requests++
+	if t.requests >= busyRequests {
+		t.busyUntil = t.spanBegan.Add(2 * busySpan)
+	}
+}
+
+// urgency says who needs the messages in an outbox at once.
+type urgency int
+
+const (
+	forNobody urgency = iota // they only move the commit index
+	forQuorum                // they help to commit an entry, or to confirm a read
+	forAnyone
+)
+
+func (r *replica) urgencyOf(l *link, m *Message) urgency {
+	switch kind := m.kind(); {
+	case kind == raftpb.MsgHeartbeat && !r.beating:
+		return forQuorum
+	case kind != raftpb.MsgApp, len(l.awaited) > 0 && l.awaited[0] <= m.Commit:
+		return forAnyone
+	case len(m.Entries) > 0:
+		return forQuorum
+	}
+	return forNobody
+}
+
+// noteUrgency is called for each message that enters a link's outbox.
+func (r *replica) noteUrgency(l *link, m *Message) {
+	l.urgency = max(l.urgency, r.urgencyOf(l, m))
+	if m.kind() == raftpb.MsgApp {
+		l.awaited = slices.DeleteFunc(l.awaited, func(index uint64) bool { return index <= m.Commit })
+	}
+}
+
+// mayHold reports whether a link's outbox can wait for the timer.
+func (r *replica) mayHold(l *link, now time.Time) bool {
+	if !r.leading() || now.After(r.busyUntil) || !l.sure || l.urgency == forAnyone || l.bytes >= maxHeldBytes {
+		return false
+	}
+	if l.urgency == forNobody {
+		return true
+	}
+	ahead := 1 // the leader
+	for _, id := range r.roster.GetVoters() {
+		other := r.links[nodeOf(id)]
+		if other != nil && other != l && other.prompt(now) && (!r.roster.votes(l.raftID) || other.servesBefore(l, now)) {
+			ahead++
+		}
+	}
+	return ahead >= r.roster.quorum()
+}
+
+// prompt reports whether the node can be counted on for the next round.
+func (l *link) prompt(now time.Time) bool {
+	return l.sure && !l.failed && (!l.calling || now.Sub(l.called) < longestHold)
+}
+
+// servesBefore orders the voters for a place in the majority: those that propose, since they are called anyway, and
+// then those that have gone longest without being late.
+func (l *link) servesBefore(other *link, now time.Time) bool {
+	if proposes := now.Sub(l.proposed) < busySpan; proposes != (now.Sub(other.proposed) < busySpan) {
+		return proposes
+	}
+	if !l.late.Equal(other.late) {
+		return l.late.Before(other.late)
+	}
+	return l.node < other.node
+}
+
+// releaseSoon sees to it that nothing is held for longer than longestHold.
+func (r *replica) releaseSoon() {
+	if r.holding {
+		return
+	}
+	r.holding = true
+	time.AfterFunc(longestHold, func() {
+		r.do(func() {
+			r.holding = false
+			for _, l := range r.links {
+				l.hurry()
+			}
+		})
+	})
+}
+
+func (l *link) hurry() {
+	if l.outbox != nil {
+		l.urgency = forAnyone
+	}
+}
+
+// askForHeld has the leader send this node what it has held back.
+func (c *Cell) askForHeld() {
+	if r := c.running(); r != nil {
+		r.do(func() {
+			if r.lead != 0 && !r.leading() {
+				r.linkTo(nodeOf(r.lead)).open().Waiting = true
+			}
+		})
+	}
+}
