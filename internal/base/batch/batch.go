@@ -1,12 +1,13 @@
 // Package batch joins concurrent requests into one, for group commit.
 //
 // A batch starts as soon as its limits allow, and holds whatever queued up meanwhile.
-// So a lone request does not wait, a crowd shares the cost, and no timer is involved.
+// So a lone request does not wait, and a crowd shares the cost.
 package batch
 
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -18,7 +19,15 @@ type Limits struct {
 	QueueWeight int // requests past this are refused as Busy
 	// FullBeside says that only a full batch starts beside another. Any other waits until none is running.
 	FullBeside bool
+	// Gap is the least time between the starts of two batches in a crowd, which would otherwise crumble into many small
+	// ones. It holds up no batch that is full. There is a crowd if crowdSize requests have met others within crowdSpan.
+	Gap time.Duration
 }
+
+const (
+	crowdSize = 64
+	crowdSpan = 250 * time.Millisecond
+)
 
 // Batcher runs requests in batches. It has no goroutine while idle.
 type Batcher[In, Out any] struct {
@@ -30,6 +39,13 @@ type Batcher[In, Out any] struct {
 	leaving *group[In, Out] // has a slot, but still takes requests
 	queued  int             // weight in queue
 	running int
+
+	// These serve Gap.
+	arrivals     int // since counted
+	counted      time.Time
+	crowdedUntil time.Time
+	lastStart    time.Time
+	resting      bool // a timer will call start
 }
 
 type group[In, Out any] struct {
@@ -66,6 +82,7 @@ func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
 	if b.queued > 0 && b.queued+weight > b.limits.QueueWeight {
 		return Ticket[In, Out]{err: vault.Errorf(vault.Busy, "the node is overloaded")}
 	}
+	b.countArrival()
 	if g := b.leaving; g != nil && len(b.queue) == 0 && g.weight+weight <= b.limits.BatchWeight {
 		g.ins, g.weight = append(g.ins, in), g.weight+weight
 		return Ticket[In, Out]{group: g, at: len(g.ins) - 1}
@@ -109,9 +126,16 @@ func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
 func (b *Batcher[In, Out]) start() {
 	for len(b.queue) > 0 && b.running < b.limits.InFlight {
 		g := b.queue[0]
-		if full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight; b.limits.FullBeside && b.running > 0 && !full {
+		full := len(b.queue) > 1 || g.weight >= b.limits.BatchWeight
+		if b.limits.FullBeside && b.running > 0 && !full {
 			return
 		}
+		now := time.Now()
+		if left := b.limits.Gap - now.Sub(b.lastStart); left > 0 && !full && now.Before(b.crowdedUntil) {
+			b.startAfter(left)
+			return
+		}
+		b.lastStart = now
 		b.queue[0] = nil
 		b.queue = b.queue[1:]
 		b.queued -= g.weight
@@ -119,6 +143,35 @@ func (b *Batcher[In, Out]) start() {
 		b.leaving = g
 		go b.finish(g)
 	}
+}
+
+// countArrival counts only the requests that meet others, so that one caller is no crowd however fast it goes.
+func (b *Batcher[In, Out]) countArrival() {
+	if b.running == 0 && len(b.queue) == 0 {
+		return
+	}
+	b.arrivals++
+	if b.arrivals < crowdSize {
+		return
+	}
+	now := time.Now()
+	if now.Sub(b.counted) < crowdSpan {
+		b.crowdedUntil = now.Add(crowdSpan)
+	}
+	b.arrivals, b.counted = 0, now
+}
+
+func (b *Batcher[In, Out]) startAfter(wait time.Duration) {
+	if b.resting {
+		return
+	}
+	b.resting = true
+	time.AfterFunc(wait, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.resting = false
+		b.start()
+	})
 }
 
 func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
@@ -131,9 +184,9 @@ func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 	if g.err == nil && len(g.outs) != len(g.ins) {
 		g.err = vault.Errorf(vault.Unknown, "%d answers came back for %d requests", len(g.outs), len(g.ins))
 	}
-	close(g.done)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.running--
+	close(g.done)
 	b.start()
 }

@@ -23,7 +23,7 @@ const otherSiteWait = time.Second
 var (
 	confirmMethod = wire.NewMethod[FetchRequest, FetchReply]("settings.confirm", vault.RoleNode, wire.NeedsLeader)
 	borrowMethod  = wire.NewMethod[FetchRequest, FetchReply]("settings.confirm-for", vault.RoleNode, wire.Ordinary)
-	confirmLimits = batch.Limits{InFlight: 4, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
+	confirmLimits = batch.Limits{InFlight: 4, BatchWeight: 1 << 20, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond}
 )
 
 // Confirm returns once this node's map has every change that was acknowledged before the call.

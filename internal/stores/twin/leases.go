@@ -1,17 +1,21 @@
 package twin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
@@ -19,7 +23,7 @@ const (
 	LeaseFor = 4 * time.Second
 	// leaseHeld is how long the leader honours one, since a time service may slew its clock a tenth fast, and the client's a tenth slow.
 	leaseHeld = LeaseFor + LeaseFor/4
-	drainPoll = 10 * time.Millisecond
+	drainPoll = 50 * time.Millisecond
 )
 
 // Opening is a restore that may begin, under a lease of LeaseFor.
@@ -109,12 +113,40 @@ func (s *Service) serveLease(ctx context.Context, _ *vault.Identity, request *ap
 	return &Applied{Index: s.config.Log.Applied()}, nil
 }
 
-// serveDrain returns once no restore of a removed backup can still succeed at this site.
-func (s *Service) serveDrain(ctx context.Context, _ *vault.Identity, request *Subject) (*api.Empty, error) {
-	id, err := vault.ID16[vault.BackupID](request.Id)
+var drainLimits = batch.Limits{InFlight: 64, BatchWeight: 4096, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond}
+
+// drain returns once no restore of a removed backup can still succeed at this site.
+func (s *Service) drain(ctx context.Context, id vault.BackupID) error {
+	for {
+		leased, err := s.drains.Do(ctx, id, 1)
+		if err != nil || !leased {
+			return vault.NoEffect(err)
+		}
+		if !pace.Sleep(ctx, drainPoll) {
+			return vault.Errorf(vault.Unavailable, "gave up waiting for restores of backup %s to stop", id)
+		}
+	}
+}
+
+func (s *Service) drainBatch(ids []vault.BackupID) (leased []bool, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
+	defer cancel()
+	request := new(Subject)
+	for _, id := range ids {
+		request.Id = append(request.Id, id[:]...)
+	}
+	reply, err := askLeader(ctx, s, drainCall, request)
 	if err != nil {
 		return nil, err
 	}
+	for _, id := range ids {
+		leased = append(leased, bytes.Contains(reply.Id, id[:]))
+	}
+	return leased, nil
+}
+
+// serveDrain returns those of some removed backups, end to end, of which a restore may still succeed at this site.
+func (s *Service) serveDrain(ctx context.Context, _ *vault.Identity, request *Subject) (*Subject, error) {
 	l, err := s.leader()
 	if err != nil {
 		return nil, err
@@ -123,12 +155,20 @@ func (s *Service) serveDrain(ctx context.Context, _ *vault.Identity, request *Su
 		return nil, err
 	}
 	// The leases of earlier leaders are not known, so one is waited out.
-	for time.Since(l.since) < leaseHeld || l.leases.held(id) {
-		if !pace.Sleep(ctx, max(drainPoll, leaseHeld-time.Since(l.since))) {
-			return nil, vault.Errorf(vault.Unavailable, "gave up waiting for restores of backup %s to stop", id)
+	if left := leaseHeld - time.Since(l.since); left > 0 && !pace.Sleep(ctx, left) {
+		return nil, vault.Errorf(vault.Unavailable, "gave up waiting for earlier restores to stop")
+	}
+	leased := new(Subject)
+	for raw := range slices.Chunk(request.Id, len(vault.BackupID{})) {
+		id, err := vault.ID16[vault.BackupID](raw)
+		if err != nil {
+			return nil, err
+		}
+		if l.leases.held(id) {
+			leased.Id = append(leased.Id, raw...)
 		}
 	}
-	return &api.Empty{}, nil
+	return leased, nil
 }
 
 // leases are one leader's. They never outlive leaseHeld, which bounds their number.

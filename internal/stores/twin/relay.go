@@ -3,6 +3,7 @@ package twin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -12,7 +13,7 @@ import (
 )
 
 // relayLimits weighs commands in bytes. Enough batches overlap to fill the link's round trip.
-var relayLimits = batch.Limits{InFlight: 16, BatchWeight: rsm.MaxCommandBytes / 2, QueueWeight: 64 << 20}
+var relayLimits = batch.Limits{InFlight: 16, BatchWeight: rsm.MaxCommandBytes / 2, QueueWeight: 64 << 20, Gap: 5 * time.Millisecond}
 
 // relay logs commands at the twin, in order, and returns the last one's result.
 // Sent through s.decisions, that one's result is also settled here.

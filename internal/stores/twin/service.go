@@ -31,7 +31,7 @@ var (
 	clockCall = wire.NewMethod[api.Empty, ClockReply]("twin.clock", vault.RoleNode, wire.Ordinary)
 	tickCall  = wire.NewMethod[api.Empty, Applied]("twin.tick", vault.RoleNode, wire.Ordinary)
 	leaseCall = wire.NewMethod[api.LeaseRequest, Applied]("twin.lease", vault.RoleNode, wire.Ordinary)
-	drainCall = wire.NewMethod[Subject, api.Empty]("twin.drain", vault.RoleNode, wire.Ordinary)
+	drainCall = wire.NewMethod[Subject, Subject]("twin.drain", vault.RoleNode, wire.Ordinary)
 )
 
 // Calls from a cell to its twin, and from any node to a backup's home.
@@ -104,6 +104,7 @@ type Service struct {
 	relays      *batch.Batcher[*catalog.Command, *catalog.Result]
 	decisions   *batch.Batcher[*catalog.Command, *catalog.Result]
 	behind      *batch.Batcher[[]byte, bool]
+	drains      *batch.Batcher[vault.BackupID, bool]
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
 	fence       atomic.Uint64             // the twin's, as of the last probe
@@ -129,6 +130,7 @@ func New(config Config) (*Service, error) {
 	s.relays = batch.New(relayLimits, s.relayBatch)
 	s.decisions = batch.New(relayLimits, s.decideBatch)
 	s.behind = batch.New(behindLimits, s.behindBatch)
+	s.drains = batch.New(drainLimits, s.drainBatch)
 	for kind := range s.probes {
 		s.probes[kind] = probers{newProber(s.readHere), newProber(s.readThere)}
 	}
