@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -175,6 +176,7 @@ func (b *Batcher[In, Out]) startAfter(wait time.Duration) {
 }
 
 func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
+	stack.Grow()
 	b.mu.Lock()
 	if b.leaving == g {
 		b.leaving = nil

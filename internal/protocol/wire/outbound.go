@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -64,6 +65,7 @@ func dial(remote *Remote, lane int) *outbound {
 }
 
 func (c *outbound) run(ctx context.Context) {
+	stack.Grow()
 	if err := c.connect(ctx); err != nil {
 		end := ending{cause: err, state: refusing, nothingRan: true}
 		if errors.Is(err, vault.Busy) {

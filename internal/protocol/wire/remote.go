@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -58,6 +59,7 @@ type Remote struct {
 
 // Call implements Caller.
 func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) error {
+	stack.Grow()
 	got, err := r.send(ctx, method.Name, request, borrows(reply))
 	if errors.Is(err, errStale) {
 		got, err = r.send(ctx, method.Name, request, borrows(reply))

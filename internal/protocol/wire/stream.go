@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -101,6 +102,7 @@ func (s *stream) withdraw(f *frame) {
 }
 
 func (s *stream) drain() {
+	stack.Grow()
 	for more := true; more; {
 		more = s.writeQueue()
 	}
