@@ -2,6 +2,7 @@ package batch_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,5 +61,36 @@ func TestABatchWaitsForTheOneAheadUnlessItIsFull(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, want, started, "request %d", i)
 		}
+	})
+}
+
+func TestAGapGathersACrowdAndHoldsUpNoLoneCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batches atomic.Int32
+		limits := batch.Limits{InFlight: 16, BatchWeight: 1000, QueueWeight: 1000, Gap: 20 * time.Millisecond}
+		b := batch.New(limits, func(ins []int) ([]int, error) {
+			batches.Add(1)
+			time.Sleep(2 * time.Millisecond)
+			return ins, nil
+		})
+		began := time.Now()
+		for i := range 500 {
+			_, err := b.Do(t.Context(), i, 1)
+			require.NoError(t, err)
+		}
+		require.Equal(t, time.Second, time.Since(began))
+
+		batches.Store(0)
+		var tickets []batch.Ticket[int, int]
+		for i := range 1000 {
+			tickets = append(tickets, b.Add(i, 1))
+			time.Sleep(time.Millisecond)
+		}
+		for i, ticket := range tickets {
+			out, err := ticket.Wait(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, i, out)
+		}
+		require.Less(t, batches.Load(), int32(200))
 	})
 }

@@ -19,8 +19,10 @@ const (
 	// maxHeldBytes are worth a call, and are far below what Raft lets be in flight.
 	maxHeldBytes = 512 << 10
 	// A leader is busy while it has busyRequests rounds and reads in each busySpan.
-	busyRequests = 40
-	busySpan     = time.Second
+	busyRequests = 12
+	busySpan     = 250 * time.Millisecond
+	// A node that proposes is favoured for favourSpan, unless it has been late within that.
+	favourSpan = 2 * time.Second
 )
 
 // thrift is what a leader needs to hold messages back.
@@ -97,13 +99,17 @@ func (l *link) prompt(now time.Time) bool {
 // servesBefore orders the voters for a place in the majority: those that propose, since they are called anyway, and
 // then those that have gone longest without being late.
 func (l *link) servesBefore(other *link, now time.Time) bool {
-	if proposes := now.Sub(l.proposed) < busySpan; proposes != (now.Sub(other.proposed) < busySpan) {
-		return proposes
+	if l.favoured(now) != other.favoured(now) {
+		return l.favoured(now)
 	}
 	if !l.late.Equal(other.late) {
 		return l.late.Before(other.late)
 	}
 	return l.node < other.node
+}
+
+func (l *link) favoured(now time.Time) bool {
+	return now.Sub(l.proposed) < favourSpan && now.Sub(l.late) >= favourSpan
 }
 
 // releaseSoon sees to it that nothing is held for longer than longestHold.

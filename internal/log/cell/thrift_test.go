@@ -1,0 +1,65 @@
+package cell
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// busyFollower returns a follower that has just made its leader busy, and is the only node to have proposed lately.
+func (c *cluster) busyFollower() *host {
+	time.Sleep(2 * favourSpan)
+	follower := without(c.voters(), c.leader())[0]
+	for range 2 * busyRequests {
+		require.NoError(c.t, c.try(follower.cell()))
+	}
+	return follower
+}
+
+func TestABusyLogCallsABareMajorityAndKeepsNobodyWaiting(t *testing.T) {
+	scenario(t, 8, nil, func(t *testing.T, c *cluster) {
+		const rounds = 100
+		proposer := c.busyFollower().cell()
+		calls, began := c.calls.Load(), time.Now()
+		for range rounds {
+			require.NoError(t, c.try(proposer))
+		}
+		require.LessOrEqual(t, c.calls.Load()-calls, int64(6*rounds), "a round needs five calls, and fifteen without thrift")
+
+		for _, h := range c.hosts {
+			require.NoError(t, c.try(proposer))
+			require.NoError(t, h.cell().WaitApplied(t.Context(), proposer.Applied()))
+			require.NoError(t, c.try(proposer))
+			require.NoError(t, h.cell().Barrier(t.Context()))
+			c.requireHolds(h.cell(), c.ackedSoFar())
+		}
+		require.Less(t, time.Since(began), longestHold)
+	})
+}
+
+func TestHeldEntriesArriveUnasked(t *testing.T) {
+	scenario(t, 8, nil, func(_ *testing.T, c *cluster) {
+		c.busyFollower()
+		time.Sleep(2*longestHold + longestRest)
+		for _, h := range c.hosts {
+			c.requireHolds(h.cell(), c.ackedSoFar())
+		}
+	})
+}
+
+func TestASilentVoterHoldsABusyLogUpOnlyOnce(t *testing.T) {
+	for silent := range 5 {
+		scenario(t, 8, nil, func(t *testing.T, c *cluster) {
+			proposer := c.busyFollower()
+			victim := without(c.voters(), c.leader(), proposer)[silent]
+			victim.side.Store(1)
+			began := time.Now()
+			for range 50 {
+				require.NoError(t, c.try(proposer.cell()))
+			}
+			require.LessOrEqual(t, time.Since(began), 2*longestHold)
+			victim.side.Store(0)
+		})
+	}
+}
