@@ -1,8 +1,11 @@
 package lsm
 
 import (
+	"bytes"
 	"slices"
 	"sync/atomic"
+
+	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
 const (
@@ -46,6 +49,15 @@ func probe(level []uint64, h uint64) (word *uint64, bits uint64) {
 }
 
 func (f *filter) empty() bool { return f != nil && len(f.tables.all().items) == 0 }
+
+// lacksTable reports whether [from, to) lies within one table, of which the disk has no key. Most tables of
+// things under way are like that, and a scan of the disk is dear even if it finds nothing.
+func (f *filter) lacksTable(from, to []byte) bool {
+	if f == nil || len(from) < prefixBytes || to == nil || f.tables.get(f.layout.prefixOf(from)) != nil {
+		return false
+	}
+	return bytes.Compare(to, rsm.PrefixEnd(from[:prefixBytes])) <= 0
+}
 
 func (f *filter) mayHold(s *sought) bool { return f.inRange(s) && f.passes(s) }
 

@@ -105,7 +105,7 @@ func (b *base) readAnyway(key []byte) ([]byte, error) {
 }
 
 func (b *base) scan(from, to []byte, yield func(key, value []byte) bool) error {
-	if b.filter.empty() || to != nil && bytes.Compare(from, to) >= 0 {
+	if b.filter.empty() || b.filter.lacksTable(from, to) || to != nil && bytes.Compare(from, to) >= 0 {
 		return nil
 	}
 	if b.snapshot == nil {
