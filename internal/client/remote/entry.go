@@ -1,22 +1,35 @@
 package remote
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"time"
 
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // A few of a cell's nodes take its small backups: the fewer share them, the larger every group is. They follow
 // the first node, which tends to lead. If they share a host there is one, since more would bring no more cores.
-const entryNodes = 4
+//
+// A source begins with entryNodes of them to choose from, and then follows their load. A crowded one doubles its
+// choice. It drops one once all have had room for roomySpan, which spans a weekly peak.
+const (
+	entryNodes = 4
+	roomySpan  = 8 * 24 * time.Hour
+)
 
-const largePurpose = "large source v1 "
+const (
+	largePurpose  = "large source v1 "
+	choicePurpose = "entry nodes v1 "
+)
 
 // Together returns a route whose lane 0 starts at one of the cell's entry nodes, unless the source is large.
 func (r Route) Together(source string) Route {
-	r.entry = !r.cluster.IsLarge(source)
+	r.entry, r.entries = !r.cluster.IsLarge(source), r.cluster.choiceOf(source).nodes
 	return r
 }
 
@@ -47,11 +60,48 @@ func (r Route) start(nodes []*site.Node) int {
 	if r.lane > 0 || !r.entry || len(nodes) == 1 {
 		return (r.cluster.spread + r.offset + r.lane) % len(nodes)
 	}
-	count := min(entryNodes, len(nodes)-1)
-	if nodes[1].Host() == nodes[count].Host() {
+	if nodes[1].Host() == nodes[min(entryNodes, len(nodes)-1)].Host() {
 		return 1
 	}
-	return 1 + r.cluster.spread%count
+	return 1 + r.cluster.spread%min(cmp.Or(r.entries, entryNodes), len(nodes)-1)
+}
+
+// entryChoice is how many entry nodes a source chooses from, and since when they have had room, if they have.
+type entryChoice struct {
+	nodes      int
+	roomySince int64 // Unix seconds
+}
+
+func (c *Cluster) choiceOf(source string) entryChoice {
+	raw := c.cache.Get(c.cacheKey(choicePurpose, source))
+	if len(raw) != 1+8 || raw[0] == 0 {
+		return entryChoice{nodes: entryNodes}
+	}
+	return entryChoice{int(raw[0]), int64(binary.BigEndian.Uint64(raw[1:]))}
+}
+
+// NoteLoad takes the word of the node at which a source's backup began. Call it before NoteSize.
+func (c *Cluster) NoteLoad(source string, load api.EntryLoad, now time.Time) {
+	if c.IsLarge(source) { // that was no entry node
+		return
+	}
+	old := c.choiceOf(source)
+	next := entryChoice{nodes: old.nodes}
+	switch roomyFor := now.Sub(time.Unix(old.roomySince, 0)); {
+	case load == api.EntryLoad_ENTRY_CROWDED:
+		next.nodes = min(2*old.nodes, 2*entryNodes)
+	case load != api.EntryLoad_ENTRY_ROOMY:
+	case old.roomySince == 0 || roomyFor < 0:
+		next.roomySince = now.Unix()
+	case roomyFor >= roomySpan && old.nodes > 1:
+		next = entryChoice{old.nodes - 1, now.Unix()}
+	default:
+		next = old
+	}
+	if next != old {
+		raw := binary.BigEndian.AppendUint64([]byte{byte(next.nodes)}, uint64(next.roomySince))
+		c.cache.Put(c.cacheKey(choicePurpose, source), raw)
+	}
 }
 
 func (c *Cluster) cacheKey(purpose, of string) [32]byte {

@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// EntryLoad says how many small backups a node has been taking, for its processors.
+type EntryLoad int32
+
+const (
+	EntryLoad_ENTRY_FAIR    EntryLoad = 0
+	EntryLoad_ENTRY_ROOMY   EntryLoad = 1
+	EntryLoad_ENTRY_CROWDED EntryLoad = 2
+)
+
+// Enum value maps for EntryLoad.
+var (
+	EntryLoad_name = map[int32]string{
+		0: "ENTRY_FAIR",
+		1: "ENTRY_ROOMY",
+		2: "ENTRY_CROWDED",
+	}
+	EntryLoad_value = map[string]int32{
+		"ENTRY_FAIR":    0,
+		"ENTRY_ROOMY":   1,
+		"ENTRY_CROWDED": 2,
+	}
+)
+
+func (x EntryLoad) Enum() *EntryLoad {
+	p := new(EntryLoad)
+	*p = x
+	return p
+}
+
+func (x EntryLoad) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EntryLoad) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_api_upload_proto_enumTypes[0].Descriptor()
+}
+
+func (EntryLoad) Type() protoreflect.EnumType {
+	return &file_internal_protocol_api_upload_proto_enumTypes[0]
+}
+
+func (x EntryLoad) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EntryLoad.Descriptor instead.
+func (EntryLoad) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_api_upload_proto_rawDescGZIP(), []int{0}
+}
+
 type BeginRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -147,7 +197,9 @@ type BeginReply struct {
 	// For the Commit or the Save. GetTicket gives a newer one.
 	Ticket *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// From Hello: if the try is slow, it may open an upload beside it, so that a closing waits. In a flood few may.
-	MayStandIn    bool `protobuf:"varint,180,opt,name=may_stand_in,json=mayStandIn,proto3" json:"may_stand_in,omitempty"`
+	MayStandIn bool `protobuf:"varint,180,opt,name=may_stand_in,json=mayStandIn,proto3" json:"may_stand_in,omitempty"`
+	// Only in answer to Hello.
+	Load          EntryLoad `protobuf:"varint,400,opt,name=load,proto3,enum=lockvault.api.EntryLoad" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +302,13 @@ func (x *BeginReply) GetMayStandIn() bool {
 		return x.MayStandIn
 	}
 	return false
+}
+
+func (x *BeginReply) GetLoad() EntryLoad {
+	if x != nil {
+		return x.Load
+	}
+	return EntryLoad_ENTRY_FAIR
 }
 
 type QueryRequest struct {
@@ -1002,7 +1061,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\twith_root\x18\x05 \x01(\bR\bwithRoot\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
 	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\x12\x13\n" +
-	"\x04park\x18\xcc\x03 \x01(\bR\x04park\"\xf9\x02\n" +
+	"\x04park\x18\xcc\x03 \x01(\bR\x04park\"\xa8\x03\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -1020,7 +1079,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"duplicates\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12!\n" +
 	"\fmay_stand_in\x18\xb4\x01 \x01(\bR\n" +
-	"mayStandInJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
+	"mayStandIn\x12-\n" +
+	"\x04load\x18\x90\x03 \x01(\x0e2\x18.lockvault.api.EntryLoadR\x04loadJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +
@@ -1086,7 +1146,12 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
 	"unanswered\x18\x02 \x01(\v2\x1b.lockvault.api.BeginRequestR\n" +
 	"unanswered\"\a\n" +
-	"\x05EmptyB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05Empty*?\n" +
+	"\tEntryLoad\x12\x0e\n" +
+	"\n" +
+	"ENTRY_FAIR\x10\x00\x12\x0f\n" +
+	"\vENTRY_ROOMY\x10\x01\x12\x11\n" +
+	"\rENTRY_CROWDED\x10\x02B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_upload_proto_rawDescOnce sync.Once
@@ -1100,44 +1165,47 @@ func file_internal_protocol_api_upload_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_upload_proto_rawDescData
 }
 
+var file_internal_protocol_api_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_api_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_api_upload_proto_goTypes = []any{
-	(*BeginRequest)(nil),  // 0: lockvault.api.BeginRequest
-	(*BeginReply)(nil),    // 1: lockvault.api.BeginReply
-	(*QueryRequest)(nil),  // 2: lockvault.api.QueryRequest
-	(*QueryReply)(nil),    // 3: lockvault.api.QueryReply
-	(*PutRequest)(nil),    // 4: lockvault.api.PutRequest
-	(*PutReply)(nil),      // 5: lockvault.api.PutReply
-	(*RenewRequest)(nil),  // 6: lockvault.api.RenewRequest
-	(*RenewReply)(nil),    // 7: lockvault.api.RenewReply
-	(*CommitRequest)(nil), // 8: lockvault.api.CommitRequest
-	(*CommitReply)(nil),   // 9: lockvault.api.CommitReply
-	(*SaveRequest)(nil),   // 10: lockvault.api.SaveRequest
-	(*AbortRequest)(nil),  // 11: lockvault.api.AbortRequest
-	(*Empty)(nil),         // 12: lockvault.api.Empty
-	(*Span)(nil),          // 13: lockvault.api.Span
-	(*Manifest)(nil),      // 14: lockvault.api.Manifest
-	(*Ticket)(nil),        // 15: lockvault.api.Ticket
-	(*Backup)(nil),        // 16: lockvault.api.Backup
+	(EntryLoad)(0),        // 0: lockvault.api.EntryLoad
+	(*BeginRequest)(nil),  // 1: lockvault.api.BeginRequest
+	(*BeginReply)(nil),    // 2: lockvault.api.BeginReply
+	(*QueryRequest)(nil),  // 3: lockvault.api.QueryRequest
+	(*QueryReply)(nil),    // 4: lockvault.api.QueryReply
+	(*PutRequest)(nil),    // 5: lockvault.api.PutRequest
+	(*PutReply)(nil),      // 6: lockvault.api.PutReply
+	(*RenewRequest)(nil),  // 7: lockvault.api.RenewRequest
+	(*RenewReply)(nil),    // 8: lockvault.api.RenewReply
+	(*CommitRequest)(nil), // 9: lockvault.api.CommitRequest
+	(*CommitReply)(nil),   // 10: lockvault.api.CommitReply
+	(*SaveRequest)(nil),   // 11: lockvault.api.SaveRequest
+	(*AbortRequest)(nil),  // 12: lockvault.api.AbortRequest
+	(*Empty)(nil),         // 13: lockvault.api.Empty
+	(*Span)(nil),          // 14: lockvault.api.Span
+	(*Manifest)(nil),      // 15: lockvault.api.Manifest
+	(*Ticket)(nil),        // 16: lockvault.api.Ticket
+	(*Backup)(nil),        // 17: lockvault.api.Backup
 }
 var file_internal_protocol_api_upload_proto_depIdxs = []int32{
-	13, // 0: lockvault.api.BeginRequest.keep:type_name -> lockvault.api.Span
-	13, // 1: lockvault.api.BeginRequest.lock:type_name -> lockvault.api.Span
-	14, // 2: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
-	15, // 3: lockvault.api.BeginReply.ticket:type_name -> lockvault.api.Ticket
-	14, // 4: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
-	15, // 5: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
-	16, // 6: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
-	0,  // 7: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
-	4,  // 8: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
-	14, // 9: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
-	15, // 10: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
-	0,  // 11: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 0: lockvault.api.BeginRequest.keep:type_name -> lockvault.api.Span
+	14, // 1: lockvault.api.BeginRequest.lock:type_name -> lockvault.api.Span
+	15, // 2: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
+	16, // 3: lockvault.api.BeginReply.ticket:type_name -> lockvault.api.Ticket
+	0,  // 4: lockvault.api.BeginReply.load:type_name -> lockvault.api.EntryLoad
+	15, // 5: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
+	16, // 6: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
+	17, // 7: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
+	1,  // 8: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
+	5,  // 9: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
+	15, // 10: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
+	16, // 11: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
+	1,  // 12: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_upload_proto_init() }
@@ -1153,13 +1221,14 @@ func file_internal_protocol_api_upload_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_upload_proto_rawDesc), len(file_internal_protocol_api_upload_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_protocol_api_upload_proto_goTypes,
 		DependencyIndexes: file_internal_protocol_api_upload_proto_depIdxs,
+		EnumInfos:         file_internal_protocol_api_upload_proto_enumTypes,
 		MessageInfos:      file_internal_protocol_api_upload_proto_msgTypes,
 	}.Build()
 	File_internal_protocol_api_upload_proto = out.File

@@ -56,6 +56,7 @@ func (m *BeginReply) CloneVT() *BeginReply {
 	r.CutOff = m.CutOff
 	r.Ticket = m.Ticket.CloneVT()
 	r.MayStandIn = m.MayStandIn
+	r.Load = m.Load
 	if rhs := m.Upload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -537,6 +538,13 @@ func (m *BeginReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Load != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Load))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MayStandIn {
 		i--
@@ -1409,6 +1417,9 @@ func (m *BeginReply) SizeVT() (n int) {
 	if m.MayStandIn {
 		n += 3
 	}
+	if m.Load != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Load))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2236,6 +2247,25 @@ func (m *BeginReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayStandIn = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			m.Load = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Load |= EntryLoad(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4656,6 +4686,25 @@ func (m *BeginReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayStandIn = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			m.Load = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Load |= EntryLoad(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
