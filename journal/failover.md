@@ -56,3 +56,14 @@ The [recorded check](recorded-check.md#the-last-runs-of-060) saw small backups s
 A call to the twin tries one node after another, and each silence cost a second of its own. A suspicion already had the node ping its own cell, so that silences are waited for side by side. One of a node at the other site now has it ping that cell too.
 
 In simulated time, with the entry node or the leader cut off under load, the slowest backup took up to 6.0 s in six seeds before, and up to 1.56 s in twelve after. The test is `TestANodeThatIsCutFromTheOtherSiteStallsBackupsTwoSecondsAtMost`.
+
+## A pause at each step
+
+The recorded check also saw two backups take 2.6 s under a paused leader. The load tests in simulated time had never shown more than 1.1 s, but a backup takes no time there, so their faults all fell between backups.
+`TestANodePausedAtAnyStepOfABackupStallsItTwoSecondsAtMost` pauses either site's leader or entry node at each of four steps. All took 1.0 to 1.5 s, but for one of 1.9 s: the backup's own node had published its chunks and stopped before it stored them. The client sent them to the next node, which waited 0.4 s for that pack.
+
+My first fix was in the groups' wait, and changed nothing, since the test's backup was a stream. The rule is now in the one place where all wait: nobody waits for a pack that is older than that wait and a silent node's second together. The slowest of 64 runs then took 1.51 s.
+A node whose clock is over a second ahead of another's no longer waits for that one's packs, which can leave duplicates for later backups to give up.
+
+The run of 2.6 s itself was not traced, so this is a cause and may not be the only one. A node that was slow or paused in the last ten seconds is also given a second or more of extra patience.
+**The aim of 1 s is missed for pauses**, and cannot be met while a silence counts only after a second.

@@ -15,20 +15,25 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
+// realWork is what a real machine needs for the steps that follow the wait.
+const realWork = 400 * time.Millisecond
+
 // A load in simulated time takes no time, so a fault at a random moment falls between its backups.
-func TestANodePausedAtAnyStepOfAGroupStallsItTwoSecondsAtMost(t *testing.T) {
+func TestANodePausedAtAnyStepOfABackupStallsItTwoSecondsAtMost(t *testing.T) {
 	victims := map[string]end{"leader": {0, theLeader}, "entry node": {0, 0}, "twin's leader": {1, theLeader}, "twin's entry node": {1, 0}}
 	for role, victim := range victims {
 		for _, step := range []string{"keys.fetch", "shard.put", "twin.relay", "rebuild.raise"} {
-			t.Run(fmt.Sprint(role, "/", step), func(t *testing.T) {
-				t.Parallel()
-				nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) { pauseAt(s, victim, step) })
-			})
+			for kind, input := range map[string]client.Input{"stream": nodetest.Noise(1, 40<<10), "small": nodetest.Rota()} {
+				t.Run(fmt.Sprint(role, "/", step, "/", kind), func(t *testing.T) {
+					t.Parallel()
+					nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) { pauseAt(s, victim, step, input) })
+				})
+			}
 		}
 	}
 }
 
-func pauseAt(s *nodetest.Steered, victim end, step string) {
+func pauseAt(s *nodetest.Steered, victim end, step string, input client.Input) {
 	ctx, laptop := s.T.Context(), s.Client("east")
 	s.Save("east", "laptop")
 	time.Sleep(20 * time.Second)
@@ -51,11 +56,11 @@ func pauseAt(s *nodetest.Steered, victim end, step string) {
 		return call.Send()
 	})
 	began := time.Now()
-	_, err = laptop.Backup(ctx, nodetest.Noise(1, 40<<10), client.BackupOptions{Source: "laptop"})
+	_, err = laptop.Backup(ctx, input, client.BackupOptions{Source: "laptop"})
 	took := time.Since(began)
-	require.Len(s.T, resume, 1, "no group took that step")
+	require.Len(s.T, resume, 1, "the backup never took that step")
 	(<-resume)()
 	require.NoError(s.T, err)
 	s.T.Log("the backup took", took)
-	require.LessOrEqual(s.T, took, nodetest.LongestStall)
+	require.LessOrEqual(s.T, took, nodetest.LongestStall-realWork)
 }
