@@ -7,6 +7,7 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
+| [The night on 16 nodes](night-on-few-nodes.md) | Thrifty rounds, gaps between batches, stacks and the collector. The aims are missed, and it says what bounds them. | |
 | [The night on many cells](night-on-many-cells.md) | Small packs keep to two cells, and idle cells call less. That halves the night on 1,000 nodes, and misses the aim. | |
 | [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. The night is 1.3 times as fast, and missed its aims. One crossing was built, and removed. | |
 | [The upload protocol](upload-protocol.md) | Begin, Query, Put and Commit, with signed grants. Large backups still use it. | For small backups, by [groups](group-commit.md) |
