@@ -23,8 +23,8 @@ const (
 	maxLanes         = 16
 	// A smaller put than directBytes is not worth a further connection, and may share its pack.
 	directBytes = 1 << 20
-	// A backup keeps to maxLanes cells for this many puts, which bounds its connections.
-	putsPerWindow = 256
+	// Puts go to putLanes nodes, about as many as can be under way. Among more cells than that, a backup moves on after putsPerWindow.
+	putLanes, putsPerWindow = 8, 128
 )
 
 // pending is a chunk that the cluster is yet to give a ref for.
@@ -210,9 +210,9 @@ func (s *sender) send(request *api.PutRequest) ([]vault.Ref, error) {
 		})
 	}
 	turn := int(s.directPuts.Add(1))
-	lane, number := turn%maxLanes, turn
-	if len(s.run.Cluster.Map().Cells) > maxLanes {
-		number = turn/putsPerWindow*maxLanes + lane
+	lane, number := turn%putLanes, turn
+	if len(s.run.Cluster.Map().Cells) > putLanes {
+		number = turn/putsPerWindow*putLanes + lane
 	}
 	return u.obtain(1+lane, func(route remote.Route, gateway wire.Caller) (granting, error) {
 		cell := route.PackCell(number)
