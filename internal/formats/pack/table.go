@@ -37,8 +37,6 @@ func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 type Chunk struct {
 	ID     vault.ChunkID
 	Sealed []byte
-	// Rest follows Sealed. Only InPieces sets it.
-	Rest [][]byte
 }
 
 // Sum carries a checksum on over the chunks. It guards them in memory, from their check to their coding (R1).

@@ -12,8 +12,6 @@ var ServeRead = wire.NewMethod[ReadRequest, Chunks](Read.Name, Read.Roles, Read.
 
 // Chunks encodes as a ReadReply. It saves joining the chunks before they are sent.
 type Chunks struct {
-	Lengths []uint32
-	// Sealed holds the chunks end to end, in any number of parts.
 	Sealed [][]byte
 	// Release gives up their memory.
 	Release func()
@@ -24,9 +22,9 @@ func (c *Chunks) Spent() { c.Release() }
 
 func (c *Chunks) head() (head []byte, sealedBytes int) {
 	const sealedField = 2
-	reply := ReadReply{Lengths: c.Lengths}
-	for _, length := range c.Lengths {
-		sealedBytes += int(length)
+	reply := ReadReply{Lengths: make([]uint32, len(c.Sealed))}
+	for i, sealed := range c.Sealed {
+		reply.Lengths[i], sealedBytes = uint32(len(sealed)), sealedBytes+len(sealed)
 	}
 	head, _ = reply.MarshalVT() // it cannot fail
 	return protowire.AppendVarint(protowire.AppendTag(head, sealedField, protowire.BytesType), uint64(sealedBytes)), sealedBytes

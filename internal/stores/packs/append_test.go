@@ -2,13 +2,11 @@ package packs_test
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/packs"
@@ -40,7 +38,7 @@ func TestChunksFromManyCellsStayRightUntilTheyAreReleased(t *testing.T) {
 			one := c.Store(0, 16, 64<<10)
 			all.Chunks, all.Refs = append(all.Chunks, one.Chunks...), append(all.Refs, one.Refs...)
 		}
-		read := func(memory *packs.ReadMemory, from int) []pack.Chunk {
+		read := func(memory *packs.ReadMemory, from int) [][]byte {
 			sealed, err := c.Nodes[0].ReadInto(t.Context(), memory, all.Refs[from:], packs.Backup, nil)
 			require.NoError(t, err)
 			return sealed
@@ -52,7 +50,7 @@ func TestChunksFromManyCellsStayRightUntilTheyAreReleased(t *testing.T) {
 			other.Release()
 		}
 		for i, chunk := range all.Chunks {
-			require.True(t, bytes.Equal(chunk.Sealed, slices.Concat(held[i].Sealed, slices.Concat(held[i].Rest...))))
+			require.True(t, bytes.Equal(chunk.Sealed, held[i]))
 		}
 	})
 }

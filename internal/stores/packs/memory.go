@@ -5,15 +5,12 @@ import (
 
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
 // ReadMemory holds the chunks of one read, from whichever cells, so that their memory can be used again.
 // A nil one leaves them to the collector.
 type ReadMemory struct {
-	buffer pack.Buffer   // for this cell's
-	shards []*shard.Want // likewise, for those that are in pieces
-	joined bool          // none may be in pieces
+	buffer pack.Buffer // for this cell's
 
 	mu    sync.Mutex
 	loans []wire.Loan // the replies of other cells
@@ -22,7 +19,6 @@ type ReadMemory struct {
 // Release ends the life of the chunks. It may be called again.
 func (m *ReadMemory) Release() {
 	m.buffer.Release()
-	shard.Release(m.shards)
 	for _, loan := range m.loans {
 		loan.Return()
 	}
@@ -48,8 +44,8 @@ func (m *ReadMemory) keep(loan wire.Loan) {
 // bufferedReply is a ReadReply with its chunks in a buffer.
 type bufferedReply struct {
 	ReadReply
-	memory ReadMemory
+	buffer pack.Buffer
 }
 
 // Spent implements wire.Spender.
-func (r *bufferedReply) Spent() { r.memory.Release() }
+func (r *bufferedReply) Spent() { r.buffer.Release() }
