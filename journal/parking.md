@@ -70,3 +70,14 @@ None of the others was built.
 - **Policies** keep each period's first backup. One that was parked may turn up as the first after another has had that place, so both are kept.
 - **`--once`** refuses other bytes than this site knows of. If a committed backup has the same bytes, the repeat is parked all the same, since one site cannot extend a retention. Refusing would stop a database's archiving for the whole outage.
 - **An erasure of a parked backup is never cancelled** for lack of a driver, only completed. The twin has no record whose history could outrank a tombstone that comes back on old disks.
+
+## A short cut, without parking
+
+A cut of 45 seconds failed every backup that was sending (N32), since the client waited only while both sites had enough nodes.
+A cell now also says whether it is cut off: it runs, and no node of its twin answers. A backup that is under way then repeats its call for five and a half minutes.
+Its heartbeats need only its home, so the upload stays open. Nothing else changed at the nodes.
+
+Two kinds still fail soon. One that began in the cut has nothing to lose, and a night's machines should not pile up. One that has its own connections refused by the other site knows that no link is to blame.
+
+After a longer cut, the next try finds the chunks in the index. The last checkpoint cannot be logged without the twin, so a cleanup in between may take up to the last minute's.
+Logging those at one site would have needed a new command, for a minute of sending.

@@ -197,6 +197,7 @@ func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, erro
 	for _, w := range wants {
 		fresh += int(w.Size)
 	}
+	s.run.upload.stored.Store(true)
 	s.count(fresh, len(request.Sealed))
 	return refs, nil
 }

@@ -2,7 +2,9 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -22,4 +24,13 @@ func (c *Cluster) CheckSite(ctx context.Context, s vault.Site, cell vault.CellID
 		}
 	}
 	return ErrReplaced
+}
+
+// Refuses reports whether every node of the route's cell at a site refuses connections. Then no link is to blame.
+func (r Route) Refuses(ctx context.Context, s vault.Site) bool {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	return !slices.ContainsFunc(r.cluster.Map().Members(s, r.cell), func(n *site.Node) bool {
+		return !errors.Is(r.cluster.pool.Connect(ctx, n.Address, n.NodeID()), syscall.ECONNREFUSED)
+	})
 }

@@ -3,6 +3,8 @@ package rebuild
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,16 +15,39 @@ import (
 )
 
 func (s *Service) serveCount(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.NodeCount, error) {
-	enough, err := s.counts.Do(ctx, struct{}{}, 1)
-	return &api.NodeCount{Enough: enough}, err
+	found, err := s.counts.Do(ctx, struct{}{}, 1)
+	return &api.NodeCount{Enough: found.enough, CutOff: found.cutOff}, err
 }
+
+type nodeCount struct{ enough, cutOff bool }
 
 // count tells all who wait whether all but two nodes answer, in this cell and in its twin. Any such are enough to vote and to store.
 // If this cell is full, another must be running too.
-func (s *Service) count(waiting []struct{}) ([]bool, error) {
+func (s *Service) count(waiting []struct{}) ([]nodeCount, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), site.ElectionPatience)
 	defer cancel()
-	return slices.Repeat([]bool{s.Running(ctx, s.Peers.Self().CellID()) && s.roomIsRunning(ctx)}, len(waiting)), nil
+	cutOff := make(chan bool, 1)
+	go func() { cutOff <- s.cutOff(ctx) }() // at the same time, or a link that is mended in between would count as neither
+	found := nodeCount{enough: s.Running(ctx, s.Peers.Self().CellID()) && s.roomIsRunning(ctx)}
+	found.cutOff = !found.enough && <-cutOff
+	return slices.Repeat([]nodeCount{found}, len(waiting)), nil
+}
+
+// cutOff reports whether this cell is running, and no node of its twin answers.
+func (s *Service) cutOff(ctx context.Context) bool {
+	self, m := s.Peers.Self(), s.Peers.Map()
+	var heard atomic.Bool
+	var all sync.WaitGroup
+	for _, node := range m.Members(self.SiteID().Other(), self.CellID()) {
+		all.Go(func() {
+			if _, err := appliedCall.Call(ctx, s.Peers.Node(node.NodeID()), &Nothing{}); err == nil {
+				heard.Store(true)
+			}
+		})
+	}
+	running := s.awaitEnough(ctx, m.Members(self.SiteID(), self.CellID())) == nil
+	all.Wait()
+	return running && !heard.Load()
 }
 
 // roomIsRunning is false if this node's cell has lately been found full, and none of those that may have room is running.

@@ -107,7 +107,7 @@ type Service struct {
 
 	aloneMarks *batch.Batcher[struct{}, struct{}]
 	looks      *batch.Batcher[struct{}, uint64]
-	counts     *batch.Batcher[struct{}, bool]
+	counts     *batch.Batcher[struct{}, nodeCount]
 	changed    pace.Broadcast // the stage has
 }
 

@@ -122,8 +122,10 @@ func (x *GetMapReply) GetAlone() bool {
 }
 
 type NodeCount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Enough        bool                   `protobuf:"varint,1,opt,name=enough,proto3" json:"enough,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Enough bool                   `protobuf:"varint,1,opt,name=enough,proto3" json:"enough,omitempty"`
+	// This cell has enough, and no node of its twin answers.
+	CutOff        bool `protobuf:"varint,460,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *NodeCount) GetEnough() bool {
 	return false
 }
 
+func (x *NodeCount) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 var File_internal_protocol_api_map_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_map_proto_rawDesc = "" +
@@ -174,9 +183,10 @@ const file_internal_protocol_api_map_proto_rawDesc = "" +
 	"\tnext_node\x18\x01 \x01(\rR\bnextNode\"K\n" +
 	"\vGetMapReply\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x15\n" +
-	"\x05alone\x18\xa0\x01 \x01(\bR\x05alone\"#\n" +
+	"\x05alone\x18\xa0\x01 \x01(\bR\x05alone\"=\n" +
 	"\tNodeCount\x12\x16\n" +
-	"\x06enough\x18\x01 \x01(\bR\x06enoughB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x06enough\x18\x01 \x01(\bR\x06enough\x12\x18\n" +
+	"\acut_off\x18\xcc\x03 \x01(\bR\x06cutOffB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_map_proto_rawDescOnce sync.Once

@@ -67,6 +67,7 @@ func (m *NodeCount) CloneVT() *NodeCount {
 	}
 	r := new(NodeCount)
 	r.Enough = m.Enough
+	r.CutOff = m.CutOff
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -213,6 +214,18 @@ func (m *NodeCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CutOff {
+		i--
+		if m.CutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Enough {
 		i--
 		if m.Enough {
@@ -270,6 +283,9 @@ func (m *NodeCount) SizeVT() (n int) {
 	_ = l
 	if m.Enough {
 		n += 2
+	}
+	if m.CutOff {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -509,6 +525,26 @@ func (m *NodeCount) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Enough = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -765,6 +801,26 @@ func (m *NodeCount) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Enough = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -106,6 +107,9 @@ func (c *outbound) unreachable(cause error) error {
 	}
 	if isSilentResolver(cause) {
 		return vault.Errorf(vault.Unavailable, "cannot reach %s: no name server answers: %w", c.remote.address, cause)
+	}
+	if errors.Is(cause, syscall.ECONNREFUSED) { // which, unlike a missing route, shows that the link works
+		return vault.Errorf(vault.Unavailable, "cannot reach %s: %w", c.remote.address, cause)
 	}
 	return vault.Errorf(vault.Unavailable, "cannot reach %s: %s", c.remote.address, cause.Error())
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/client/remote"
 )
 
-// hangLimit is far longer than any wait that the manual allows.
+// hangLimit is far longer than any wait that these faults can cause.
 const hangLimit = 5 * time.Minute
 
 // call makes one request and records it.
