@@ -27,6 +27,7 @@ func (w *world) checkCalm(ctx context.Context) {
 	if err := errors.Join(admin.WaitHealthy(ctx, patience), badAmongGood(ctx, admin)); err != nil {
 		w.fail(history.WorkResumes, "after the faults: %v", err)
 	}
+	w.checkParked(ctx)
 	for limit, gap := time.Now().Add(patience), time.Second; ; gap *= 2 {
 		_, err := admin.GC(ctx)
 		time.Sleep(time.Nanosecond)

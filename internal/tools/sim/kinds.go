@@ -37,6 +37,7 @@ func init() {
 		"unmounted": {strike: (*striker).unmount, keysApart: true},
 		"reshape":   {strike: (*striker).reshapeUnderFaults},
 		"regrow":    {strike: (*striker).reshapeAndPutBack, lasts: 2 * stormFor, witnesses: true},
+		"away":      {strike: (*striker).sitesGoAway, lasts: 3 * stormFor},
 		"replace":   {strike: (*striker).replace, witnesses: true},
 	}
 }

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/bench/history"
+)
+
+const (
+	parkers     = 3
+	parkedBytes = 24 << 10
+)
+
+// parkedBackup is one that a client was told is parked, or saved.
+type parkedBackup struct {
+	id      client.BackupID
+	content string
+	held    bool
+}
+
+// sitesGoAway cuts the link or switches a site off, again and again, under the ordinary faults. Some clients park meanwhile.
+func (s *striker) sitesGoAway(at vault.Site) {
+	for number := range parkers {
+		r := rand.New(rand.NewPCG(s.r.Uint64(), 0))
+		s.background.Go(func() { s.keepParking(s.stop, r, fmt.Sprint("parker-", number)) })
+	}
+	for s.dealFor(s.within(2 * time.Second)); s.stop.Err() == nil && !s.failed(); s.dealFor(s.within(time.Second, 8*time.Second)) {
+		lasts := 3*time.Second + s.within(8*time.Second)
+		if s.count("faults: a site is away"); s.r.IntN(2) == 0 {
+			s.note("the link is cut, for %v", lasts)
+			s.Cut(true)
+			s.dealFor(lasts)
+			s.Cut(false)
+			continue
+		}
+		s.note("site %d is switched off, for %v", at, lasts)
+		s.switchOff(s.site(at))
+		s.dealFor(lasts)
+		s.switchOn(s.site(at))
+		at = pick(s.r, at, at.Other())
+	}
+}
+
+// keepParking backs up a file that keeps changing in part, at either site, and holds some of the backups.
+func (w *world) keepParking(stop context.Context, r *rand.Rand, source string) {
+	content := make([]byte, parkedBytes)
+	for pace.Sleep(stop, time.Duration(r.Int64N(int64(time.Second)))) {
+		for i := r.IntN(len(content)); i < len(content); i++ {
+			content[i] = byte(r.Uint32())
+		}
+		c := must(client.New(w.admin, client.Options{Site: pick(r, "", "east", "west"), Cache: client.NoCache{}, Network: w}))
+		result, err := c.Backup(stop, history.OneFile(string(content)), client.BackupOptions{Source: source, Park: true})
+		if w.acknowledged("backup", err) {
+			made := parkedBackup{id: result.ID, content: string(content)}
+			if r.IntN(3) == 0 {
+				_, err := c.Hold(stop, made.id, "away", "a simulation")
+				made.held = w.acknowledged("hold", err)
+			}
+			w.mu.Lock()
+			w.parked = append(w.parked, made)
+			w.mu.Unlock()
+		}
+		c.Close()
+	}
+}
+
+func (w *world) acknowledged(what string, err error) bool {
+	if errors.Is(err, client.OneSite) {
+		w.count("one site: " + what)
+		return true
+	}
+	return err == nil
+}
+
+// checkParked demands that all which one site acknowledged is now at both (R24, R26).
+func (w *world) checkParked(ctx context.Context) {
+	if len(w.parked) == 0 {
+		return
+	}
+	for _, at := range w.admin.Map.Sites {
+		c := must(client.New(w.admin, client.Options{Site: at.Name, Cache: client.NoCache{}, Network: w}))
+		listed := map[client.BackupID]*client.Listing{}
+		for row, err := range c.List(ctx, "") {
+			if err == nil { // or some are missing below
+				listed[row.ID] = row
+			}
+		}
+		for _, b := range w.parked {
+			var content strings.Builder
+			err := c.Read(ctx, b.id, client.ReadOptions{}, func(e *client.Entry, from io.Reader) (err error) {
+				if e.Kind == client.File {
+					_, err = io.Copy(&content, from)
+				}
+				return err
+			})
+			switch row := listed[b.id]; {
+			case row == nil || row.Unconfirmed || err != nil || content.String() != b.content:
+				w.fail(history.SavedTwice, "%v was acknowledged, and %s does not list or restore it: %v", b.id, at.Name, err)
+			case b.held && len(row.Holds) == 0:
+				w.fail(history.LocksHold, "the hold on %v has not reached %s", b.id, at.Name)
+			}
+		}
+		c.Close()
+	}
+}
