@@ -12,7 +12,6 @@ import (
 
 const (
 	// gatherBytes is about the most that one system call reads or writes.
-	gatherBytes = 240 << 10
 	flightBytes = 3900
 	// stallTimeout ends a connection whose peer takes none of what is written to it.
 	stallTimeout = 30 * time.Second
@@ -79,7 +78,7 @@ func (s *socket) flush() error {
 		return err
 	}
 	s.flushing.start()
-	n, err := s.Conn.Write(gathered.Bytes)
+	n, err := write(s.Conn, gathered.Bytes)
 	s.flushing.stop()
 	if s.sent != nil {
 		s.sent.Add(uint64(n))
@@ -117,7 +116,7 @@ func (s *socket) read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	n, err := s.Conn.Read(p)
+	n, err := read(s.Conn, p)
 	if n > 0 {
 		s.expected = max(s.expected-n, 0)
 		s.onRead()
