@@ -12,6 +12,7 @@ import (
 
 const (
 	// gatherBytes is about the most that one system call reads or writes.
+	gatherBytes = 240 << 10
 	flightBytes = 3900
 	// stallTimeout ends a connection whose peer takes none of what is written to it.
 	stallTimeout = 30 * time.Second
@@ -78,7 +79,7 @@ func (s *socket) flush() error {
 		return err
 	}
 	s.flushing.start()
-	n, err := write(s.Conn, gathered.Bytes)
+	n, err := s.Conn.Write(gathered.Bytes)
 	s.flushing.stop()
 	if s.sent != nil {
 		s.sent.Add(uint64(n))
@@ -116,7 +117,7 @@ func (s *socket) read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	n, err := read(s.Conn, p)
+	n, err := s.Conn.Read(p)
 	if n > 0 {
 		s.expected = max(s.expected-n, 0)
 		s.onRead()
