@@ -85,7 +85,7 @@ stand-in gateway did not count the drafts, so only a measurement found it (367dd
 
 The profile of new bytes is now flat: AES 17%, switching and waking threads 14%, writing and syncing shards 11%, sockets 8%, CRC 7%, copies 7% and SHA-256 5%.
 `crypto/tls` cannot be given a faster AES, and copies each record at both ends. In a first restore, 16% is the first touch of memory, most of it where the gateway joins
-the pieces of chunks. Sending the pieces as they came would save about a tenth at first and a twentieth later. It was not built.
+the pieces of chunks. Sending the pieces as they came would save about a tenth at first and a twentieth later. It was [tried later](#the-nodes), and removed.
 Chunks that are stored already need larger queries still, and the client must hold a chunk's plain bytes until it has the answer.
 
 ## The client's memory
@@ -117,7 +117,7 @@ The 32 cores were overloaded by other work, so only the client's CPU and its pea
 | With packs of 8 MiB | 6.9 to 8.3 | 6.3 to 7.8 | 256,000 to 279,000 |
 
 One earlier restore of large packs peaked at 289,000 KiB, which is just under the limit of 300 MB.
-The client seems to spend about a tenth more than in 0.5.0, of which the large packs explain perhaps half. The cause is not known.
+The client seems to spend about a tenth more than in 0.5.0, of which the large packs explain perhaps half. The cause was [found later](#the-clients-restore).
 
 ## The client's zstd
 
@@ -135,3 +135,53 @@ It is 59% of a backup of real files. On 73 MiB of them, in chunks of 40 to 90 Ki
 
 Nothing changed. Even the C library, which needs cgo, is only a quarter faster. A profile may save a tenth, but is a binary file that goes stale, and makes each build compile everything again.
 S2 is three times as fast, for a fifth more disk and a new format.
+
+## A second attempt
+
+8291fbc0 and the new code ran in turn on an idle machine of 32 cores, with 16 nodes and 1 GB of random bytes. The new code also had [the index's hubs](index-hubs.md).
+
+| CPU seconds for a GB | Before | After | After, without cold shards and pieces | Aim |
+| --- | --- | --- | --- | --- |
+| Nodes: new | 29.9, 17.5, 16.9 | 16.5, 16.2, 16.3 | 16.3, 15.5, 17.5 | 10.8 |
+| Nodes: already stored | 0.97, 1.04, 1.09 | 1.17, 1.14, 1.23 | 1.17, 1.14, 1.33 | 0.74 |
+| Nodes: restored | 4.32, 4.35, 4.57 | 4.26, 4.49, 4.54 | 4.46, 4.52, 4.95 | 2.9 |
+| Client: new | 4.37, 3.66, 3.72 | 3.68, 3.73, 3.68 | 3.79, 3.62, 3.93 | 3.59, as in 0.5.0 |
+| Client: restored | 3.33, 3.60, 3.75 | **2.70, 2.53, 2.45** | 2.70, 2.75, 2.84 | 2.92, as in 0.5.0 |
+
+**The client's restore is mended. The nodes gained next to nothing, and miss all three aims.** A GB that is already stored became a tenth dearer, and the cause was not looked for.
+
+### The client's restore
+
+The cause was in the packs, not in the restoring program: the client of 0.5.0 was as slow on them. Several groups share a query, and each was packed when its sealing ended, so a pack held stretches from far apart in the file.
+The restore's plan took that for an aged backup. It fetched such a pack whole, and copied every chunk to keep it for later.
+
+| Three restores each, with 32 threads on four cores | Page faults, thousands | Kernel, s | Peak, KiB |
+| --- | --- | --- | --- |
+| 0.5.0, on its own packs | 52 to 76 | 0.63 to 1.02 | 263,000 to 278,000 |
+| 0.5.0, on the new packs | 81 to 124 | 1.40 to 1.54 | 258,000 to 298,000 |
+| Before, six restores | 90 to 135 | 0.99 to 1.94 | 278,000 to **316,000** |
+| A step reads its own share of a pack, if that is 1 MiB or more (daefd82a) | 43 to 49 | 0.84 to 1.20 | 265,000 to 271,000 |
+| In place of that, puts are filled in order (28d42753) | 31 to 38 | 0.57 to 0.89 | 266,000 to 275,000 |
+| Both | 18 to 22 | 0.53 to 0.72 | 268,000 to 273,000 |
+
+So the limit of 300 MB had in fact been passed. Packs stay at 8 MiB.
+
+A restore of 61,988 real files took 1.15 to 1.51 s before and 1.20 to 1.28 s after, on the idle machine, in six runs each. So [the earlier change](#a-restore-of-many-small-files) had already brought back 0.4.0's 1.2 s.
+On four cores, 70,000 entries took 3.1 to 3.7 s with 0.4.0 and 2.9 to 3.8 now.
+
+### The nodes
+
+| Tried | Result |
+| --- | --- |
+| Parity, and all shards at the other site, leave the page cache once they are synced (f2ae649e) | Kept. On a virtual machine that hands free memory back to its host, a new GB fell from 18.6 and 17.6 to 14.7 and 14.5, and the restore after it rose from 3.5 to 4.1. On the idle machine, which keeps its memory, it changes nothing. A restore of fresh data at the other site now reads the disks. |
+| A restore's chunks are sent in the pieces that their shards hold (b58c8b9d) | Removed. It gained 0.03 to 0.4 s, which is less than runs differ. |
+| Socket calls of 960 KiB, in place of 240 (4de346ff) | Removed: 15.7 and 13.3, against 15.9 and 13.1 |
+| Socket calls that Go's scheduler does not see (4de346ff) | Removed: 18.3 and 12.9 |
+| Two threads for each node, in place of eight | Nothing: 16.9 and 12.9 |
+| Waking a reader only for a whole shard, with `SO_RCVLOWAT` | Not built. A slow link would then look silent. |
+| Direct writes | Not built. With cold shards, buffered writes are 9% of the profile, and alignment needs a change of format or a copy. |
+
+The three trials with sockets and threads ran on four saturated cores, where threads seldom sleep. They might show more on an idle machine.
+
+What is left of a new GB, in one profile: AES 17%, switching and waking threads 13%, writing and syncing files 14%, sockets 13%, copies 8%, CRC 6% and SHA-256 4%. Three quarters of the copies are in or beside `crypto/tls`.
+A pack causes about 900 context switches over all nodes, and half of those are a thread that has run out of work. Go's AES does not use the processor's vector instructions for it, and `crypto/tls` takes no other.

@@ -32,3 +32,36 @@ In the catalog cell itself the permit is a function call. Put and Read have one 
 - **Aged backups** take a few chunks from each of many cells. A connection costs more than passing those on, so they still go through the catalog cell.
 
 ## Figures
+
+One source sends 1 GB of random bytes to 128 nodes on one machine, and restores it. CPU is the nodes' seconds at both sites. "Moved" is what they wrote to sockets and files for each byte.
+
+| This change alone (100619ad), with one catalog cell. One run each, on four busy cores | CPU | Moved | Busiest cell |
+| --- | --- | --- | --- |
+| Backup, before | 29.4 | 7.54 | 0.35 |
+| Backup, after | 21.2 | 6.67 | **0.13** |
+| Restore, before | 7.6 | 2.74 | 0.40 |
+| Restore, after | 4.5 | 1.88 | **0.13** |
+
+Then 8291fbc0 and the new code ran in turn on an idle machine of 32 cores, with eight catalog cells. The new code also had [the index's hubs](index-hubs.md) and the changes of [a later attempt at each byte's cost](cost-of-a-byte.md#a-second-attempt).
+
+| | Before | After |
+| --- | --- | --- |
+| Backup: CPU | 49.0, 46.0, 42.7 | 22.1, 21.3, 25.7 |
+| The same on 16 nodes | 29.9, 17.5, 16.9 | 16.5, 16.2, 16.3 |
+| Backup: seconds by the clock | 2.73, 2.51, 2.46 | 1.97, 1.97, 2.10 |
+| Backup: busiest cell | 0.34, 0.35, 0.34 | 0.13, 0.13, 0.13 |
+| Restore: CPU | 9.2, 9.1, 8.1 | 5.9, 6.2, 6.6 |
+| Restore: seconds by the clock | 0.93, 0.92, 0.80 | 0.63, 1.06, 0.77 |
+| Restore: busiest cell | 0.40, 0.41, 0.41 | 0.13, 0.13, 0.13 |
+| Already stored: CPU | 4.7, 3.2, 3.7 | 3.6, 4.3, 4.1 |
+
+The aim of 0.15 for the busiest cell is met. **The aim that 128 nodes cost 1.2 times what 16 do is missed:** it is 1.35, down from 2.6.
+A profile of such a backup put about 3 s in the first touch of memory by nodes that had not yet coded a pack, 1.7 s in flushes of the index, and 0.5 s in handshakes.
+The first and the last are paid once, so a longer backup should come closer. That was not measured. After that profile, and before the runs above, a backup's Puts went from sixteen nodes to eight (f8c3ba97), whose gain was not measured alone.
+
+Separate machines, and the restore storm on many cells, were not measured.
+
+## Tests
+
+`internal/node/tests/direct` has one for each of R1, R4, R7, R12, R15, R20, R24 and quotas at a node outside the catalog cell. Others cut the power of a node that holds a permit, pause it, or cut its cell off, and put a client behind a firewall.
+Those of R7 and R20 were seen to fail with their guards taken out. That of R7 did so only at the third try, since in simulated time the client's two calls had tied.
