@@ -66,7 +66,7 @@ linters:
             - { pkg: "github.com/stretchr/testify", desc: "only tests import it" }
         # Each rule keeps a layer from all but itself and the layers above it.
         tools:
-          files: ["!$test", &tools "!**/{internal/tools,cmd/lockvault,e2e}/**.go"]
+          files: ["!$test", &tools "!**/{internal/tools,cmd/lockvault,cmd/lockvault-s3,e2e}/**.go"]
           deny:
             - pkg: github.com/lockvault/lockvault/internal/tools
         operator:

@@ -61,19 +61,32 @@ func runSuite(m *testing.M) (err error) {
 	return errors.Join(lifeline.Close(), cleaner.Wait())
 }
 
-var build = sync.OnceValues(func() (string, error) {
+var (
+	build   = sync.OnceValues(func() (string, error) { return buildProgram("lockvault") })
+	buildS3 = sync.OnceValues(func() (string, error) { return buildProgram("lockvault-s3") })
+)
+
+func buildProgram(name string) (string, error) {
 	// The test cache sees only the files that this process looks at.
 	for _, dir := range []string{"../../cmd", "../../client", "../../internal"} {
 		if err := filepath.Walk(dir, func(_ string, _ fs.FileInfo, err error) error { return err }); err != nil {
 			return "", err
 		}
 	}
-	path := filepath.Join(scratch, "lockvault")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "../../cmd/lockvault").CombinedOutput(); err != nil {
+	path := filepath.Join(scratch, name)
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "../../cmd/"+name).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
+
+// S3Binary returns the path of the lockvault-s3 program.
+func S3Binary(t testing.TB) string {
+	t.Helper()
+	path, err := buildS3()
+	require.NoError(t, err)
+	return path
+}
 
 // Binary returns the path of the lockvault program. GOFLAGS=-race builds it with the race detector.
 func Binary(t testing.TB) string {

@@ -162,6 +162,8 @@ func TestDebianPackage(t *testing.T) {
 		require.Contains(t, string(unit), "\n"+line+"\n", "neither failures nor a hang may cost the next night's backup")
 	}
 	require.FileExists(t, filepath.Join(root, "lib/systemd/system/lockvault-backup.timer"))
+	require.FileExists(t, filepath.Join(root, "lib/systemd/system/lockvault-s3.service"))
+	require.Contains(t, run(filepath.Join(root, "usr/bin/lockvault-s3"), "--help"), "--tls-cert")
 
 	enabled := filepath.Join(root, "etc/systemd/system/timers.target.wants/lockvault-backup.timer")
 	require.NoError(t, os.MkdirAll(filepath.Dir(enabled), 0o755))

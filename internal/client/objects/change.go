@@ -2,6 +2,7 @@ package objects
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -62,8 +63,19 @@ func (b *Bucket) eraseVersion(ctx context.Context, v *api.StoredObject, guard []
 	return b.Change(ctx, v.Backup.Id, &api.ObjectChange{Action: api.ObjectChange_ERASE, Guard: guard})
 }
 
-// Check is a condition on the version that a request would delete. It is not asked if there is none.
+// Check is a condition on the version that a request would delete. It gets nil for none, and for a delete marker.
 type Check func(*api.StoredObject) error
+
+// on runs the check, if there is one. v may be nil.
+func (c Check) on(v *api.StoredObject) error {
+	switch {
+	case c == nil:
+		return nil
+	case v.GetHidden() || v.GetObject().GetDeleteMarker():
+		return c(nil)
+	}
+	return c(v)
+}
 
 // DeleteVersion erases one version of a key, and returns it, or nil if there was none. check may be nil.
 func (b *Bucket) DeleteVersion(ctx context.Context, key, version []byte, check Check) (*api.StoredObject, error) {
@@ -78,10 +90,8 @@ func (b *Bucket) DeleteVersion(ctx context.Context, key, version []byte, check C
 	if v == nil {
 		return nil, b.finishErasures(ctx, name)
 	}
-	if check != nil {
-		if err := check(v); err != nil {
-			return nil, err
-		}
+	if err := check.on(v); err != nil {
+		return nil, err
 	}
 	return v, unlessGone(b.eraseVersion(ctx, v, nil))
 }
@@ -95,11 +105,11 @@ func (b *Bucket) Delete(ctx context.Context, key []byte, check Check) (marker *a
 	}
 	if check != nil {
 		current, err := b.Find(ctx, o.Name(), nil)
-		o.Condition = &api.Condition{Absent: true}
+		o.Condition = &api.Condition{NoneMatch: "*"}
 		if current != nil && !current.Object.DeleteMarker {
-			o.Condition, err = &api.Condition{Etag: current.Object.Etag}, check(current)
+			o.Condition = &api.Condition{Match: current.Object.Etag}
 		}
-		if err != nil {
+		if err := cmp.Or(err, check.on(current)); err != nil {
 			return nil, err
 		}
 	}
@@ -169,13 +179,11 @@ func (b *Bucket) eraseUnversioned(ctx context.Context, name []byte, check Check)
 func (b *Bucket) tryErasing(ctx context.Context, name []byte, check Check, earlier *api.StoredObject) (*api.StoredObject, error) {
 	found, err := b.findErasable(ctx, name)
 	if err != nil || len(found.Objects) == 0 {
-		return nil, err
+		return nil, cmp.Or(err, check.on(nil))
 	}
 	newest, rest := found.Objects[0], found.Objects[1:]
-	if check != nil && !newest.Hidden {
-		if err := check(newest); err != nil {
-			return nil, err
-		}
+	if err := check.on(newest); err != nil {
+		return nil, err
 	}
 	if err := b.eraseAll(ctx, rest); err != nil {
 		return nil, vault.NoEffect(err) // those were hidden

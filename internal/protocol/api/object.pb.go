@@ -92,6 +92,8 @@ type Object struct {
 	Upload    []byte  `protobuf:"bytes,10,opt,name=upload,proto3" json:"upload,omitempty"`
 	Part      uint32  `protobuf:"varint,11,opt,name=part,proto3" json:"part,omitempty"`
 	PartSizes []int64 `protobuf:"varint,12,rep,packed,name=part_sizes,json=partSizes,proto3" json:"part_sizes,omitempty"`
+	// Absent if they would take much room, or its upload has asked for no checksum.
+	PartChecksums []string `protobuf:"bytes,16,rep,name=part_checksums,json=partChecksums,proto3" json:"part_checksums,omitempty"`
 	// It was committed only because this held.
 	Condition *Condition `protobuf:"bytes,13,opt,name=condition,proto3" json:"condition,omitempty"`
 	// For an upload: the lock, in Unix milliseconds, and the hold that its version is to get.
@@ -215,6 +217,13 @@ func (x *Object) GetPartSizes() []int64 {
 	return nil
 }
 
+func (x *Object) GetPartChecksums() []string {
+	if x != nil {
+		return x.PartChecksums
+	}
+	return nil
+}
+
 func (x *Object) GetCondition() *Condition {
 	if x != nil {
 		return x.Condition
@@ -300,10 +309,9 @@ func (x *Checksum) GetValue() string {
 // Condition is on a key's newest version. A delete marker counts as none.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// There must be none.
-	Absent bool `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`
-	// There must be one with this ETag, or with any for "*".
-	Etag          string `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
+	// Each is an ETag, "*" for any, or empty. There must be a version with the first, and none with the second.
+	Match         string `protobuf:"bytes,2,opt,name=match,proto3" json:"match,omitempty"`
+	NoneMatch     string `protobuf:"bytes,3,opt,name=none_match,json=noneMatch,proto3" json:"none_match,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,16 +346,16 @@ func (*Condition) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_api_object_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Condition) GetAbsent() bool {
+func (x *Condition) GetMatch() string {
 	if x != nil {
-		return x.Absent
+		return x.Match
 	}
-	return false
+	return ""
 }
 
-func (x *Condition) GetEtag() string {
+func (x *Condition) GetNoneMatch() string {
 	if x != nil {
-		return x.Etag
+		return x.NoneMatch
 	}
 	return ""
 }
@@ -356,7 +364,7 @@ var File_internal_protocol_api_object_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_object_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/object.proto\x12\rlockvault.api\"\xa8\x06\n" +
+	"\"internal/protocol/api/object.proto\x12\rlockvault.api\"\xcf\x06\n" +
 	"\x06Object\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.lockvault.api.Object.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
@@ -371,7 +379,8 @@ const file_internal_protocol_api_object_proto_rawDesc = "" +
 	" \x01(\fR\x06upload\x12\x12\n" +
 	"\x04part\x18\v \x01(\rR\x04part\x12\x1d\n" +
 	"\n" +
-	"part_sizes\x18\f \x03(\x03R\tpartSizes\x126\n" +
+	"part_sizes\x18\f \x03(\x03R\tpartSizes\x12%\n" +
+	"\x0epart_checksums\x18\x10 \x03(\tR\rpartChecksums\x126\n" +
 	"\tcondition\x18\r \x01(\v2\x18.lockvault.api.ConditionR\tcondition\x12\x1d\n" +
 	"\n" +
 	"lock_until\x18\x0e \x01(\x03R\tlockUntil\x12\x1d\n" +
@@ -394,10 +403,11 @@ const file_internal_protocol_api_object_proto_rawDesc = "" +
 	"\bChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\tR\x05value\"7\n" +
-	"\tCondition\x12\x16\n" +
-	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x12\n" +
-	"\x04etag\x18\x02 \x01(\tR\x04etagB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05value\x18\x03 \x01(\tR\x05value\"F\n" +
+	"\tCondition\x12\x14\n" +
+	"\x05match\x18\x02 \x01(\tR\x05match\x12\x1d\n" +
+	"\n" +
+	"none_match\x18\x03 \x01(\tR\tnoneMatchJ\x04\b\x01\x10\x02B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_object_proto_rawDescOnce sync.Once

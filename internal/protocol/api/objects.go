@@ -75,8 +75,8 @@ func (o *Object) Check(source string) error {
 
 // Holds reports whether a key's newest version, which may be nil, meets the condition. A nil condition always holds.
 func (c *Condition) Holds(newest *Object) bool {
-	if newest == nil || newest.DeleteMarker {
-		return c.GetEtag() == ""
+	matches := func(etag string) bool {
+		return newest != nil && !newest.DeleteMarker && (etag == "*" || etag == newest.Etag)
 	}
-	return c == nil || !c.Absent && (c.Etag == "*" || c.Etag == newest.Etag)
+	return (c.GetMatch() == "" || matches(c.Match)) && (c.GetNoneMatch() == "" || !matches(c.NoneMatch))
 }

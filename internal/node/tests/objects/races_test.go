@@ -99,7 +99,10 @@ func (s *store) randomStep(b *objects.Bucket, seen *string, value string) (in st
 		_, err = b.Delete(ctx, []byte("k"), nil)
 		return step{}, true, err
 	case 5:
-		in, put.Object.Condition = step{conditional: true, expected: *seen}, &api.Condition{Absent: *seen == "", Etag: *seen}
+		in, put.Object.Condition = step{conditional: true, expected: *seen}, &api.Condition{Match: *seen}
+		if *seen == "" {
+			put.Object.Condition.NoneMatch = "*"
+		}
 	}
 	in.value = value
 	if _, err = b.Put(ctx, put); errors.Is(err, objects.ErrCondition) {

@@ -1,0 +1,57 @@
+package backups
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/e2e"
+)
+
+// s3Recipe returns a server whose folder is "old", and the code blocks under a heading of docs/s3-clients.md.
+func s3Recipe(t *testing.T, program, heading string) (*recipe, []string) {
+	t.Parallel()
+	e2e.Needs(t, program)
+	e2e.Needs(t, "aws")
+	r := newRecipe(t)
+	recipes := r.WithS3().Recipes(r.home)
+	r.env = append(r.env, strings.Fields(strings.ReplaceAll(recipes[""][0], "export ", ""))...)
+	r.run(`aws --endpoint-url "$AWS_ENDPOINT_URL" s3 mb s3://db-records`)
+	for i, block := range recipes[heading] {
+		recipes[heading][i] = strings.ReplaceAll(block, "/var/lib/postgresql/data", r.home+"/old")
+	}
+	return r, recipes[heading]
+}
+
+// requireRecoversToAMoment loses the server, and then a site, before it recovers.
+func (r *recipe) requireRecoversToAMoment(archiving, backup, recovery string) {
+	stop := r.start("old", archiving)
+	r.sql("CREATE TABLE visits AS SELECT i FROM generate_series(1, 1000) i")
+	r.run(backup)
+	r.sql("INSERT INTO visits SELECT generate_series(1001, 50000); SELECT pg_sleep(1)") // pgBackRest dates backups in seconds
+	r.env = append(r.env, "MOMENT="+r.sql("SELECT clock_timestamp()"))
+	r.sql("DELETE FROM visits WHERE i > 10")
+	r.archiveAll()
+	stop(syscall.SIGQUIT)
+
+	r.Dev("kill", "east")
+	r.run("rm -r old\nmkdir -m 700 old\n" + recovery)
+	r.start("old", "archive_mode = off\n")
+	require.Equal(r.T, "50000", r.sql("SELECT count(*) FROM visits"))
+}
+
+func TestPgBackRestRecoversToAMomentOverS3(t *testing.T) {
+	r, blocks := s3Recipe(t, "pgbackrest", "pgBackRest")
+	require.NoError(t, os.WriteFile(r.home+"/pgbackrest.conf", []byte(blocks[0]), 0o644))
+	r.env = append(r.env, "PGBACKREST_CONFIG="+r.home+"/pgbackrest.conf", "PGBACKREST_PG1_SOCKET_PATH="+r.home,
+		"PGBACKREST_LOCK_PATH="+r.home, "PGBACKREST_LOG_PATH="+r.home, "PGBACKREST_SPOOL_PATH="+r.home)
+	r.requireRecoversToAMoment(blocks[1], blocks[2], blocks[3])
+}
+
+func TestBarmanRecoversToAMomentOverS3(t *testing.T) {
+	r, blocks := s3Recipe(t, "barman-cloud-backup", "Barman")
+	r.requireRecoversToAMoment(blocks[0], blocks[1], blocks[2])
+}

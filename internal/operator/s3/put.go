@@ -1,0 +1,132 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/objects"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// maxPutBytes bounds a put, a part and a copy, as at Amazon.
+const maxPutBytes = 5 << 30
+
+// storedHeaders come back with an object as they were sent. headersOf and describe go by their order.
+var storedHeaders = [...]string{
+	"Content-Type", "Content-Encoding", "Content-Disposition", "Content-Language", "Cache-Control", "Expires", redirectHeader,
+}
+
+// redirectHeader is the only one that a copy does not take over.
+const redirectHeader = "X-Amz-Website-Redirect-Location"
+
+func headersOf(values [len(storedHeaders)]*string) map[string]string {
+	headers := map[string]string{}
+	for i, value := range values {
+		if aws.ToString(value) != "" {
+			headers[storedHeaders[i]] = *value
+		}
+	}
+	// This coding tells how the body was sent, and not what it is.
+	if codings := headers["Content-Encoding"]; strings.Contains(codings, "aws-chunked") {
+		own := slices.DeleteFunc(strings.Split(codings, ","), func(coding string) bool { return strings.TrimSpace(coding) == "aws-chunked" })
+		headers["Content-Encoding"] = strings.TrimSpace(strings.Join(own, ","))
+	}
+	return headers
+}
+
+func (e *endpoint) PutObject(ctx context.Context, in s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
+	return inBucket(ctx, e, *in.Bucket, func(r *request) (out s3response.PutObjectOutput, err error) {
+		if r.http.IsPost() {
+			return out, notImplemented("Lockvault does not implement uploads from HTML forms.")
+		}
+		o := &api.Object{Key: []byte(*in.Key), Metadata: in.Metadata, Headers: headersOf([...]*string{
+			in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.WebsiteRedirectLocation,
+		})}
+		if o.Tags, err = backend.ParseObjectTags(*in.Tagging); err != nil {
+			return out, err
+		}
+		if err := askProtection(o, in.ObjectLockMode, in.ObjectLockRetainUntilDate, in.ObjectLockLegalHoldStatus); err != nil {
+			return out, err
+		}
+		if o.Condition, err = r.condition(*in.Key); err != nil {
+			return out, err
+		}
+		body := r.body(&in, in.Body, *in.ContentLength, in.ChecksumAlgorithm)
+		stored, err := r.send(o, body, cmp.Or(body.stated.GetAlgorithm(), defaultAlgorithm))
+		if err != nil {
+			return out, err
+		}
+		out = s3response.PutObjectOutput{
+			ETag: etagOf(stored), VersionID: newVersion(stored), Size: in.ContentLength, ChecksumType: types.ChecksumTypeFullObject,
+		}
+		setChecksum(&out, o.Checksum)
+		return out, nil
+	})
+}
+
+// condition returns what a write asks of its key's present version, or nil. It fails if that does not hold now,
+// which saves reading the body. The cluster judges it again at the commit.
+func (r *request) condition(key string) (*api.Condition, error) {
+	if r.ifMatch == "" && r.ifNoneMatch == "" {
+		return nil, nil
+	}
+	condition := &api.Condition{Match: r.ifMatch, NoneMatch: r.ifNoneMatch}
+	current, err := r.bucket.Find(r.life, nameOf(api.Object_VERSION, key), nil)
+	switch {
+	case err != nil || condition.Holds(current.GetObject()):
+		return condition, err
+	case current == nil || current.Object.DeleteMarker:
+		return nil, apiError(s3err.ErrNoSuchKey)
+	case r.ifMatch == "":
+		return nil, s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+	}
+	return nil, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
+}
+
+// send stores some content as a version or a part, with a checksum by an algorithm.
+func (r *request) send(o *api.Object, body *content, algorithm string) (*api.StoredObject, error) {
+	if body.size > maxPutBytes {
+		return nil, s3err.GetEntityTooLargeErr(body.size, maxPutBytes)
+	}
+	if err := body.compute(algorithm); err != nil {
+		return nil, err
+	}
+	done, err := r.awaitTurn(r.uploads, body.size)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return r.put(&objects.Put{Object: o, Body: body, Size: body.size, Finish: func() error { return body.finish(o, algorithm) }})
+}
+
+// put stores any object. A version gets the lock and the hold that it asks for, or else its bucket's default lock.
+func (r *request) put(put *objects.Put) (*api.StoredObject, error) {
+	o := put.Object
+	if err := checkKey(string(o.Key)); err != nil {
+		return nil, err
+	}
+	if o.Kind != api.Object_VERSION {
+		return r.bucket.Put(r.life, put)
+	}
+	put.Lock = r.bucket.DefaultLock()
+	if o.LockUntil != 0 {
+		put.Lock = &api.Span{Until: o.LockUntil}
+	}
+	stored, err := r.bucket.Put(r.life, put)
+	if err != nil || !o.LegalHold {
+		return stored, err
+	}
+	if err := r.bucket.Change(r.life, stored.Backup.Id, &api.ObjectChange{Action: api.ObjectChange_HOLD}); err != nil {
+		return nil, vault.Errorf(vault.Unknown, "the object is saved, but may lack its legal hold: %v", err.Error())
+	}
+	return stored, nil
+}
