@@ -46,25 +46,35 @@ func takeSeats(t testing.TB, count int64) {
 // StartBusyCluster is StartCluster for a test that keeps the processors busy.
 func StartBusyCluster(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
+	return StartBusyClusterOf(t, Binary(t), flags...)
+}
+
+// StartBusyClusterOf is StartBusyCluster with nodes that another program makes and runs.
+func StartBusyClusterOf(t testing.TB, program string, flags ...string) *Cluster {
+	t.Helper()
 	takeSeats(t, busySeats)
-	return startSeated(t, flags...)
+	return startSeated(t, program, flags...)
 }
 
 // StartCluster runs "dev up" with the flags. The test fails if any node crashes.
 func StartCluster(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	TakeSeat(t)
-	return startSeated(t, flags...)
+	return startSeated(t, Binary(t), flags...)
 }
 
 // startSeated is StartCluster for a test that already has a seat.
-func startSeated(t testing.TB, flags ...string) *Cluster {
+func startSeated(t testing.TB, program string, flags ...string) *Cluster {
 	t.Helper()
 	dir, err := os.MkdirTemp(scratch, "cluster-")
 	require.NoError(t, err)
 	c := &Cluster{NewUser(t, filepath.Join(dir, "client.json")), dir}
 	t.Cleanup(c.destroy)
-	c.Dev("up", append([]string{"--catalog-cells", "2"}, flags...)...) // so that a test with several cells has several catalogs
+	// With two catalog cells, a test with several cells has several catalogs.
+	up := c.Command(append([]string{"dev", "up", "--dir", dir, "--catalog-cells", "2"}, flags...)...)
+	up.Path = program
+	output, err := up.CombinedOutput()
+	require.NoError(t, err, "dev up: %s", output)
 	return c
 }
 

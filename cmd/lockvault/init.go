@@ -50,12 +50,13 @@ PLAN is a YAML file with two sites. Each disk becomes a node, and a site needs a
 			if out == "" && secretsPath != "" {
 				return vault.Errorf(vault.Invalid, "name a folder for the configs with --out")
 			}
-			nodes, advice := plan.Nodes(), func(w io.Writer) { human.Printf(w, "\nThe plan can work. Give --out FOLDER to make its configs.\n") }
+			advice := func(w io.Writer) { human.Printf(w, "\nThe plan can work. Give --out FOLDER to make its configs.\n") }
 			if out != "" {
 				if advice, err = writeConfigs(plan, out, secretsPath); err != nil {
 					return err
 				}
 			}
+			nodes := plan.Nodes()
 			for _, warning := range plan.Warnings() {
 				a.note("warning: %s", warning)
 			}

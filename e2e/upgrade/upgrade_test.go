@@ -18,34 +18,33 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 )
 
 const (
-	nextRelease = "99.0.0"
-	// nodesPerHost is two of each cell, the most that a host may have.
-	nodesPerHost  = 4
-	backupsAtOnce = 8
+	oldRelease, oldLevel = "0.5.99", vault.WideLevel - 1
+	backupsAtOnce        = 8
 	// mostRestored bounds the check of a run in which a fast machine has saved very many backups.
 	mostRestored = 2_000
 )
 
-// buildNextRelease links this source as a release that knows one format level more.
-func buildNextRelease(t *testing.T) string {
+// buildOldRelease links this source as a release that does not know the level of wide packs.
+func buildOldRelease(t *testing.T) string {
 	const variables = "github.com/lockvault/lockvault/internal/base/vault."
 	path := filepath.Join(t.TempDir(), "lockvault")
-	flags := fmt.Sprintf("-ldflags=-w -X %sRelease=%s -X %[1]slinkedLevel=%[3]d", variables, nextRelease, vault.KnownLevel+1)
+	flags := fmt.Sprintf("-ldflags=-w -X %sRelease=%s -X %[1]slinkedLevel=%[3]d", variables, oldRelease, oldLevel)
 	output, err := exec.Command("go", "build", "-buildvcs=false", flags, "-o", path, "../../cmd/lockvault").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }
 
-// hosts deals each site's nodes over hosts, cell by cell.
-func hosts(c *e2e.Cluster) (all [][]string) {
+// hosts deals each site's nodes over hosts, cell by cell. A host gets two of each cell, the most that it may have.
+func hosts(c *e2e.Cluster, cellNodes int) (all [][]string) {
 	for _, site := range []string{"east", "west"} {
 		nodes := c.NodesOf(site)
-		own := make([][]string, len(nodes)/nodesPerHost)
+		own := make([][]string, cellNodes/vault.CellFailures)
 		dealt := map[int]int{}
 		for _, n := range nodes {
 			host := dealt[n.Cell] % len(own)
@@ -83,9 +82,13 @@ func healthyStatus(c *e2e.Cluster) (status client.Status) {
 	return status
 }
 
-func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) {
-	old, next := e2e.Binary(t), buildNextRelease(t)
-	c, ctx := e2e.StartBusyCluster(t, "--nodes", "32", "--chunk-size", "4KiB"), t.Context()
+func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) { upgradeHostByHost(t, 32, 8) }
+
+func TestWidePacksAreWrittenOnlyOnceTheUpgradeIsFinished(t *testing.T) { upgradeHostByHost(t, 24, 12) }
+
+func upgradeHostByHost(t *testing.T, nodes, cellNodes int) {
+	old, next := buildOldRelease(t), e2e.Binary(t)
+	c, ctx := e2e.StartBusyClusterOf(t, old, "--nodes", fmt.Sprint(nodes), "--chunk-size", "4KiB"), t.Context()
 	cluster, err := stage.Local(c.Handle())
 	require.NoError(t, err)
 	s, err := stage.New(ctx, cluster, fleet.New(1, 0.004, fleet.Laptops, fleet.Servers, fleet.Databases))
@@ -101,6 +104,15 @@ func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) {
 		return err
 	})
 
+	// saveLarge makes a backup whose pack is large enough to be wide, in cells that are.
+	wideCells, large := cellNodes >= pack.Wide.CellNodes(), map[string]string{}
+	saveLarge := func() {
+		if wideCells {
+			folder := t.TempDir()
+			e2e.WriteFile(t, filepath.Join(folder, "image"), e2e.RandomBytes(uint64(len(large)), 5<<20))
+			large[c.Backup(folder, fmt.Sprint("large-", len(large))).ID] = folder
+		}
+	}
 	install := func(program string, host []string) client.Status {
 		handle := c.Handle()
 		handle.Binary = program
@@ -110,23 +122,31 @@ func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) {
 		}
 		return healthyStatus(c)
 	}
-	all := hosts(c)
+	all := hosts(c, cellNodes)
 	for _, program := range []string{next, old, next} {
 		for _, host := range all[:len(all)-1] {
 			require.Contains(t, install(program, host).Upgrade, "The next host may stop.")
 		}
 		require.Contains(t, c.Fails(1, "upgrade", "finish"), "upgrade ")
-		status := install(program, all[len(all)-1])
-		require.EqualValues(t, vault.KnownLevel, status.FormatLevel)
+		saveLarge()
+		install(program, all[len(all)-1])
+		saveLarge()
+		status := healthyStatus(c)
+		require.Zero(t, status.Sites[0].WidePacks+status.Sites[1].WidePacks)
+		require.EqualValues(t, oldLevel, status.FormatLevel)
 		require.Equal(t, program == next, strings.Contains(status.Upgrade, "lockvault upgrade finish"), status.Upgrade)
 	}
-	require.Contains(t, c.OK("status"), nextRelease+" on 32 nodes")
+	require.Contains(t, c.OK("status"), fmt.Sprintf("%s on %d nodes", vault.Release, nodes))
 	c.OK("upgrade", "finish")
+	saveLarge()
 	status := healthyStatus(c)
-	require.EqualValues(t, vault.KnownLevel+1, status.FormatLevel)
-	require.Len(t, status.Nodes, 32)
+	require.EqualValues(t, vault.KnownLevel, status.FormatLevel)
+	for _, site := range status.Sites {
+		require.Equal(t, wideCells, site.WidePacks > 0)
+	}
+	require.Len(t, status.Nodes, nodes)
 	for _, node := range status.Nodes {
-		require.Equal(t, nextRelease, node.Release)
+		require.Equal(t, vault.Release, node.Release)
 	}
 	require.Contains(t, c.OK("audit", "list"), "format level")
 
@@ -139,6 +159,10 @@ func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) {
 				_, err := stage.Verify(ctx, site, &some[0], client.ReadOptions{})
 				return err
 			}))
+	}
+	for id, folder := range large {
+		c.Restores(id, folder, "--site", "east")
+		c.Restores(id, folder, "--site", "west")
 	}
 	t.Logf("%d backups were saved, and none failed", len(saved))
 }

@@ -242,7 +242,7 @@ func (n *node) openStorage() (err error) {
 	if n.packs, err = packs.New(packs.Config{
 		Peers: n.gated, Lenders: n.peers, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
 		Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore, Clients: n.clients, Stop: n.abandon,
-		Running: n.rebuild.Running,
+		Running: n.rebuild.Running, Level: n.level.Reached,
 	}); err != nil {
 		return err
 	}

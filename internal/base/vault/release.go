@@ -9,8 +9,10 @@ type Level uint8
 
 // The format levels. A map that names none is at FirstLevel.
 const (
-	FirstLevel   Level = 1
-	highestLevel       = FirstLevel
+	FirstLevel Level = 1
+	// WideLevel adds packs that are coded wider than 4+2.
+	WideLevel    Level = 2
+	highestLevel       = WideLevel
 )
 
 // Protocol is what this release agrees on in a TLS handshake. Later releases keep it, and differ by level.

@@ -16,6 +16,8 @@ type Geometry uint8
 const (
 	// Narrow is 4+2, which fits every cell.
 	Narrow Geometry = vault.PackDataShards
+	// Wide is 8+2, which large packs get in cells that are large enough.
+	Wide Geometry = 8
 	// Widest is 12+2, which leaves two spare nodes in the largest cell.
 	Widest Geometry = 12
 	// MaxShards is the most shards that a pack has.
@@ -38,6 +40,17 @@ func (g Geometry) Parity() int { return vault.CellFailures }
 
 // Shards is how many there are in all.
 func (g Geometry) Shards() int { return g.Data() + g.Parity() }
+
+// CellNodes is how many nodes a cell needs to place every shard while two of them are down.
+func (g Geometry) CellNodes() int { return g.Shards() + vault.CellFailures }
+
+// Level is the lowest format level at which such shards may be written.
+func (g Geometry) Level() vault.Level {
+	if g == Narrow {
+		return vault.FirstLevel
+	}
+	return vault.WideLevel
+}
 
 // Suffices reports whether so many pieces give back a chunk. Without a geometry, none do.
 func (g Geometry) Suffices(pieces int) bool { return g != 0 && pieces >= g.Data() }

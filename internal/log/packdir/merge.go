@@ -139,6 +139,18 @@ func (d *directory) merge(c *Merge) (err error) {
 	return nil
 }
 
+// insertAsMember adds a new pack as the one member of a merged pack, which takes its stripe and has the same slots.
+func (d *directory) insertAsMember(p *Pack, mergedID []byte, narrowedFrom uint32) {
+	d.insert(&Pack{
+		Id: mergedID, Merged: true, NarrowedFrom: narrowedFrom, Stripe: p.Stripe, Registered: p.Registered,
+		Slots: p.Slots, Bytes: p.Bytes, Reclaimed: p.Reclaimed, Trimmed: p.Trimmed, Missing: p.Missing, Ragged: p.Ragged,
+	})
+	p.Stripe, p.Place = nil, &Place{Pack: mergedID, Slots: EncodeSlots(p.AllSlots())}
+	d.store.Set(key(packTable, p.Id), encode(p))
+	d.store.Set(p.Place.key(), p.Id)
+	d.account(p, share{}, p.share())
+}
+
 func (at *Place) is(merged *Pack) bool { return at != nil && slices.Equal(at.Pack, merged.Id) }
 
 func (p *Pack) untrimmedSlots() refset.Slots { return p.AllSlots().AndNot(p.TrimmedSlots()) }

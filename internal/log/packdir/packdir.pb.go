@@ -178,7 +178,10 @@ type Pack struct {
 	Reached  []byte `protobuf:"bytes,141,opt,name=reached,proto3" json:"reached,omitempty"`
 	Unneeded []byte `protobuf:"bytes,142,opt,name=unneeded,proto3" json:"unneeded,omitempty"`
 	// It has had missing slots, so the count of a shard's slots does not tell which they are.
-	Ragged        bool `protobuf:"varint,143,opt,name=ragged,proto3" json:"ragged,omitempty"`
+	Ragged bool `protobuf:"varint,143,opt,name=ragged,proto3" json:"ragged,omitempty"`
+	// A merged pack that is 4+2 only because the cell could not place more shards has here the count of
+	// data shards that its chunks are meant to have. Format level 2.
+	NarrowedFrom  uint32 `protobuf:"varint,550,opt,name=narrowed_from,json=narrowedFrom,proto3" json:"narrowed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +356,13 @@ func (x *Pack) GetRagged() bool {
 	return false
 }
 
+func (x *Pack) GetNarrowedFrom() uint32 {
+	if x != nil {
+		return x.NarrowedFrom
+	}
+	return 0
+}
+
 // Place says where a member of a merged pack is.
 type Place struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -434,6 +444,9 @@ type Totals struct {
 	// Stored packs with missing slots, and with some that are neither reached nor unneeded.
 	MissingPacks  uint64 `protobuf:"varint,140,opt,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`
 	DoubtfulPacks uint64 `protobuf:"varint,141,opt,name=doubtful_packs,json=doubtfulPacks,proto3" json:"doubtful_packs,omitempty"`
+	// Stored packs that are wider than 4+2, and that have narrowed_from.
+	WidePacks     uint64 `protobuf:"varint,550,opt,name=wide_packs,json=widePacks,proto3" json:"wide_packs,omitempty"`
+	NarrowedPacks uint64 `protobuf:"varint,551,opt,name=narrowed_packs,json=narrowedPacks,proto3" json:"narrowed_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +554,20 @@ func (x *Totals) GetMissingPacks() uint64 {
 func (x *Totals) GetDoubtfulPacks() uint64 {
 	if x != nil {
 		return x.DoubtfulPacks
+	}
+	return 0
+}
+
+func (x *Totals) GetWidePacks() uint64 {
+	if x != nil {
+		return x.WidePacks
+	}
+	return 0
+}
+
+func (x *Totals) GetNarrowedPacks() uint64 {
+	if x != nil {
+		return x.NarrowedPacks
 	}
 	return 0
 }
@@ -780,7 +807,10 @@ type Register struct {
 	// It takes the place of a record that has reclaimed some of its slots, which a backup reaches.
 	Revive bool `protobuf:"varint,140,opt,name=revive,proto3" json:"revive,omitempty"`
 	// It is no new pack, but one that this site had lost.
-	Copied        bool `protobuf:"varint,190,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied bool `protobuf:"varint,190,opt,name=copied,proto3" json:"copied,omitempty"`
+	// The shards bear this ID and not the pack's own. It becomes that of a merged pack, with the pack as its
+	// one member and with the pack's narrowed_from. Format level 2.
+	StoredAs      []byte `protobuf:"bytes,550,opt,name=stored_as,json=storedAs,proto3" json:"stored_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +871,13 @@ func (x *Register) GetCopied() bool {
 		return x.Copied
 	}
 	return false
+}
+
+func (x *Register) GetStoredAs() []byte {
+	if x != nil {
+		return x.StoredAs
+	}
+	return nil
 }
 
 // Merge adds a merged pack whose shards are durable, and moves its members into it. A member stays
@@ -1842,7 +1879,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\vdata_shards\x18\x03 \x01(\rR\n" +
 	"dataShards\x12#\n" +
 	"\rparity_shards\x18\x04 \x01(\rR\fparityShards\x12\x14\n" +
-	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xb5\x04\n" +
+	"\x05begun\x18\x06 \x01(\x04R\x05begun\"\xdb\x04\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
@@ -1866,11 +1903,12 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\amissing\x18\x8c\x01 \x01(\fR\amissing\x12\x19\n" +
 	"\areached\x18\x8d\x01 \x01(\fR\areached\x12\x1b\n" +
 	"\bunneeded\x18\x8e\x01 \x01(\fR\bunneeded\x12\x17\n" +
-	"\x06ragged\x18\x8f\x01 \x01(\bR\x06ragged\"G\n" +
+	"\x06ragged\x18\x8f\x01 \x01(\bR\x06ragged\x12$\n" +
+	"\rnarrowed_from\x18\xa6\x04 \x01(\rR\fnarrowedFrom\"G\n" +
 	"\x05Place\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\fR\x05slots\"\x90\x03\n" +
+	"\x05slots\x18\x03 \x01(\fR\x05slots\"\xd8\x03\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12\x1d\n" +
 	"\n" +
@@ -1884,7 +1922,10 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x0erescued_chunks\x18\b \x01(\x04R\rrescuedChunks\x12\"\n" +
 	"\fcopied_packs\x18\xbe\x01 \x01(\x04R\vcopiedPacks\x12$\n" +
 	"\rmissing_packs\x18\x8c\x01 \x01(\x04R\fmissingPacks\x12&\n" +
-	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\"\xc2\x06\n" +
+	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\x12\x1e\n" +
+	"\n" +
+	"wide_packs\x18\xa6\x04 \x01(\x04R\twidePacks\x12&\n" +
+	"\x0enarrowed_packs\x18\xa7\x04 \x01(\x04R\rnarrowedPacks\"\xc2\x06\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1906,12 +1947,13 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x03bar\x18\xde\x02 \x01(\v2\x19.lockvault.packdir.BarredR\x03bar\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
-	"\x06missed\x18\x02 \x01(\fR\x06missed\"}\n" +
+	"\x06missed\x18\x02 \x01(\fR\x06missed\"\x9b\x01\n" +
 	"\bRegister\x12+\n" +
 	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x12\x12\n" +
 	"\x04rush\x18\x02 \x01(\bR\x04rush\x12\x17\n" +
 	"\x06revive\x18\x8c\x01 \x01(\bR\x06revive\x12\x17\n" +
-	"\x06copied\x18\xbe\x01 \x01(\bR\x06copied\"i\n" +
+	"\x06copied\x18\xbe\x01 \x01(\bR\x06copied\x12\x1c\n" +
+	"\tstored_as\x18\xa6\x04 \x01(\fR\bstoredAs\"i\n" +
 	"\x05Merge\x12+\n" +
 	"\x04pack\x18\x01 \x01(\v2\x17.lockvault.packdir.PackR\x04pack\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.lockvault.packdir.MemberR\amembers\"2\n" +

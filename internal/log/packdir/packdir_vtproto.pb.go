@@ -59,6 +59,7 @@ func (m *Pack) CloneVT() *Pack {
 	r.Place = m.Place.CloneVT()
 	r.Merged = m.Merged
 	r.Ragged = m.Ragged
+	r.NarrowedFrom = m.NarrowedFrom
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -158,6 +159,8 @@ func (m *Totals) CloneVT() *Totals {
 	r.CopiedPacks = m.CopiedPacks
 	r.MissingPacks = m.MissingPacks
 	r.DoubtfulPacks = m.DoubtfulPacks
+	r.WidePacks = m.WidePacks
+	r.NarrowedPacks = m.NarrowedPacks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -240,6 +243,11 @@ func (m *Register) CloneVT() *Register {
 	r.Rush = m.Rush
 	r.Revive = m.Revive
 	r.Copied = m.Copied
+	if rhs := m.StoredAs; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StoredAs = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -772,6 +780,13 @@ func (m *Pack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NarrowedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NarrowedFrom))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Ragged {
 		i--
 		if m.Ragged {
@@ -1017,6 +1032,20 @@ func (m *Totals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NarrowedPacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NarrowedPacks))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.WidePacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WidePacks))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.CopiedPacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedPacks))
@@ -1360,6 +1389,15 @@ func (m *Register) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StoredAs) > 0 {
+		i -= len(m.StoredAs)
+		copy(dAtA[i:], m.StoredAs)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoredAs)))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Copied {
 		i--
@@ -2400,6 +2438,9 @@ func (m *Pack) SizeVT() (n int) {
 	if m.Ragged {
 		n += 3
 	}
+	if m.NarrowedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NarrowedFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2463,6 +2504,12 @@ func (m *Totals) SizeVT() (n int) {
 	}
 	if m.CopiedPacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedPacks))
+	}
+	if m.WidePacks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WidePacks))
+	}
+	if m.NarrowedPacks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NarrowedPacks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2579,6 +2626,10 @@ func (m *Register) SizeVT() (n int) {
 	}
 	if m.Copied {
 		n += 3
+	}
+	l = len(m.StoredAs)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3685,6 +3736,25 @@ func (m *Pack) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ragged = bool(v != 0)
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowedFrom", wireType)
+			}
+			m.NarrowedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NarrowedFrom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4079,6 +4149,44 @@ func (m *Totals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopiedPacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WidePacks", wireType)
+			}
+			m.WidePacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WidePacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 551:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowedPacks", wireType)
+			}
+			m.NarrowedPacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NarrowedPacks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4957,6 +5065,40 @@ func (m *Register) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Copied = bool(v != 0)
+		case 550:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredAs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredAs = append(m.StoredAs[:0], dAtA[iNdEx:postIndex]...)
+			if m.StoredAs == nil {
+				m.StoredAs = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7840,6 +7982,25 @@ func (m *Pack) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ragged = bool(v != 0)
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowedFrom", wireType)
+			}
+			m.NarrowedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NarrowedFrom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8228,6 +8389,44 @@ func (m *Totals) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopiedPacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WidePacks", wireType)
+			}
+			m.WidePacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WidePacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 551:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowedPacks", wireType)
+			}
+			m.NarrowedPacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NarrowedPacks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9102,6 +9301,37 @@ func (m *Register) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Copied = bool(v != 0)
+		case 550:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredAs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredAs = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

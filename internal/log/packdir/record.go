@@ -23,6 +23,15 @@ func (s *Stripe) Geometry() pack.Geometry {
 	return pack.GeometryOf(s.GetDataShards(), s.GetParityShards())
 }
 
+// IntendedGeometry is the geometry that a stored pack's chunks were first sent with. The twin has the same, so the
+// two sites can pool their pieces once both stripes have it.
+func (p *Pack) IntendedGeometry() pack.Geometry {
+	if p.GetNarrowedFrom() != 0 {
+		return pack.GeometryOf(p.NarrowedFrom, vault.CellFailures)
+	}
+	return p.GetStripe().Geometry()
+}
+
 // PackID returns the pack's ID.
 func (p *Pack) PackID() vault.PackID { return vault.PackID(p.Id) }
 
@@ -74,6 +83,7 @@ func storedSlots(raw []byte) refset.Slots {
 type share struct {
 	packs, lost, chunks, bytes, condemned uint64
 	missing, doubtful                     uint64
+	wide, narrowed                        uint64
 	dead                                  bool // it belongs in the dead table
 }
 
@@ -94,6 +104,12 @@ func (p *Pack) share() share {
 		if !missing.AndNot(p.ReachedSlots()).AndNot(p.UnneededSlots()).Empty() {
 			s.doubtful = 1
 		}
+	}
+	if p.Stripe.Geometry() > pack.Narrow {
+		s.wide = 1
+	}
+	if p.NarrowedFrom != 0 {
+		s.narrowed = 1
 	}
 	if p.Merged {
 		s.chunks, s.bytes = 0, 0
@@ -129,6 +145,8 @@ func (d *directory) remove(p *Pack) {
 func (d *directory) account(p *Pack, before, after share) {
 	d.changed = true
 	d.totals.Packs += after.packs - before.packs
+	d.totals.WidePacks += after.wide - before.wide
+	d.totals.NarrowedPacks += after.narrowed - before.narrowed
 	d.totals.LostPacks += after.lost - before.lost
 	d.totals.MissingPacks += after.missing - before.missing
 	d.totals.DoubtfulPacks += after.doubtful - before.doubtful

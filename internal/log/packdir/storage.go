@@ -65,6 +65,9 @@ func (d *directory) register(c *Register) error {
 	if err := d.checkShards(stripe.Begun, stripe.Nodes...); err != nil {
 		return err
 	}
+	if len(c.StoredAs) > 0 && (len(c.StoredAs) != idSize || get(d.store, c.StoredAs) != nil) {
+		return vault.Errorf(vault.Invalid, "register pack %x: the ID of its shards is malformed or taken", given.Id)
+	}
 	if known != nil {
 		if err := d.giveWay(known, absent); err != nil {
 			return err
@@ -74,7 +77,12 @@ func (d *directory) register(c *Register) error {
 	p := &Pack{Id: given.Id, Slots: given.Slots, Bytes: given.Bytes, Stripe: stripe, Registered: d.result.Cycle, MayWait: given.MayWait}
 	p.Reclaimed, p.Trimmed = EncodeSlots(absent), EncodeSlots(absent)
 	p.Missing, p.Ragged = EncodeSlots(missing.And(p.KeptSlots())), !missing.Empty() || known != nil
-	if d.insert(p); p.Ragged {
+	if len(c.StoredAs) > 0 {
+		d.insertAsMember(p, c.StoredAs, given.NarrowedFrom)
+	} else {
+		d.insert(p)
+	}
+	if p.Ragged {
 		d.at.Emit([]byte{MissingChanged})
 	}
 	if d.totals.RegisteredPacks++; c.Copied {

@@ -108,14 +108,19 @@ func drop(m *site.Map, doomed func(*site.Node) bool) {
 	m.Nodes = slices.DeleteFunc(m.Nodes, doomed)
 }
 
-func checkSizes(m *site.Map) error {
+// cellSizes counts the nodes that stay, by cell and site.
+func cellSizes(m *site.Map) [][vault.Sites]int {
 	sizes := make([][vault.Sites]int, len(m.Cells))
 	for _, n := range m.Nodes {
 		if !n.Leaving {
 			sizes[n.Cell][n.Site]++
 		}
 	}
-	for cell, size := range sizes {
+	return sizes
+}
+
+func checkSizes(m *site.Map) error {
+	for cell, size := range cellSizes(m) {
 		for at, count := range size {
 			if count < config.MinCellNodes || count > config.MaxCellNodes {
 				return invalid("cell %d at %s would have %d nodes: a cell has at most %d, and needs %d to keep every shard safe while two are down",

@@ -9,18 +9,38 @@ import (
 	"strconv"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// cells returns how many cells each site has. Twins need not be of one size.
+// cells returns how many cells each site has. Twins need not be of one size. Cells are large enough for wide packs
+// if that leaves no rack with more than two nodes of a cell, and otherwise as small as they can be.
 func (p *Plan) cells() int {
-	return min(len(p.sites[0].disks), len(p.sites[1].disks)) / config.MinCellNodes
+	fewest := min(len(p.sites[0].disks), len(p.sites[1].disks))
+	if wide := fewest / pack.Wide.CellNodes(); p.sites[0].spreadsOver(wide) && p.sites[1].spreadsOver(wide) {
+		return wide
+	}
+	return fewest / config.MinCellNodes
+}
+
+// spreadsOver reports whether so many cells can take all of the site's disks, with at most two of a rack in each.
+func (s sitePlan) spreadsOver(cells int) bool {
+	byRack := map[string]int{}
+	for _, d := range s.disks {
+		rack := cmp.Or(d.rack, d.host)
+		byRack[rack]++
+		if byRack[rack] > cells*vault.CellFailures {
+			return false
+		}
+	}
+	return len(s.disks) <= cells*config.MaxCellNodes
 }
 
 // layOut returns the first map, and the disk of each of its nodes. Nodes are named in
 // the plan's order, and dealt to cells rack by rack, so each cell spans all the racks that it can.
 func (p *Plan) layOut() (*site.Map, []disk) {
+	cells := cmp.Or(p.existingCells, p.cells())
 	m := &site.Map{Version: 1, Settings: p.settings.Over(site.DefaultSettings())}
 	var disks []disk
 	for s, plan := range p.sites {
@@ -38,10 +58,10 @@ func (p *Plan) layOut() (*site.Map, []disk) {
 			return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(disks[a.Id-1].host, disks[b.Id-1].host))
 		})
 		for i, n := range nodes {
-			n.Cell = uint32(i % p.cells())
+			n.Cell = uint32(i % cells)
 		}
 	}
-	m.FoundCells(p.cells())
+	m.FoundCells(cells)
 	return m, disks
 }
 

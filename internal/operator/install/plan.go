@@ -33,6 +33,8 @@ const (
 type Plan struct {
 	settings config.Settings
 	sites    []sitePlan
+	// existingCells is set by Write, since releases up to 0.5.0 made more cells from the same plan.
+	existingCells int
 }
 
 type sitePlan struct {

@@ -2,12 +2,14 @@ package install
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -28,8 +30,37 @@ func TestTheSizedInstallationCanBePlanned(t *testing.T) {
 			fmt.Fprintf(&text, "    - {host: %s, disks: [/d/0, /d/1, /d/2, /d/3, /d/4, /d/5, /d/6, /d/7, /d/8, /d/9, /d/10, /d/11]}\n", hostAddress(at, n))
 		}
 	}
-	_, err := parsePlan([]byte(text.String()))
+	plan, err := parsePlan([]byte(text.String()))
 	require.NoError(t, err)
+	require.Equal(t, sizedHosts, plan.cells())
+}
+
+func planOf(hosts, disksEach int) *Plan {
+	p := &Plan{sites: []sitePlan{{name: "east"}, {name: "west"}}}
+	for at := range p.sites {
+		for n := range hosts * disksEach {
+			d := disk{host: hostAddress(at, n/disksEach), dir: fmt.Sprint("/d/", n), port: defaultPort + n}
+			p.sites[at].disks = append(p.sites[at].disks, d)
+		}
+	}
+	return p
+}
+
+func TestCellsHaveTwelveNodesWhereTheRacksAllowWidePacks(t *testing.T) {
+	require.Equal(t, 2, planOf(6, 4).cells())
+	require.Equal(t, 3, planOf(4, 6).cells())
+	require.Equal(t, 2, planOf(20, 1).cells())
+}
+
+func TestConfigsAreMadeAgainForAClusterWithCellsOfEight(t *testing.T) {
+	earlier, now := planOf(6, 4), planOf(6, 4)
+	earlier.existingCells = 3
+	cluster, err := earlier.NewCluster()
+	require.NoError(t, err)
+	admin, err := cluster.Client(vault.Identity{Name: "admin", Roles: vault.RoleAdmin})
+	require.NoError(t, err)
+	require.NoError(t, now.Write(filepath.Join(t.TempDir(), "out"), cluster, admin))
+	require.Equal(t, earlier.Nodes(), now.Nodes())
 }
 
 // Every change of the map logs the whole of it in one command.

@@ -50,8 +50,9 @@ func (p *Plan) NewCluster() (*config.Cluster, error) {
 }
 
 // Write fills an empty folder with a cluster's secrets, an administrator's config
-// and a folder of node configs for each host. The cluster must be the plan's.
+// and a folder of node configs for each host. The cluster must be the plan's, which from then on has its cells.
 func (p *Plan) Write(dir string, cluster *config.Cluster, admin *config.Client) error {
+	p.existingCells = len(cluster.Map.Cells)
 	planned, disks := p.layOut()
 	if err := sameNodes(planned, cluster.Map); err != nil {
 		return vault.Errorf(vault.Invalid, `%v: if it has changed shape, use "lockvault node config SITE"`, err)

@@ -292,6 +292,8 @@ type CellReport struct {
 	Backups     uint64                 `protobuf:"varint,1,opt,name=backups,proto3" json:"backups,omitempty"`
 	OpenUploads uint64                 `protobuf:"varint,2,opt,name=open_uploads,json=openUploads,proto3" json:"open_uploads,omitempty"`
 	Packs       uint64                 `protobuf:"varint,3,opt,name=packs,proto3" json:"packs,omitempty"`
+	// Those of them that are coded wider than 4+2.
+	WidePacks uint64 `protobuf:"varint,550,opt,name=wide_packs,json=widePacks,proto3" json:"wide_packs,omitempty"`
 	// Stored and not reclaimed, before erasure coding.
 	Chunks     uint64 `protobuf:"varint,4,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	ChunkBytes uint64 `protobuf:"varint,5,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
@@ -380,6 +382,13 @@ func (x *CellReport) GetOpenUploads() uint64 {
 func (x *CellReport) GetPacks() uint64 {
 	if x != nil {
 		return x.Packs
+	}
+	return 0
+}
+
+func (x *CellReport) GetWidePacks() uint64 {
+	if x != nil {
+		return x.WidePacks
 	}
 	return 0
 }
@@ -587,12 +596,14 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\arelease\x18\xc0\x02 \x01(\tR\arelease\x12 \n" +
 	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
 	"knownLevel\x12(\n" +
-	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\x93\a\n" +
+	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\xb3\a\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
 	"\fopen_uploads\x18\x02 \x01(\x04R\vopenUploads\x12\x14\n" +
-	"\x05packs\x18\x03 \x01(\x04R\x05packs\x12\x16\n" +
+	"\x05packs\x18\x03 \x01(\x04R\x05packs\x12\x1e\n" +
+	"\n" +
+	"wide_packs\x18\xa6\x04 \x01(\x04R\twidePacks\x12\x16\n" +
 	"\x06chunks\x18\x04 \x01(\x04R\x06chunks\x12\x1f\n" +
 	"\vchunk_bytes\x18\x05 \x01(\x04R\n" +
 	"chunkBytes\x12%\n" +

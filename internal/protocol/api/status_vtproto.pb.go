@@ -87,6 +87,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.Backups = m.Backups
 	r.OpenUploads = m.OpenUploads
 	r.Packs = m.Packs
+	r.WidePacks = m.WidePacks
 	r.Chunks = m.Chunks
 	r.ChunkBytes = m.ChunkBytes
 	r.DegradedPacks = m.DegradedPacks
@@ -406,6 +407,13 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WidePacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WidePacks))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.LoneHolds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoneHolds))
@@ -767,6 +775,9 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.LoneHolds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoneHolds))
+	}
+	if m.WidePacks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WidePacks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2006,6 +2017,25 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LoneHolds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WidePacks", wireType)
+			}
+			m.WidePacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WidePacks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3282,6 +3312,25 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LoneHolds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WidePacks", wireType)
+			}
+			m.WidePacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WidePacks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

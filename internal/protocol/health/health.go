@@ -59,6 +59,8 @@ type Site struct {
 	DegradedKeys      uint64 `json:"degraded_keys"`
 	LostPacks         uint64 `json:"lost_packs"`
 	LostKeys          uint64 `json:"lost_keys"`
+	// WidePacks counts the packs that are coded 8+2. The others are 4+2.
+	WidePacks uint64 `json:"wide_packs"`
 	// HeldBack counts the backups that only this site has, since the other removed them despite a lock or a hold.
 	HeldBack uint64 `json:"held_back"`
 	// Parked counts the backups that only this site has, since the other was away. They are not saved yet.

@@ -181,6 +181,7 @@ func (s *Site) addCell(c *api.CellReport) {
 	s.OpenUploads += c.OpenUploads
 	s.Restores += c.Restores
 	s.Packs += c.Packs
+	s.WidePacks += c.WidePacks
 	s.Chunks += c.Chunks
 	s.ChunkBytes += c.ChunkBytes
 	s.DegradedPacks += c.DegradedPacks

@@ -20,11 +20,16 @@ const (
 	Failed
 	// Full is a cell that had no room for a pack. It gets no other while some cell may have room.
 	Full
+	// Narrowed is a cell that had to store a wide pack as 4+2. It is sent narrow ones, so that both sites code alike.
+	Narrowed
 	troubles
 )
 
 // remembered is how long each trouble counts.
-var remembered = [troubles]time.Duration{Lagging: 2 * time.Second, Stuck: 10 * time.Second, Failed: 30 * time.Second, Full: 30 * time.Second}
+var remembered = [troubles]time.Duration{
+	Lagging: 2 * time.Second, Stuck: 10 * time.Second,
+	Failed: 30 * time.Second, Full: 30 * time.Second, Narrowed: 30 * time.Second,
+}
 
 // Health is what a node's services, or a client's calls, have learnt of the others, so that each need not find
 // it out again. It only steers calls: no answer depends on it. Its subjects are vault.NodeID, vault.CellID and vault.Site.

@@ -209,7 +209,7 @@ func (s *Service) flushInTurn(p *newPack) {
 		return
 	}
 	p.err = s.window.run(s.life, func(patient bool) (err error) {
-		p.patient = patient
+		p.patient, p.geometry = patient, s.chooseGeometry(p)
 		p.cycles, err = s.storeTwice(p)
 		return err
 	})

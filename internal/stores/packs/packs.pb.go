@@ -130,8 +130,10 @@ func (x *StoreRequest) GetParityShards() uint32 {
 type StoreReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cycle that the directory had applied at registration.
-	Cycle         uint64 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	FreeBytes     int64  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Cycle     uint64 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	FreeBytes int64  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The cell could not place the shards of the geometry that was asked for, and has used 4+2.
+	Narrowed      bool `protobuf:"varint,550,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *StoreReply) GetFreeBytes() int64 {
 		return x.FreeBytes
 	}
 	return 0
+}
+
+func (x *StoreReply) GetNarrowed() bool {
+	if x != nil {
+		return x.Narrowed
+	}
+	return false
 }
 
 // ReadRequest asks a cell for chunks of its packs, from its own site.
@@ -578,12 +587,13 @@ const file_internal_stores_packs_packs_proto_rawDesc = "" +
 	"\apatient\x18\xfa\x01 \x01(\bR\apatient\x12 \n" +
 	"\vdata_shards\x18\x9a\x03 \x01(\rR\n" +
 	"dataShards\x12$\n" +
-	"\rparity_shards\x18\x9b\x03 \x01(\rR\fparityShards\"A\n" +
+	"\rparity_shards\x18\x9b\x03 \x01(\rR\fparityShards\"^\n" +
 	"\n" +
 	"StoreReply\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\"=\n" +
+	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\x1b\n" +
+	"\bnarrowed\x18\xa6\x04 \x01(\bR\bnarrowed\"=\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\"I\n" +

@@ -67,6 +67,7 @@ func (m *StoreReply) CloneVT() *StoreReply {
 	r := new(StoreReply)
 	r.Cycle = m.Cycle
 	r.FreeBytes = m.FreeBytes
+	r.Narrowed = m.Narrowed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +385,18 @@ func (m *StoreReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Narrowed {
+		i--
+		if m.Narrowed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.FreeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreeBytes))
@@ -805,6 +818,9 @@ func (m *StoreReply) SizeVT() (n int) {
 	}
 	if m.FreeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreeBytes))
+	}
+	if m.Narrowed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1244,6 +1260,26 @@ func (m *StoreReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Narrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Narrowed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2341,6 +2377,26 @@ func (m *StoreReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Narrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Narrowed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

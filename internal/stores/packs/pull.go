@@ -84,7 +84,7 @@ func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.S
 }
 
 // copyIn stores and registers some slots of the pack that the model describes, from whichever site can give them.
-// The copy has the model's geometry, so that the two sites can pool their pieces.
+// The copy has the model's geometry if the cell can place it, so that the two sites can pool their pieces.
 func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.Slots, revive bool, limits pullLimits) error {
 	if kept.Empty() {
 		return nil
@@ -104,9 +104,9 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 	if err != nil {
 		return err
 	}
-	g := model.Stripe.Geometry()
-	if err := s.checkRoom(ctx, g, slots, chunks, limits.room); err != nil {
-		return err
+	g := model.IntendedGeometry()
+	if g == pack.Narrow && int64(g.ShardBytes(slots, chunks)) > limits.room { // any other asks for itself
+		return shard.CellFull(g)
 	}
 	missing := slices.Clone(kept).AndNot(slots)
 	record := &packdir.Pack{
@@ -120,25 +120,6 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 	}
 	if !missing.Empty() {
 		return vault.Errorf(vault.Damaged, "copying pack %s: the other site cannot read %d of its chunks", id, missing.Len())
-	}
-	return nil
-}
-
-// checkRoom fails if a copy's shards would not all fit. The room is as RoomForCopies tells it, which is too
-// hopeful for a pack that needs more than six nodes.
-func (s *Service) checkRoom(ctx context.Context, g pack.Geometry, slots refset.Slots, chunks []pack.Chunk, room int64) error {
-	if g == 0 {
-		return vault.Errorf(vault.Invalid, "the other site's pack has an erasure code that is not known to this release")
-	}
-	if g != pack.Narrow {
-		onMore, err := s.cell.RoomForCopies(ctx, g)
-		if err != nil {
-			return err
-		}
-		room = min(room, onMore)
-	}
-	if int64(g.ShardBytes(slots, chunks)) > room {
-		return shard.CellFull(g)
 	}
 	return nil
 }

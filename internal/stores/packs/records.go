@@ -27,7 +27,8 @@ func (s *Service) describe(id vault.PackID) (p *packdir.Pack) {
 	s.config.Log.View(func(r rsm.Reader) {
 		p = packdir.Get(r, id)
 		if p.GetPlace() != nil {
-			p.Stripe = packdir.Locate(r, p).Stripe
+			merged := packdir.Locate(r, p)
+			p.Stripe, p.NarrowedFrom = merged.Stripe, merged.NarrowedFrom
 		}
 	})
 	return p

@@ -46,6 +46,8 @@ type Config struct {
 	Capacity int64
 	// Stop, if set, gets an error after which the process must start again.
 	Stop func(error)
+	// Level is as in shard.StoreConfig.
+	Level func() vault.Level
 	// Whole reports whether the directory is known to list every pack of the twin's. Nil means always.
 	Whole func() bool
 	// Running, if set, reports whether enough of a cell's nodes answer at both sites.
@@ -93,6 +95,7 @@ func New(config Config) (*Service, error) {
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
 		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.noteDamage, Clients: s.clients, Stop: config.Stop,
+		Level: config.Level,
 	})
 	if err != nil {
 		return nil, err

@@ -231,19 +231,37 @@ func TestARevivedPackKeepsItsGeometry(t *testing.T) {
 	})
 }
 
-func TestAWideCopyThatDoesNotFitLeavesNoShard(t *testing.T) {
+func withSmallWestDisks(count uint32) func(*packstest.Node) {
+	return func(n *packstest.Node) {
+		if self := n.Peer.Self(); self.Site == 1 && self.Id%wideCell < count {
+			n.Capacity = 256 << 10
+		}
+	}
+}
+
+func TestAWideCopyThatFitsOnlyNarrowLeavesNoOtherShard(t *testing.T) {
 	inWideCells(t, func(t *testing.T, c *packstest.Cluster) {
 		chunks, west := packstest.RandomChunks(16, 512<<10), c.Nodes[wideWest]
-		require.ErrorIs(t, west.Pull(t.Context(), storeAs(c, wide, chunks, 0).Refs[0].Pack), vault.Full)
+		s := storeAs(c, wide, chunks, 0)
+		require.NoError(t, west.Pull(t.Context(), s.Refs[0].Pack))
+		shards := 0
+		for _, n := range c.Nodes[wideWest:] {
+			shards += len(n.Disk().List())
+		}
+		require.Equal(t, pack.Narrow.Shards(), shards)
+		c.MustRead(wideWest, s)
+		require.NoError(t, west.Pull(t.Context(), storeAs(c, pack.Narrow, chunks, 0).Refs[0].Pack))
+	}, withSmallWestDisks(3))
+}
+
+func TestAWideCopyThatDoesNotFitLeavesNoShard(t *testing.T) {
+	inWideCells(t, func(t *testing.T, c *packstest.Cluster) {
+		s := storeAs(c, wide, packstest.RandomChunks(16, 512<<10), 0)
+		require.ErrorIs(t, c.Nodes[wideWest].Pull(t.Context(), s.Refs[0].Pack), vault.Full)
 		for _, n := range c.Nodes[wideWest:] {
 			require.Zero(t, n.Disk().Space().Used)
 		}
-		require.NoError(t, west.Pull(t.Context(), storeAs(c, pack.Narrow, chunks, 0).Refs[0].Pack))
-	}, func(n *packstest.Node) {
-		if self := n.Peer.Self(); self.Site == 1 && self.Id%wideCell < 3 {
-			n.Capacity = 256 << 10
-		}
-	})
+	}, withSmallWestDisks(7))
 }
 
 func TestACrowdedNodeMovesShardsOfWidePacks(t *testing.T) {

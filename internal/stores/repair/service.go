@@ -93,6 +93,7 @@ func New(config Config) *Service {
 	config.Log.Lead(s.keepLossesKnown)
 	config.Log.Lead(s.keepSeeking)
 	config.Log.Lead(s.keepMerged)
+	config.Log.Lead(s.keepRecoded)
 	return s
 }
 

@@ -109,10 +109,15 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 		w.send(ctx, index)
 	}
 	var hedge <-chan time.Time
+	hedged := false
 	holders, start, full := make([]uint32, len(shards)), time.Now(), false
 	for done := 0; done < len(shards); {
 		select {
 		case <-hedge:
+			if w.geometry != pack.Narrow && hedged && len(w.spares) == 0 { // its writer can do with fewer nodes
+				return nil, vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes keep up", len(shards))
+			}
+			hedged = true
 			w.replaceLaggards(ctx, holders)
 			hedge = time.After(writeHedge + time.Since(start))
 		case o := <-w.outcomes:
@@ -126,7 +131,7 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 			case o.err == nil:
 				holders[o.index] = o.node.Id
 				// Lagging means slower than its fellows: when all are slow, spares only add load.
-				if done++; done == w.geometry.Data() {
+				if done++; done == min(w.geometry.Data(), pack.Narrow.Shards()) {
 					hedge = time.After(writeHedge + time.Since(start))
 				}
 			case !w.send(ctx, o.index) && w.running[o.index] == 0:

@@ -27,6 +27,10 @@ func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, beg
 	if err != nil {
 		return err
 	}
+	if needed := parsed.Geometry.Level(); s.Level != nil && s.Level() < needed {
+		return vault.Errorf(vault.Invalid, "a shard of %s needs format level %d, and the cluster is at level %d",
+			parsed.Geometry, needed, s.Level())
+	}
 	key := Key{parsed.Pack, uint8(parsed.Index)}
 	done, err := s.takeTurn(ctx, key)
 	if err != nil {

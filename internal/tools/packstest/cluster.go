@@ -157,6 +157,7 @@ func (c *Cluster) Start(i int) {
 	service, err := packs.New(packs.Config{
 		Peers: n.Peer, Server: n, Log: &n.Log, FS: n.FS, Dir: n.Dir, Clock: wall, Logger: logger, Capacity: n.Capacity,
 		Whole: func() bool { return !n.Copying.Load() },
+		Level: func() vault.Level { return n.Peer.Map().Level() },
 	})
 	require.NoError(c, err)
 	upkeep := repair.New(repair.Config{Peers: n.Peer, Server: n, Log: &n.Log, Clock: wall, Logger: logger, Packs: service, Index: &c.Index[n.Peer.Self().Site], Reached: c.reached})
