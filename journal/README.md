@@ -63,7 +63,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Cleanup beside backups](cleanup.md) | Condemn in one cycle and reclaim in the next, with rescue through the log. No clock plays a part. | |
 | [Coding packs](pack-coding.md) | Each chunk has its own parity, so a node compacts alone. | That small packs stay, by [compaction](compaction.md) |
 | [Coding in one pass](one-pass-coding.md) | Runs of 128 KiB stay in the cache. Coding is 1.3 times as fast, which is about 1% of a backup. | |
-| [A geometry for each pack](pack-geometry.md) | The stores take the erasure code from each pack. Nothing chooses a wide one yet. | |
+| [A geometry for each pack](pack-geometry.md) | The stores take the erasure code from each pack. | |
+| [Wide packs](wide-packs.md) | Large packs are 8+2 in cells of twelve. A cell that cannot place ten shards stores 4+2 under another ID, and recodes later. | |
 | [The shard store](shard-store.md) | Shards are appended to segments, and synced in groups. | That segments are only rewritten, by [compaction](compaction.md); its start, by [the table of places](starting-a-full-disk.md) |
 | [Starting a full disk](starting-a-full-disk.md) | A saved table says where each shard lies, and the files have the last word. | |
 | [Compaction and merging](compaction.md) | Erased bytes are zeroed in place, expired ones wait, and small packs are merged. | |

@@ -31,4 +31,4 @@ A node of 0.5.0 cannot be told from a client of 0.5.0 at the hello: see [N24](bu
 
 ## Tests
 
-`TestTheLevelRisesOnlyOnceEveryNodeKnowsItAndThenForGood` runs whole nodes, and puts the old release on a stamped folder and on an empty one. `TestAClusterIsUpgradedHostByHostUnderLoad` does it with real programs. The second release there is this source, linked to know one level more. No real format is behind a level yet.
+`TestTheLevelRisesOnlyOnceEveryNodeKnowsItAndThenForGood` runs whole nodes, and puts the old release on a stamped folder and on an empty one. `TestAClusterIsUpgradedHostByHostUnderLoad` does it with real programs. The old release there is this source, linked to know only level 1. `TestWidePacksAreWrittenOnlyOnceTheUpgradeIsFinished` does the same in cells of twelve, where level 2 brings [wide packs](wide-packs.md): there is none while the releases are mixed, nor once all nodes are new, and there are some after `upgrade finish`. The stand-in still has the code that reads them, so the test shows this by the count and not by a failure to read.

@@ -6,7 +6,7 @@ Two sites at 4+2 take 3.05 bytes of disk for each byte. At 8+2 they would take a
 12,000 disks. Shard headers and the directory's stripes have always recorded the counts, but the code used constants, and
 refused any other header.
 
-This step makes the geometry a value. **Nothing chooses a wide one yet, so no disk is saved.** The last section has the rest.
+This step makes the geometry a value. [Wide packs](wide-packs.md) is the next step, which chooses a wide one.
 
 ## What is built
 
@@ -48,7 +48,9 @@ Nothing beyond the noise, but for one row that is discussed below. This was a sh
 The third row was 10 to 13% slower in three series at 1 KiB. We blamed the division by a variable, and tried a shift for 4+2: 1,948 against 1,964, so it went.
 The gap closes when the collector runs less often, and runs of 1,000 packs took 2.02 and 2.08 ms. That benchmark allocates every pack on a tiny heap, which a node's reads do not.
 
-## What remains, and the design for it
+## The first plan for the next step
+
+[Wide packs](wide-packs.md) says where it went another way, and what is still open.
 
 1. **Format level 2** takes in versions 3 and 4. Today no guard ties them to a level: a node would store a wide pack if a node sent it one. It must refuse
    that below level 2. The level is stamped on a folder before such a shard arrives, so a release without it refuses the folder.

@@ -16,7 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// sizing.md works out an installation as "6,000 [nodes], on 500 hosts, in 500 cells" at each site.
+// sizing.md works out an installation of 425 hosts at each site. Without wide packs it would take these.
 const sizedHosts = 500
 
 func hostAddress(at, n int) string { return fmt.Sprintf("127.%d.%d.%d", 110+at, 100+n/100, 100+n%100) }
