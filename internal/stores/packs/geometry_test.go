@@ -28,12 +28,14 @@ func TestBothSitesCodeAPackAsItsSenderChose(t *testing.T) {
 	})
 }
 
-func TestAPackThatIsTooWideForItsCellIsRefused(t *testing.T) {
+func TestAPackThatIsTooWideForItsCellIsStoredNarrow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := packstest.New(t, 1)
-		id, err := c.Nodes[0].StoreTwice(8, packstest.RandomChunks(1, 1000))
-		require.ErrorContains(t, err, "a pack needs 10 nodes, and the cell has 8")
-		require.Nil(t, c.Nodes[0].Record(id))
-		require.Empty(t, c.EastDisks())
+		c, chunks := packstest.New(t, 1), packstest.RandomChunks(1, 1000)
+		id, err := c.Nodes[0].StoreTwice(pack.Wide, chunks)
+		require.NoError(t, err)
+		for _, via := range []int{0, packstest.West} {
+			require.Equal(t, pack.Narrow, c.Nodes[via].Located(id).Stripe.Geometry())
+			c.MustBeWhole(via, packstest.Stored{Chunks: chunks, Refs: []vault.Ref{{Pack: id}}})
+		}
 	})
 }
