@@ -17,6 +17,8 @@ This one rule covers nodes that are down, stuck or full, and a replacement that 
 Until then the sites cannot pool that pack's pieces, so a sender that hears of it sends 4+2 to both for 30 s.
 A copy with missing slots is not narrowed in a cell of twelve, since the last pieces of those slots may lie on its disks under the pack's own ID.
 
+At first a refill narrowed its first packs in about one run of four, since it began before all twelve new nodes had joined. A copy now waits up to 5 s for ten nodes.
+
 A stuck node fails no call. So a wide write starts to hedge at six answers and not eight, and gives up at its second hedge if no spare is left.
 
 ## Other decisions

@@ -2,7 +2,9 @@ package packs
 
 import (
 	"context"
+	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -23,6 +25,9 @@ import (
 
 // wideBytes is the least that a wide pack holds. A smaller one would save little, and cost twice the seeks to read.
 const wideBytes = 2 << 20
+
+// copyPatience is how long a copy waits for ten nodes. A new cell begins to copy while some of them are still joining.
+const copyPatience = 5 * time.Second
 
 // chooseGeometry is for a pack that is about to be sent.
 func (s *Service) chooseGeometry(p *newPack) pack.Geometry {
@@ -106,8 +111,8 @@ func (s *Service) writeShards(
 	if intended == pack.Narrow || len(record.Missing) > 0 && s.HasNodesFor(intended) {
 		return writeAs(record.PackID(), intended)
 	}
-	if s.CanPlace(intended) {
-		err := writeAs(record.PackID(), intended)
+	if s.HasNodesFor(intended) {
+		err := s.tryWide(ctx, intended, command.Copied, func() error { return writeAs(record.PackID(), intended) })
 		if kind := vault.KindOf(err); err == nil || ctx.Err() != nil || kind != vault.Unavailable && kind != vault.Full {
 			return err
 		}
@@ -118,4 +123,26 @@ func (s *Service) writeShards(
 	id := s.newPack(s.self.CellID()).id
 	command.StoredAs, record.NarrowedFrom = id[:], uint32(intended.Data())
 	return writeAs(id, pack.Narrow)
+}
+
+// tryWide calls write if enough nodes are up. A copy tries for a while, unless the cell has lately had too few.
+func (s *Service) tryWide(ctx context.Context, g pack.Geometry, copied bool, write func() error) error {
+	try := func() error {
+		if !s.CanPlace(g) {
+			return vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes are up", g.Shards())
+		}
+		return write()
+	}
+	if !copied {
+		return try()
+	}
+	health, patience := s.config.Peers.Health(), copyPatience
+	if health.Has(s.self.CellID(), site.Narrowed) {
+		patience = 0
+	}
+	err := pace.Retry(ctx, patience, try)
+	if vault.KindOf(err) == vault.Unavailable {
+		health.Note(s.self.CellID(), site.Narrowed)
+	}
+	return err
 }
