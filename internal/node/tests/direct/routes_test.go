@@ -122,3 +122,37 @@ func TestR24_ABackupThatIsParkedGoesStraightToEveryCellOfItsSite(t *testing.T) {
 		nodetest.Restores(r.T, r.Cluster.Client("west"), parked.ID, want)
 	})
 }
+
+func TestACellThatIsMuchFullerPassesPacksOn(t *testing.T) {
+	withCells(t, func(r rig) {
+		small := r.cell(1)
+		r.steered.Halt(small)
+		for _, m := range small {
+			m.Config.Capacity = 256 << 20
+		}
+		r.steered.Boot(small)
+		r.steered.Healthy()
+		h, done := r.ByHand(nodetest.MachineNamed("db"))
+		defer done()
+		h.Begin()
+		node, hangUp := r.connect(nodetest.MachineNamed("db"), small[0])
+		defer hangUp()
+		for i, m := range r.cell(0) { // each learns its own cell's room, as it takes the cells in turn
+			gateway, hangUp := r.connect(nodetest.MachineNamed("db"), m)
+			for turn := range cells {
+				_, err := put(h, gateway, uint64(100+cells*i+turn))
+				require.NoError(r, err)
+			}
+			hangUp()
+		}
+		passedOn := 0
+		for seed := range uint64(60) { // each has a chance of a third at least
+			chunk, err := put(h, node, seed)
+			require.NoError(r, err)
+			if chunk.Ref.Pack.Cell() != 1 {
+				passedOn++
+			}
+		}
+		require.NotZero(r, passedOn)
+	})
+}
