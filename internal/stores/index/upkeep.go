@@ -53,7 +53,7 @@ func (s *Service) awaitIdle(ctx context.Context) bool {
 			return false
 		case <-s.brimming:
 			return true
-		case <-time.After(2 * pace.IdleAfter):
+		case <-time.After(3 * recordBudget.longestPause): // a pause between two rounds of records is no end
 		}
 		select {
 		case <-s.store.dirty:
