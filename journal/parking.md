@@ -71,6 +71,24 @@ None of the others was built.
 - **`--once`** refuses other bytes than this site knows of. If a committed backup has the same bytes, the repeat is parked all the same, since one site cannot extend a retention. Refusing would stop a database's archiving for the whole outage.
 - **An erasure of a parked backup is never cancelled** for lack of a driver, only completed. The twin has no record whose history could outrank a tombstone that comes back on old disks.
 
+## Three nights, measured
+
+`bench night --site-away` parks nights 2 to 4, and starts the other site as night 5 opens. The aim is to commit all within twice those nights' usual time. **It is not met.**
+These are single runs on three cores of a crowded machine, so the processor times say more than the windows.
+
+| | Scale 0.03, 16 nodes, both sites | The same, a site away | Scale 0.1, 32 nodes, a site away |
+| --- | --- | --- | --- |
+| Backups at once | 128 | 128 | 2,048 |
+| Nights 2 to 4 | 11.0 s, 19 CPU s at the nodes | 20.2 s, 38 CPU s | 70 s, 149 CPU s |
+| Night 5 | 3.5 s, 6.5 CPU s | 20.9 s, 52 CPU s, with profiling | 101 s, 272 CPU s |
+| All committed after | | 27.5 s for 4,680 | 151 s for 15,600 |
+| Sent in the four nights, and crossed the link | | 55 and 71 MiB | 202 and 277 MiB |
+
+No backup failed, and the link carried about the usual 1.3 times what was sent. Night 5 sent over twice its usual bytes, probably since a two-site backup does not build on a parked one.
+
+Parked backups are not gathered in groups, so each small one has packs of its own. The twin asks for, codes, syncs and registers each pack by itself, and the profile is spread over those calls and syncs.
+The next step is to park small backups in groups, which would mend the parked nights too.
+
 ## A short cut, without parking
 
 A cut of 45 seconds failed every backup that was sending (N32), since the client waited only while both sites had enough nodes.

@@ -59,7 +59,10 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	// Gains the cost of a silent node of the clients' (1.43 to 2.35 s, likewise). Off, since it disturbs the night's time. Turn it on when
 	// failover has changed. See journal/failover.md.
 	cmd.Flags().BoolVar(&pauseEntry, "pause-entry", false, "pause a node at which backups start, likewise")
-	cmd.MarkFlagsMutuallyExclusive("kill-leader", "kill-entry", "pause-leader", "pause-entry", "kill-nodes")
+	// Gains the cost of parking, and the time that a site takes to catch up. Off, since a usual night has both sites. Turn it on when
+	// parking has changed. See journal/parking.md.
+	cmd.Flags().BoolVar(&options.SiteAway, "site-away", false, "park nights 2 to 4 at one site, and commit them during night 5")
+	cmd.MarkFlagsMutuallyExclusive("kill-leader", "kill-entry", "pause-leader", "pause-entry", "kill-nodes", "site-away")
 	// Gains the cost of full handshakes (a night of 8.2 s on 0.4.0: docs/figures.md). Off, since machines usually resume. Turn it on when
 	// sizing for the night after a whole site's restart. See journal/resumption.md.
 	cmd.Flags().BoolVar(&options.NoResume, "no-resume", false, "let no machine resume its TLS session in night 5")
@@ -71,9 +74,13 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 		if options.Nights < 2 || options.Nights > maxNights {
 			return vault.Errorf(vault.Invalid, "--nights must be from 2 to %d", maxNights)
 		}
+		if options.SiteAway && options.Nights <= night.AwayNights {
+			return vault.Errorf(vault.Invalid, "--site-away needs more than %d nights", night.AwayNights)
+		}
+		options.NoCleanup = options.NoCleanup || options.SiteAway
 		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
 			paused := pauseLeader || pauseEntry
-			if cluster.Dev == nil && (killLeader || killEntry || paused || killNodes != 0 || profileNight != 0) {
+			if cluster.Dev == nil && (killLeader || killEntry || paused || killNodes != 0 || options.SiteAway || profileNight != 0) {
 				return errNeedsDev
 			}
 			if killLeader || killEntry || paused {
@@ -122,6 +129,10 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 			return a.print(result, func(w io.Writer) {
 				human.Printf(w, "Both listings match, and %s gave the right answer. After cleanup, %d of %s are duplicates.\n",
 					human.Count(result.Restored, "restore"), result.DuplicateChunks, human.Count(result.Chunks, "chunk"))
+				if caught := result.CatchUp; caught != nil {
+					human.Printf(w, "%s committed %.2f s after the site's return. For %s sent since it went, %s crossed the link.\n",
+						human.Count(caught.Parked, "parked backup"), caught.Seconds, human.Bytes(caught.SentBytes), human.Bytes(caught.LinkBytes))
+				}
 				human.Printf(w, "The fullest cell holds %.2f times the mean.\n", result.Imbalance)
 				human.Printf(w, "%.2f\n", result.Nights[options.Nights-1].Window)
 			})

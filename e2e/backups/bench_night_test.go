@@ -24,3 +24,12 @@ func TestASmallNightPassesItsChecksWhileALeaderIsKilled(t *testing.T) {
 	require.Less(t, last.SentBytes, first.SentBytes/2)
 	require.Less(t, result.DuplicateChunks*100, result.Chunks)
 }
+
+func TestASmallNightPassesItsChecksAfterASiteWasAway(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartBusyCluster(t, "--chunk-size", "1KiB", "--wan-rtt", "20ms")
+	var result night.Result
+	c.JSON(&result, "bench", "night", "--scale", "0.005", "--at-once", "64", "--site-away")
+	require.Equal(t, night.AwayNights*260, result.CatchUp.Parked)
+	require.Less(t, result.DuplicateChunks*100, result.Chunks)
+}

@@ -40,6 +40,8 @@ type Options struct {
 	Keep int
 	// NoResume makes every machine start the last night without a TLS session.
 	NoResume bool
+	// SiteAway kills the second site for AwayNights, in which every backup must be parked. It needs a development cluster.
+	SiteAway bool
 	// AtPeak, if set, is called when half of the last night's backups have started.
 	AtPeak func(context.Context) error
 	// Around, if set, is called just before and just after each window.
@@ -84,6 +86,8 @@ type Figures struct {
 // Result is a run that passed its checks.
 type Result struct {
 	Nights []*Figures `json:"nights"`
+	// CatchUp is set if a site was away.
+	CatchUp *CatchUp `json:"catch_up,omitempty"`
 	// Restored counts the restores that were compared, at both sites together.
 	Restored int `json:"restored_backups"`
 	// Chunks and DuplicateChunks are the first site's, after a last cleanup.
@@ -113,7 +117,12 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 		if night > 1 {
 			s.Fleet.Advance()
 		}
-		figures, err := r.play(ctx, night)
+		var figures *Figures
+		if r.SiteAway {
+			figures, err = r.playAway(ctx, night, result)
+		} else {
+			figures, err = r.play(ctx, night)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("night %d: %w", night, err)
 		}

@@ -28,6 +28,8 @@ type Stage struct {
 	Fleet *fleet.Fleet
 	// Sites holds a client with every role for each site.
 	Sites [vault.Sites]*client.Client
+	// SecondAway makes every backup go to the first site, and fail unless it is parked there.
+	SecondAway bool
 
 	configs []*config.Client
 	caches  []memoryCache
@@ -84,17 +86,23 @@ type Saved struct {
 func (s *Stage) BackUp(ctx context.Context, turn fleet.Turn) (*client.BackupResult, error) {
 	m := turn.Machine
 	s.caches[m.Number].age()
+	if s.SecondAway {
+		turn.Site = 0
+	}
 	c, err := client.New(s.configs[m.Number], client.Options{Site: s.SiteName(turn.Site), Cache: &s.caches[m.Number]})
 	if err != nil {
 		return nil, err
 	}
 	defer c.Close()
-	options := client.BackupOptions{Source: m.Name}
+	options := client.BackupOptions{Source: m.Name, Park: s.SecondAway}
 	if turn.Lock {
 		options.Lock = client.Span{Years: 7}
 	}
 	result, err := c.Backup(ctx, client.FromFS(m), options)
-	if err != nil {
+	if s.SecondAway && err == nil {
+		err = errors.New("it was called saved while a site was away")
+	}
+	if parked := s.SecondAway && errors.Is(err, client.OneSite); err != nil && !parked {
 		return nil, fmt.Errorf("back up %s: %w", m.Name, err)
 	}
 	return result, nil
