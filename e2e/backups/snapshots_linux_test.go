@@ -113,6 +113,7 @@ func btrfsHiddenWrite(t *testing.T, c *e2e.Cluster) {
 		total += read
 	}
 	require.Equal(t, volumeFiles, total, "each file has one turn in 30 nights")
+	require.LessOrEqual(t, m.night("m/srv", "m/srv"), mostInTurn, "the subvolume has not changed since its snapshot")
 
 	const stamps = `stat -c '%i %s %y %z' m/srv/*`
 	before := m.sh(stamps)

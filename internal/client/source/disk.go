@@ -79,16 +79,16 @@ type Disk struct {
 
 	snapshot *standIn // nil unless one is read in place of the named path
 
-	machineMounts mounts          // when the backup began
-	mounts        mounts          // the same, but see standIn.view
-	everyMount    mounts          // with those that are bound on themselves, which no rename crosses either
-	mountParents  map[string]bool // the real paths of the folders that have mount points in them
-	atTop         *api.Volumes    // when the backup began
-	expected      []*api.Mount    // kept for a further attempt, which may have no parent
-	further       *api.Coverage   // likewise
-	volumes       sync.Map        // by device
-	boot, sight   string          // see groundOf
-	committed     [][16]byte      // the btrfs file systems whose writes are on their disks
+	machineMounts mounts              // when the backup began
+	mounts        mounts              // the same, but see standIn.view
+	everyMount    mounts              // with those that are bound on themselves, which no rename crosses either
+	mountParents  map[string]bool     // the real paths of the folders that have mount points in them
+	atTop         *api.Volumes        // when the backup began
+	expected      []*api.Mount        // kept for a further attempt, which may have no parent
+	further       *api.Coverage       // likewise
+	volumes       sync.Map            // by device
+	boot, sight   string              // see groundOf
+	committed     map[[16]byte]uint64 // by btrfs file system: see btrfs.Commit
 }
 
 type place struct {

@@ -39,17 +39,15 @@ func (d *Disk) btrfsHistory(h handle, sub btrfs.Subvolume) *api.VolumeHistory {
 		identity := d.lastingIdentity("btrfs", sub.FileSystem, sub.Origin)
 		return &api.VolumeHistory{Identity: identity, Position: sub.MadeIn, Snapshot: true}
 	}
-	if !slices.Contains(d.committed, sub.FileSystem) {
-		if btrfs.Commit(int(h)) != nil {
+	if d.committed[sub.FileSystem] == 0 {
+		generation, err := btrfs.Commit(int(h))
+		if err != nil {
 			return nil
 		}
-		d.committed = append(d.committed, sub.FileSystem)
+		d.committed[sub.FileSystem] = generation
 	}
-	sub, err := btrfs.Describe(int(h))
-	if err != nil || btrfs.AwaitCommit(int(h), sub.Generation) != nil {
-		return nil
-	}
-	return &api.VolumeHistory{Identity: d.lastingIdentity("btrfs", sub.FileSystem, sub.ID), Position: sub.Generation}
+	identity := d.lastingIdentity("btrfs", sub.FileSystem, sub.ID)
+	return &api.VolumeHistory{Identity: identity, Position: d.committed[sub.FileSystem]}
 }
 
 // bridge returns one between two records of the volume that holds h, or nil.

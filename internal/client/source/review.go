@@ -77,7 +77,7 @@ type enteredMount struct {
 
 // Review implements Tree.
 func (d *Disk) Review() *Review {
-	d.committed = nil
+	d.committed = map[[16]byte]uint64{}
 	named := func(path string) bool { return d.places[path] != nil && d.places[path].named }
 	return &Review{disk: d, leftOut: pathList{named: named}, walked: newWalkLog(d.IgnoreInode), mounts: map[string]*mountTally{}, inACLs: map[account]bool{}}
 }

@@ -10,12 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel's BTRFS_IOC_FS_INFO, GET_SUBVOL_INFO, TREE_SEARCH, SYNC and WAIT_SYNC.
+// The kernel's BTRFS_IOC_FS_INFO, GET_SUBVOL_INFO, TREE_SEARCH, SYNC, START_SYNC and WAIT_SYNC.
 const (
 	infoRequest      = 0x8400941F
 	subvolumeRequest = 0x81F8943C
 	searchRequest    = 0xD0009411
 	syncRequest      = 0x9408
+	startRequest     = 0x80089418
 	waitRequest      = 0x40089416
 )
 
@@ -47,9 +48,9 @@ type Subvolume struct {
 	FileSystem, ID UUID
 	// Origin is the subvolume that it is a snapshot of, or zero.
 	Origin UUID
-	// Generation is the last transaction that changed it. MadeIn is the one that made it.
-	Generation, MadeIn uint64
-	Made               time.Time
+	// MadeIn is the transaction that made it.
+	MadeIn uint64
+	Made   time.Time
 	// Pristine marks a read-only snapshot that has never been changed. It is its origin as of MadeIn.
 	Pristine bool
 }
@@ -57,7 +58,7 @@ type Subvolume struct {
 // subvolumeInfo is the kernel's struct btrfs_ioctl_get_subvol_info_args.
 type subvolumeInfo struct {
 	_                       [280]byte
-	generation, flags       uint64
+	_, flags                uint64
 	id, origin, _           UUID
 	changedIn, madeIn, _, _ uint64
 	_, made, _, _           struct {
@@ -83,19 +84,21 @@ func Describe(fd int) (Subvolume, error) {
 	var info subvolumeInfo
 	err := errors.Join(ioctl(fd, infoRequest, unsafe.Pointer(&whole)), ioctl(fd, subvolumeRequest, unsafe.Pointer(&info)))
 	return Subvolume{
-		FileSystem: whole.id, ID: info.id, Origin: info.origin, Generation: info.generation, MadeIn: info.madeIn,
+		FileSystem: whole.id, ID: info.id, Origin: info.origin, MadeIn: info.madeIn,
 		Made:     time.Unix(info.made.seconds, int64(info.made.nanos)),
 		Pristine: info.origin != UUID{} && info.flags&readOnlyFlag != 0 && info.changedIn <= info.madeIn,
 	}, err
 }
 
-// Commit puts all that has been written to the file system on its disks. Unlike syncfs, it takes no report
-// of a failed write from the program that is owed it.
-func Commit(fd int) error { return ioctl(fd, syncRequest, nil) }
-
-// AwaitCommit waits until a transaction is on the disks. Before that, a crash would give its number to another.
-func AwaitCommit(fd int, generation uint64) error {
-	return ioctl(fd, waitRequest, unsafe.Pointer(&generation))
+// Commit puts all that has been written to the file system on its disks, and returns the last transaction that is there.
+// No crash can give that number to another. Unlike syncfs, it takes no report of a failed write from the program that is owed it.
+func Commit(fd int) (generation uint64, err error) {
+	for _, request := range []uintptr{syncRequest, startRequest, waitRequest} {
+		if err := ioctl(fd, request, unsafe.Pointer(&generation)); err != nil {
+			return 0, err
+		}
+	}
+	return generation, nil
 }
 
 // MayBeOverwritten reports whether a write to an open file may leave its extents' generations as they are.
