@@ -17,6 +17,8 @@ A frozen volume looks clean, and so does its snapshot. So a device is noted only
 
 The root volume is read-only by the time that it is clean, and there is nowhere else to write. The hook makes it writable for a moment, after all other programs
 have ended, and notes that mount too. Other volumes need an earlier hook, since systemd has detached LVM by then.
+Even that hook found no volume in the first run on a whole system: LVM's own `blk-availability` service had deactivated it. Ordering the hook before that
+would make a cycle at boot on machines with iSCSI, so the hook activates the watched volumes for a moment.
 
 XFS counts no mounts, so nothing shows that it was mounted nowhere else. It is still read whole.
 

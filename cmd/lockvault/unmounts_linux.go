@@ -22,7 +22,14 @@ The package runs this at each shutdown. Without a DEVICE it looks at every block
 	// Gains a note for the root volume. Off, since it makes a read-only root writable for a moment. Turn it on when
 	// all other programs have ended, at the end of a shutdown. See journal/restarts.md.
 	remount := command.Flags().Bool("remount-root", false, "if / is read-only, make it writable while the notes are written")
+	// Gains notes for the volumes that LVM deactivates in a shutdown. Off, since a volume may be inactive on purpose.
+	// Turn it on when the machine is shutting down. See journal/restarts.md.
+	activate := command.Flags().Bool("activate-lvm", false, "activate such volumes on LVM while they are looked at")
 	command.RunE = func(_ *cobra.Command, devices []string) error {
+		if *activate {
+			undo := ext4.SystemNotes().ActivateLVM()
+			defer undo()
+		}
 		noted, err := ext4.SystemNotes().Record(devices, *remount)
 		if err != nil {
 			return err

@@ -40,11 +40,14 @@ func (n Notes) Watch(fd int) (Session, error) {
 	if _, err := os.Stat(string(n)); err != nil {
 		return Session{}, err
 	}
-	_, now, err := mountedVolume(fd)
+	dev, now, err := mountedVolume(fd)
 	if err != nil {
 		return Session{}, err
 	}
-	return now.Session, os.MkdirAll(n.folderOf(now.Session), 0o700)
+	if err := os.MkdirAll(n.folderOf(now.Session), 0o700); err != nil {
+		return Session{}, err
+	}
+	return now.Session, n.rememberLVM(dev, now.Session)
 }
 
 // CleanSince reports whether every session that has ended, from a given one on, has ended cleanly on this machine.
