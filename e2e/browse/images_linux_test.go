@@ -155,6 +155,17 @@ func TestR28_AWriteThatTheBitmapLacksIsFoundAndFlagsTheEarlierBackups(t *testing
 	require.Equal(t, 3, strings.Count(h.OK("audit", "list"), "a dirty bitmap missed a write"))
 }
 
+// A backup by bitmap keeps its parent's chunk boundaries, where a full read finds others.
+func TestDiffFindsABitmapsImageEqualToAFullReadOfIt(t *testing.T) {
+	h := newHost(t)
+	h.sh(`qemu-io -c 'write -P 1 16M 16M' disk.qcow2; qemu-img bitmap --add disk.qcow2 nightly`)
+	first := h.night("").ID
+	h.sh(`for i in $(seq 100); do echo "write -s first.img $((i * 128))K $((65536 - i))"; done | qemu-io disk.qcow2`)
+	byBitmap := h.night(first).ID
+	require.Contains(t, h.OK("diff", first, byBitmap, "--json"), `"modified"`)
+	require.NotContains(t, h.OK("diff", byBitmap, h.night("").ID, "--json"), `"modified"`)
+}
+
 func TestR17_ADiskThatCannotBeReadWholeCommitsNothing(t *testing.T) {
 	h := newHost(t)
 	const failing = `-r --image-opts driver=raw,file.driver=blkdebug,file.image.filename=first.img,` +

@@ -18,14 +18,15 @@ type side struct {
 }
 
 // sameBytes goes by the chunks' keys, since one chunk can be stored under two refs. Equal bytes are cut
-// alike unless holes lie differently, so only then does it read data, and only where the chunks differ.
+// alike unless holes lie differently, or a dirty bitmap has kept older cuts. So only then does it read data,
+// and only where the chunks differ.
 func sameBytes(from, to *Snapshot, a, b tree.Content) (bool, error) {
 	nextX, stopX := iter.Pull2(from.Extents(from.ctx, a))
 	defer stopX()
 	nextY, stopY := iter.Pull2(to.Extents(to.ctx, b))
 	defer stopY()
 	x, y := &side{snapshot: from, next: nextX}, &side{snapshot: to, next: nextY}
-	for holey := false; ; {
+	for recut := from.Manifest.GetImage().GetByBitmap() || to.Manifest.GetImage().GetByBitmap(); ; {
 		if err := cmp.Or(x.fill(), y.fill()); err != nil || x.left == 0 || y.left == 0 {
 			return err == nil && x.left == y.left, err
 		}
@@ -36,12 +37,12 @@ func sameBytes(from, to *Snapshot, a, b tree.Content) (bool, error) {
 		case aligned && !x.at.IsHole() && !y.at.IsHole() && x.at.Key == y.at.Key:
 		default:
 			var err error
-			if !holey {
-				if holey, err = hasHole(from, a); err == nil && !holey {
-					holey, err = hasHole(to, b)
+			if !recut {
+				if recut, err = hasHole(from, a); err == nil && !recut {
+					recut, err = hasHole(to, b)
 				}
 			}
-			if !holey {
+			if !recut {
 				return false, err
 			}
 			if err := cmp.Or(x.read(), y.read()); err != nil || !sameStretch(x.stretch(length), y.stretch(length)) {

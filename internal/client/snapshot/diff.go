@@ -16,7 +16,8 @@ type Change struct {
 	Content bool
 }
 
-// Diff reports the changes from one backup to another, in path order. It reads data only of files with holes.
+// Diff reports the changes from one backup to another, in path order. It reads data only of files with holes,
+// and of images that were saved by a dirty bitmap.
 func Diff(from, to *Snapshot, report func(Change) error) error {
 	var err error
 	if from.root.Key != to.root.Key {
