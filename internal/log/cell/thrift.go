@@ -18,9 +18,7 @@ const (
 	longestHold = 50 * time.Millisecond
 	// maxHeldBytes are worth a call, and are far below what Raft lets be in flight.
 	maxHeldBytes = 512 << 10
-	// A leader is busy while it has busyRequests rounds and reads in each busySpan. A slowCall counts as one
-	// too, since a cell that is short of processors gets few rounds done, and has most need of thrift.
-	slowCall     = 10 * time.Millisecond
+	// A leader is busy while it has busyRequests rounds and reads in each busySpan.
 	busyRequests = 12
 	busySpan     = 250 * time.Millisecond
 	// A node that proposes is favoured for favourSpan, unless it has been late within that.
