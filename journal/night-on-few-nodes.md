@@ -30,7 +30,16 @@ At first a leader stayed busy for two seconds. `TestFullDiskIsNeverAcknowledged`
 
 **The collector** (`node/collector.go`). A node may gather a second's garbage, up to 512 MB. A fixed `GOGC` or a ballast would cost that memory on idle nodes too. The 16 nodes together took 0.1 to 0.3 GB more.
 
-**Groups gather while two others commit** (`gateway/groups.go`). A group left as soon as the last was prepared, however many were still in the log. That is why groups collapsed to a few members when processors were short.
+**One group at a time while the log is slow** (`gateway/groups.go`). A group left as soon as the last was prepared, so groups collapsed to a few members when processors were short. These runs are of 64 nodes with four catalog cells on five cores: the second night of 6,240 backups, 512 at once, without cleanup. The clients' CPU stands for the machine's speed at the time.
+
+| Design | Groups | Nodes' CPU over the clients' |
+| --- | --- | --- |
+| As it was | 568, 436 | 7.3, 7.0 |
+| At most two groups are being committed (d88fa0f9, replaced) | 547, 415, 454 | 7.1, 6.9, 6.7 |
+| **After a round of over 10 ms, only a full group leaves beside another** | 239, 221, 187 | 5.6, 5.2, 5.8 |
+| The same, and slow calls make the log thrifty (3319ac35, removed) | 183, 193 | 5.4, 5.7 |
+
+The first rule seldom applied, since a commit takes only twice as long as a preparation. Always running one group at a time would add most of a commit to each backup of a light load. On 16 nodes and five cores the groups went from 129 to 94, in one run each. It has not been run on 32 cores, where groups were nearly full already.
 
 **Entry nodes follow the load** (`remote/entry.go`, `gateway/load.go`). A node says in its answer to Hello whether it is crowded or has room, and the client widens or narrows its choice for its next backups. A redirection would act in the same night, but costs a second handshake, which is a third of an entry node's work. Narrowing takes eight days a step, so that backups between the peaks cannot take away the peak's nodes. Nodes on one host are not affected, and **its gain has not been measured.**
 
