@@ -58,6 +58,9 @@ func (s *S3) Start(flags ...string) *Endpoint {
 	return e
 }
 
+// PID returns that of the endpoint's process.
+func (e *Endpoint) PID() int { return e.process.Process.Pid }
+
 // Kill ends the endpoint at once.
 func (e *Endpoint) Kill() {
 	_ = e.process.Process.Kill()

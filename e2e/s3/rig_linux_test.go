@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"testing"
 
@@ -44,6 +45,7 @@ func userOf(t testing.TB, e *e2e.Endpoint, key client.S3Key) user {
 	return user{t: t, Endpoint: e, Client: s3.New(s3.Options{
 		BaseEndpoint: new("http://" + e.Address), Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
 		Credentials:                credentials.NewStaticCredentialsProvider(key.AccessKey, key.SecretKey, ""),
+		HTTPClient:                 &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 	})}
 }

@@ -1,0 +1,162 @@
+package s3
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/e2e"
+)
+
+// Each benchmark starts a cluster, so run them with -benchtime 1x.
+
+func startBucket(t testing.TB) (*e2e.S3, user) {
+	s := startCluster(t, "--wan-rtt", "20ms")
+	u := userOf(t, s.Start(), s.Key)
+	require.Empty(t, codeOf(u.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})))
+	return s, u
+}
+
+func inParallel(t testing.TB, count, atOnce int, do func(i int) error) {
+	var all errgroup.Group
+	all.SetLimit(atOnce)
+	for i := range count {
+		all.Go(func() error { return do(i) })
+	}
+	require.NoError(t, all.Wait())
+}
+
+func cpuSeconds(t testing.TB, pids ...int) (total float64) {
+	for _, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		require.NoError(t, err)
+		stat, err := process.Stat()
+		require.NoError(t, err)
+		total += stat.CPUTime()
+	}
+	return total
+}
+
+func BenchmarkSmallObjects(b *testing.B) {
+	const count = 50_000
+	s, u := startBucket(b)
+	var nodes []int
+	for _, node := range s.Nodes() {
+		nodes = append(nodes, node.PID)
+	}
+	measure := func(unit string, count, atOnce int, do func(i int) error) {
+		began, nodesBefore, ownBefore := time.Now(), cpuSeconds(b, nodes...), cpuSeconds(b, u.PID())
+		inParallel(b, count, atOnce, do)
+		b.ReportMetric(float64(count)/time.Since(began).Seconds(), unit+"s/s")
+		b.ReportMetric((cpuSeconds(b, nodes...)-nodesBefore)*1000/float64(count), "nodes-ms/"+unit)
+		b.ReportMetric((cpuSeconds(b, u.PID())-ownBefore)*1000/float64(count), "endpoint-ms/"+unit)
+	}
+	key := func(i int) string { return fmt.Sprintf("host-%03d/block-%08d", i%1000, i) }
+	measure("put", count, 1024, func(i int) error {
+		_, err := u.put(key(i), e2e.RandomBytes(uint64(i), 4096))
+		return err
+	})
+	measure("get", count/10, 64, func(i int) error {
+		got, err := u.get(key(i * 10))
+		if err == nil && !bytes.Equal(got, e2e.RandomBytes(uint64(i*10), 4096)) {
+			err = fmt.Errorf("%s has other bytes", key(i*10))
+		}
+		return err
+	})
+	page := func(i int) error {
+		out, err := u.ListObjectsV2(b.Context(), &s3.ListObjectsV2Input{Bucket: bucket, StartAfter: new(key(i * 7))})
+		if err == nil && len(out.Contents) != 1000 {
+			err = fmt.Errorf("a page has %d keys", len(out.Contents))
+		}
+		return err
+	}
+	require.NoError(b, page(0))
+	measure("page", 100, 1, page)
+	measure("delete", count/50, 128, func(i int) error {
+		_, err := u.DeleteObject(b.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: new(key(i))})
+		return err
+	})
+	s.Dev("down")
+	s.Dev("up")
+	measure("cold-page", 1, 1, page)
+}
+
+func (u user) putInParts(key string, data []byte, partBytes int) {
+	ctx, parts := u.t.Context(), slices.Collect(slices.Chunk(data, partBytes))
+	upload, err := u.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key, ChecksumAlgorithm: "CRC32"})
+	require.NoError(u.t, err)
+	done := &types.CompletedMultipartUpload{Parts: make([]types.CompletedPart, len(parts))}
+	inParallel(u.t, len(parts), 10, func(i int) error {
+		in := &s3.UploadPartInput{Bucket: bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(i + 1)), Body: bytes.NewReader(parts[i])}
+		out, err := u.UploadPart(ctx, in)
+		if err == nil {
+			done.Parts[i] = types.CompletedPart{PartNumber: in.PartNumber, ETag: out.ETag, ChecksumCRC32: out.ChecksumCRC32}
+		}
+		return err
+	})
+	complete := &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: done}
+	require.Empty(u.t, codeOf(u.CompleteMultipartUpload(ctx, complete)))
+}
+
+func BenchmarkLargeObjects(b *testing.B) {
+	const size = 512 << 20
+	s, u := startBucket(b)
+	measure := func(name string, do func()) {
+		began := time.Now()
+		do()
+		b.ReportMetric(size/1e6/time.Since(began).Seconds(), name+"-MB/s")
+	}
+	folder, whole, parted := b.TempDir(), e2e.RandomBytes(2, size), e2e.RandomBytes(3, size)
+	e2e.WriteFile(b, filepath.Join(folder, "dump"), e2e.RandomBytes(1, size))
+	var saved e2e.Saved
+	measure("backup", func() { saved = s.Backup(folder, "db") })
+	measure("put", func() { require.Empty(b, codeOf(u.put("whole", whole))) })
+	measure("restore", func() { s.OK("restore", saved.ID, b.TempDir()) })
+	measure("get", func() {
+		out, err := u.GetObject(b.Context(), &s3.GetObjectInput{Bucket: bucket, Key: new("whole"), ChecksumMode: "ENABLED"})
+		require.NoError(b, err)
+		defer out.Body.Close()
+		_, err = io.Copy(io.Discard, out.Body) // the client checks the checksum
+		require.NoError(b, err)
+	})
+	measure("multipart", func() { u.putInParts("parted", parted, 8<<20) })
+}
+
+// BenchmarkNightlyDumps reports the space that ten dumps take. Each night rewrites a hundredth of the dump, and shifts the rest.
+// Parts of 0 MiB stand for "lockvault backup".
+func BenchmarkNightlyDumps(b *testing.B) {
+	const size, edits = 64 << 20, 4
+	s, u := startBucket(b)
+	var before uint64
+	for _, partMiB := range []int{0, 5, 8, 20} {
+		random := rand.New(rand.NewPCG(1, 2))
+		dump := e2e.RandomBytes(uint64(partMiB), size)
+		for night := range 10 {
+			if partMiB == 0 {
+				require.Zero(b, s.Pipe(dump, "backup", "--source", "db", "--stdin-name", "dump").Code)
+			} else {
+				u.putInParts(fmt.Sprint(partMiB, "/", night), dump, partMiB<<20)
+			}
+			for range edits {
+				at, fresh := random.IntN(size/2), e2e.RandomBytes(random.Uint64()+uint64(partMiB), size/100/edits)
+				dump = slices.Replace(dump, at, at+len(fresh)-random.IntN(1000), fresh...)
+			}
+		}
+		time.Sleep(3 * time.Second) // the endpoint is removing the last parts
+		s.OK("gc", "--wait")
+		after := s.Status().Sites[0].ChunkBytes
+		b.ReportMetric(float64(after-before)/1e6, fmt.Sprintf("MB-with-%dMiB-parts", partMiB))
+		before = after
+	}
+}
