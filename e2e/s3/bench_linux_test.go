@@ -51,11 +51,11 @@ func cpuSeconds(t testing.TB, pids ...int) (total float64) {
 func BenchmarkSmallObjects(b *testing.B) {
 	const count = 50_000
 	s, u := startBucket(b)
-	var nodes []int
-	for _, node := range s.Nodes() {
-		nodes = append(nodes, node.PID)
-	}
 	measure := func(unit string, count, atOnce int, do func(i int) error) {
+		var nodes []int
+		for _, node := range s.Nodes() {
+			nodes = append(nodes, node.PID)
+		}
 		began, nodesBefore, ownBefore := time.Now(), cpuSeconds(b, nodes...), cpuSeconds(b, u.PID())
 		inParallel(b, count, atOnce, do)
 		b.ReportMetric(float64(count)/time.Since(began).Seconds(), unit+"s/s")

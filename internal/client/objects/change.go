@@ -4,12 +4,19 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
+
+// LockUntil returns a lock that ends on a date, in Unix milliseconds. Its countdown goes by this machine's clock or
+// the cluster's, whichever makes it longer (R13).
+func LockUntil(date int64) *api.Span {
+	return &api.Span{Until: date, Nanos: int64(max(time.Until(time.UnixMilli(date)), 0))}
+}
 
 // Change locks, holds, releases or tags the object with an ID.
 func (b *Bucket) Change(ctx context.Context, id []byte, change *api.ObjectChange) error {

@@ -41,6 +41,9 @@ type Store struct {
 	lookups *batch.Batcher[*api.BucketsRequest, *api.BucketsReply]
 }
 
+// maxNameBytes is more than any bucket's name or access key has.
+const maxNameBytes = 128
+
 var lookupLimits = batch.Limits{InFlight: 2, BatchWeight: 1024, QueueWeight: 1 << 16}
 
 // New returns a Store.
@@ -56,6 +59,8 @@ func (s *Store) lookUpAll(requests []*api.BucketsRequest) ([]*api.BucketsReply, 
 	for _, r := range requests {
 		all.Buckets, all.AccessKeys = append(all.Buckets, r.Buckets...), append(all.AccessKeys, r.AccessKeys...)
 	}
+	tooLong := func(name string) bool { return len(name) > maxNameBytes } // such names could fail the call for all
+	all.Buckets, all.AccessKeys = slices.DeleteFunc(all.Buckets, tooLong), slices.DeleteFunc(all.AccessKeys, tooLong)
 	slices.Sort(all.Buckets)
 	slices.Sort(all.AccessKeys)
 	all.Buckets, all.AccessKeys = slices.Compact(all.Buckets), slices.Compact(all.AccessKeys)

@@ -131,7 +131,11 @@ func NewPeriod(date int64, span *api.Span) *Period {
 	}
 	from := time.UnixMilli(date).UTC()
 	end := span.End(from)
-	return &Period{Until: end.Add(time.Millisecond - 1).UnixMilli(), Length: int64(max(end.Sub(from), 0))}
+	length := end.Sub(from)
+	if span.Until != 0 {
+		length = max(length, time.Duration(span.Nanos))
+	}
+	return &Period{Until: end.Add(time.Millisecond - 1).UnixMilli(), Length: int64(length)}
 }
 
 // left returns what remains of the period's countdown, erring on the long side.

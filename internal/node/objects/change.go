@@ -66,7 +66,7 @@ func (s *Service) complete(ctx context.Context, from *vault.Identity, request *a
 		}
 		in.Amendment = &catalog.ObjectState{Hidden: true}
 	case api.ObjectChange_LOCK:
-		change.Lock = &api.Span{Until: max(request.LockUntil, 1)}
+		change.Lock = &api.Span{Until: max(request.Lock.GetUntil(), 1), Nanos: request.Lock.GetNanos()}
 		return s.Twin.CheckLockOf(from, change.Lock)
 	case api.ObjectChange_TAG:
 		sealed, err := s.sealTags(ctx, b, request.Tags)

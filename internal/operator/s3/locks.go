@@ -13,6 +13,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -101,7 +102,7 @@ func (e *endpoint) PutObjectRetention(ctx context.Context, bucket, key, version 
 		if asked.Mode != types.ObjectLockRetentionModeCompliance {
 			return none, errGovernance
 		}
-		lock := &api.ObjectChange{Action: api.ObjectChange_LOCK, LockUntil: asked.RetainUntilDate.UnixMilli()}
+		lock := &api.ObjectChange{Action: api.ObjectChange_LOCK, Lock: objects.LockUntil(asked.RetainUntilDate.UnixMilli())}
 		return none, r.bucket.Change(r.life, o.Backup.Id, lock)
 	})
 	return err

@@ -119,7 +119,7 @@ func (r *request) put(put *objects.Put) (*api.StoredObject, error) {
 	}
 	put.Lock = r.bucket.DefaultLock()
 	if o.LockUntil != 0 {
-		put.Lock = &api.Span{Until: o.LockUntil}
+		put.Lock = objects.LockUntil(o.LockUntil)
 	}
 	stored, err := r.bucket.Put(r.life, put)
 	if err != nil || !o.LegalHold {

@@ -30,7 +30,8 @@ type Span struct {
 	// that they can last, so a node of a release that knows neither field errs on the long side.
 	Months     uint32 `protobuf:"varint,160,opt,name=months,proto3" json:"months,omitempty"`
 	MonthNanos int64  `protobuf:"varint,161,opt,name=month_nanos,json=monthNanos,proto3" json:"month_nanos,omitempty"`
-	// For a lock, in place of all these: the date on which it ends, in Unix milliseconds.
+	// For a lock: the date on which it ends, in Unix milliseconds. Then nanos is only the least that its
+	// countdown lasts, so that it holds even if the cluster's clocks are fast as it is set.
 	Until         int64 `protobuf:"varint,490,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -439,9 +439,8 @@ type ObjectChange struct {
 	// The name of the S3 key that asks, for the audit trail.
 	KeyName string `protobuf:"bytes,3,opt,name=key_name,json=keyName,proto3" json:"key_name,omitempty"`
 	// An erasure that has one is refused as Busy if the versions of its name may have changed since that was given.
-	Guard []byte `protobuf:"bytes,4,opt,name=guard,proto3" json:"guard,omitempty"`
-	// In Unix milliseconds.
-	LockUntil     int64             `protobuf:"varint,5,opt,name=lock_until,json=lockUntil,proto3" json:"lock_until,omitempty"`
+	Guard         []byte            `protobuf:"bytes,4,opt,name=guard,proto3" json:"guard,omitempty"`
+	Lock          *Span             `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
 	Tags          map[string]string `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Ticket        *Ticket           `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -506,11 +505,11 @@ func (x *ObjectChange) GetGuard() []byte {
 	return nil
 }
 
-func (x *ObjectChange) GetLockUntil() int64 {
+func (x *ObjectChange) GetLock() *Span {
 	if x != nil {
-		return x.LockUntil
+		return x.Lock
 	}
-	return 0
+	return nil
 }
 
 func (x *ObjectChange) GetTags() map[string]string {
@@ -558,14 +557,13 @@ const file_internal_protocol_api_objects_proto_rawDesc = "" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
 	"\x05guard\x18\x04 \x01(\fR\x05guard\x12\x1c\n" +
 	"\tprotected\x18\x05 \x01(\tR\tprotected\x12\x14\n" +
-	"\x05alone\x18\x06 \x01(\bR\x05alone\"\xb0\x03\n" +
+	"\x05alone\x18\x06 \x01(\bR\x05alone\"\xc0\x03\n" +
 	"\fObjectChange\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12:\n" +
 	"\x06action\x18\x02 \x01(\x0e2\".lockvault.api.ObjectChange.ActionR\x06action\x12\x19\n" +
 	"\bkey_name\x18\x03 \x01(\tR\akeyName\x12\x14\n" +
-	"\x05guard\x18\x04 \x01(\fR\x05guard\x12\x1d\n" +
-	"\n" +
-	"lock_until\x18\x05 \x01(\x03R\tlockUntil\x129\n" +
+	"\x05guard\x18\x04 \x01(\fR\x05guard\x12'\n" +
+	"\x04lock\x18\a \x01(\v2\x13.lockvault.api.SpanR\x04lock\x129\n" +
 	"\x04tags\x18\x06 \x03(\v2%.lockvault.api.ObjectChange.TagsEntryR\x04tags\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
@@ -578,7 +576,7 @@ const file_internal_protocol_api_objects_proto_rawDesc = "" +
 	"\x04LOCK\x10\x03\x12\b\n" +
 	"\x04HOLD\x10\x04\x12\v\n" +
 	"\aRELEASE\x10\x05\x12\a\n" +
-	"\x03TAG\x10\x06B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x03TAG\x10\x06J\x04\b\x05\x10\x06B6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_objects_proto_rawDescOnce sync.Once
@@ -604,20 +602,22 @@ var file_internal_protocol_api_objects_proto_goTypes = []any{
 	nil,                        // 6: lockvault.api.ObjectChange.TagsEntry
 	(*Backup)(nil),             // 7: lockvault.api.Backup
 	(*Object)(nil),             // 8: lockvault.api.Object
-	(*Ticket)(nil),             // 9: lockvault.api.Ticket
+	(*Span)(nil),               // 9: lockvault.api.Span
+	(*Ticket)(nil),             // 10: lockvault.api.Ticket
 }
 var file_internal_protocol_api_objects_proto_depIdxs = []int32{
-	7, // 0: lockvault.api.StoredObject.backup:type_name -> lockvault.api.Backup
-	8, // 1: lockvault.api.StoredObject.object:type_name -> lockvault.api.Object
-	1, // 2: lockvault.api.ObjectsReply.objects:type_name -> lockvault.api.StoredObject
-	0, // 3: lockvault.api.ObjectChange.action:type_name -> lockvault.api.ObjectChange.Action
-	6, // 4: lockvault.api.ObjectChange.tags:type_name -> lockvault.api.ObjectChange.TagsEntry
-	9, // 5: lockvault.api.ObjectChange.ticket:type_name -> lockvault.api.Ticket
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: lockvault.api.StoredObject.backup:type_name -> lockvault.api.Backup
+	8,  // 1: lockvault.api.StoredObject.object:type_name -> lockvault.api.Object
+	1,  // 2: lockvault.api.ObjectsReply.objects:type_name -> lockvault.api.StoredObject
+	0,  // 3: lockvault.api.ObjectChange.action:type_name -> lockvault.api.ObjectChange.Action
+	9,  // 4: lockvault.api.ObjectChange.lock:type_name -> lockvault.api.Span
+	6,  // 5: lockvault.api.ObjectChange.tags:type_name -> lockvault.api.ObjectChange.TagsEntry
+	10, // 6: lockvault.api.ObjectChange.ticket:type_name -> lockvault.api.Ticket
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_objects_proto_init() }

@@ -31,9 +31,9 @@ func spanLength(what string, span *api.Span) (time.Duration, error) {
 func (s *Service) CheckLock(span *api.Span) (time.Duration, error) {
 	length, err := spanLength("lock", span)
 	if span.GetUntil() != 0 {
-		length = time.UnixMilli(span.Until).Sub(time.UnixMilli(s.OwnDate()))
+		length = max(length, time.UnixMilli(span.Until).Sub(time.UnixMilli(s.OwnDate())))
 		if length <= 0 {
-			return 0, vault.Errorf(vault.Invalid, "the lock's date has passed already, by the cluster's clocks")
+			return 0, vault.Errorf(vault.Invalid, "the lock's date has passed already")
 		}
 	} else if span.GetMonths() > 0 {
 		start := time.UnixMilli(s.OwnDate()).UTC().AddDate(int(span.Years), 0, 0)

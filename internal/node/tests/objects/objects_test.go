@@ -120,7 +120,7 @@ func TestR25_LocksByDateAndHolds(t *testing.T) {
 		s.change(api.BucketChange_SET_VERSIONING, &api.Bucket{Versioning: api.Bucket_ENABLED})
 		id := s.mustPut(s.east, text("k", "v")).Backup.Id
 		change := func(action api.ObjectChange_Action, until time.Time) error {
-			return s.west.Change(ctx, id, &api.ObjectChange{Action: action, LockUntil: until.UnixMilli()})
+			return s.west.Change(ctx, id, &api.ObjectChange{Action: action, Lock: objects.LockUntil(until.UnixMilli())})
 		}
 		erase := func() error {
 			_, err := s.west.DeleteVersion(ctx, []byte("k"), id, nil)
@@ -277,5 +277,24 @@ func TestR25_APutIntoADeletedBucketIsTakenBack(t *testing.T) {
 		_, err = s.east.Put(t.Context(), text("k", "v"))
 		require.ErrorIs(t, err, objects.ErrNoBucket)
 		require.Zero(t, s.backups())
+	})
+}
+
+func TestR13_ALockByDateOutlastsClocksThatWereFastWhenItWasSet(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		end := time.Now().Add(3 * time.Hour).UnixMilli()
+		s.Skew(s.Machines, 3*time.Hour-5*time.Minute)
+		time.Sleep(time.Minute)
+		put := text("at its commit", "v")
+		put.Lock = objects.LockUntil(end)
+		s.mustPut(s.east, put)
+		id := s.mustPut(s.east, text("later", "v")).Backup.Id
+		require.NoError(t, s.west.Change(t.Context(), id, &api.ObjectChange{Action: api.ObjectChange_LOCK, Lock: objects.LockUntil(end)}))
+		s.Skew(s.Machines, 30*time.Hour)
+		time.Sleep(9 * time.Minute)
+		for _, key := range []string{"at its commit", "later"} {
+			_, err := s.east.Delete(t.Context(), []byte(key), nil)
+			require.ErrorIs(t, err, client.Locked, key)
+		}
 	})
 }
