@@ -139,6 +139,9 @@ func (s *Service) forget(x *index) {
 // notice runs in the log's applier.
 func (s *Service) notice(event []byte) {
 	if event == nil {
+		s.mu.Lock()
+		s.surveyed = nil
+		s.mu.Unlock()
 		for _, x := range s.allIndexes() {
 			x.setMissed(true)
 		}
@@ -146,6 +149,9 @@ func (s *Service) notice(event []byte) {
 	if id, tag, ok := catalog.ObjectIn(event); ok {
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if !s.surveyed[tag] {
+			s.surveyed = nil
+		}
 		for _, x := range s.indexes[tag] {
 			x.note(s.Log.Applied(), id)
 		}
@@ -155,9 +161,11 @@ func (s *Service) notice(event []byte) {
 // Run keeps this node's indexes until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	s.working.Go(func() {
+		var buckets []string
 		for pace.Tick(ctx, surveyGap) {
 			if s.Compared() {
-				s.survey(ctx)
+				buckets = s.updateBuckets(buckets)
+				s.survey(ctx, buckets)
 			}
 		}
 	})
@@ -181,10 +189,10 @@ func (x *index) isBehind() bool {
 }
 
 // survey starts the indexes that this node is to keep, ends those that it need not, and sweeps those of which it is the first keeper.
-func (s *Service) survey(ctx context.Context) {
+func (s *Service) survey(ctx context.Context, buckets []string) {
 	rankIn := func(source string) int { return slices.Index(s.ranked(source), s.Peers.Self().NodeID()) }
 	kept := map[*index]bool{}
-	for _, source := range s.buckets() {
+	for _, source := range buckets {
 		if rank := rankIn(source); rank >= 0 && rank < keepersEach {
 			kept[s.indexOf(source, true)] = true
 		}
@@ -196,6 +204,27 @@ func (s *Service) survey(ctx context.Context) {
 			x.sweep(ctx)
 		}
 	}
+}
+
+// updateBuckets scans for buckets only if there may be a new one, since a scan has the store sort every source that has changed.
+func (s *Service) updateBuckets(known []string) []string {
+	s.mu.Lock()
+	current := s.surveyed != nil
+	if !current {
+		s.surveyed = map[uint32]bool{} // so any object that comes during the scan asks for another
+	}
+	tags := s.surveyed
+	s.mu.Unlock()
+	if current {
+		return known
+	}
+	found := s.buckets()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, source := range found {
+		tags[catalog.SourceTag(source)] = true
+	}
+	return found
 }
 
 // buckets returns the sources of the buckets that have any backup in this cell.

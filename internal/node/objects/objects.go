@@ -58,7 +58,9 @@ type Service struct {
 
 	mu      sync.Mutex
 	indexes map[uint32][]*index // by catalog.SourceTag
-	working sync.WaitGroup      // counts the work under life
+	// surveyed has the tags of the buckets that the last scan found. It is nil if there may be another.
+	surveyed map[uint32]bool
+	working  sync.WaitGroup // counts the work under life
 }
 
 // New registers the calls.
