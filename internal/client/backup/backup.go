@@ -147,7 +147,6 @@ type run struct {
 	fail context.CancelCauseFunc
 
 	cutter     *chunk.Cutter
-	fine       *chunk.Cutter // may be nil
 	blockBytes int
 	upload     *upload
 	draft      *draft // nil unless the attempt is small
@@ -191,9 +190,6 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	average := int(job.Cluster.Map().GetSettings().GetChunkSize())
 	if r.cutter, err = job.Codec.NewCutter(average); err != nil {
 		return nil, false, err
-	}
-	if finerBy > 0 {
-		r.fine, _ = job.Codec.NewCutter(average / finerBy) // chunks may be too small already
 	}
 	r.blockBytes = blockSize(average, job.BytesPerSecond)
 

@@ -40,9 +40,6 @@ func (p *pipeline) cut(b *batch, s *step, from, to int) {
 	} else if from < to {
 		b.pieces = append(b.pieces, c.name(from, to-from, piece{}))
 	}
-	if p.fine != nil && c.before[1] != nil {
-		b.pieces = append(b.pieces[:s.firstPiece], c.refine(b.pieces[s.firstPiece:])...)
-	}
 	s.endPiece = len(b.pieces)
 }
 
