@@ -3,15 +3,15 @@ import random
 from collections.abc import Callable
 from typing import NamedTuple
 
-from checker.clients import backups, chain, credentials, late_copies, lookalikes, officers, once, one_site, own_case
-from checker.clients import patients, policies, restores, settings, snapshots, streams, views, watchers
+from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, officers, once, one_site
+from checker.clients import own_case, patients, policies, restores, settings, snapshots, streams, views, watchers
 from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
 
 CROWD = 12
 # --no-removals leaves these out: the last two only for their size.
-REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late
+REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late images
     lookalikes mounted exported limited governed repeated large_tree big resumed""".split()
 
 
@@ -112,6 +112,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(lookalikes.lookalikes)
     add(streams.by_name)
     add(streams.twice)
+    add(images.images)
     add(once.archivers, count=2)
     add(settings.quota_race)
     add(settings.quota_register, settings.Register(run, "M1-quota"))
