@@ -88,6 +88,7 @@ def restore_alone(run: Run, site: str, ids: list[str]) -> None:
 
 def take(run: Run) -> None:
     run.heal("the end")
+    run.tidy_up()
     shutil.rmtree(Stage(run).image_dir, ignore_errors=True)
     time.sleep(max(SHORT_LOCKS, run.kept_until + 3 - now()))
     await_expiries(run)

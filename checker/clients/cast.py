@@ -3,8 +3,9 @@ import random
 from collections.abc import Callable
 from typing import NamedTuple
 
-from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, officers, once, one_site
-from checker.clients import own_case, patients, policies, restores, settings, snapshots, streams, views, watchers
+from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, objects, officers, once
+from checker.clients import one_site, own_case, patients, policies, restores, settings, snapshots, streams, views
+from checker.clients import watchers
 from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -12,7 +13,7 @@ from checker.rig.source import Source
 CROWD = 12
 # --no-removals leaves these out: the last two only for their size.
 REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late images
-    lookalikes mounted exported limited governed repeated large_tree big resumed""".split()
+    objects lookalikes mounted exported limited governed repeated large_tree big resumed""".split()
 
 
 class Client(NamedTuple):
@@ -117,4 +118,12 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(settings.quota_race)
     add(settings.quota_register, settings.Register(run, "M1-quota"))
     add(settings.policy_register, settings.Register(run, "M1-policy"))
+
+    if "objects" not in left_out:
+        store = objects.Store(run)
+        for endpoint in store.endpoints:
+            add(objects.endpoint, endpoint)
+        add(objects.objects, store, count=3)
+        add(objects.locked_objects, store)
+        run.tidy_up = lambda: objects.serve(run, store.endpoints[0], lambda: objects.abort_uploads(store))
     return clients, names

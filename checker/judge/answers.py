@@ -76,7 +76,8 @@ def format_level(h: History) -> None:
 
 def changes_need_both_sites(h: History) -> None:
     new_names = [e for e in done(h.by["once"]) if not e["out"]["already_saved"]]
-    for e in done(h.ops(*CHANGES)) + new_names:
+    objects = [e for e in done(h.by["s3-write"]) if not e.get("changes_nothing")]
+    for e in done(h.ops(*CHANGES)) + new_names + objects:
         if not e.get("alone") and any(cut["t0"] < e["t0"] and e["t1"] < cut["t1"] for cut in h.by["cut"]):
             h.violation("change-accepted-while-cut", e, command(e))
 

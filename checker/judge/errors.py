@@ -73,7 +73,7 @@ def kind_of_error(h: History, e: Event) -> str | None:
     if h.only_mild_during(e):
         return "needless-error"
     whole = [site for site in SITES if all(site in f["spared"] for f in h.during(e))]
-    if e["op"] in ONE_SITE_OPS and (e["site"] in whole if e["site"] else whole):
+    if e["op"] in (*ONE_SITE_OPS, "s3-read") and (e["site"] in whole if e["site"] else whole):
         return "read-refused-by-whole-site"
     return "fault-gave-exit-1" if e["rc"] == 1 else None
 

@@ -27,7 +27,7 @@ def related_requests(h: History, found: Violation) -> list[str]:
     if not subject:
         return []
     name, moment = subject.group(), found.event["t1"]
-    related = [e for e in h.requests if name in e["argv"] or e is h.origin.get(name)]
+    related = [e for e in h.requests if any(word.endswith(name) for word in e["argv"]) or e is h.origin.get(name)]
     nearest = sorted(related, key=lambda e: abs(float(e["t1"] - moment)))[:REQUESTS]
     lines = [describe(h, e) for e in sorted(nearest, key=lambda e: float(e["t0"]))]
     for listing, row in h.shown[name][:1] + h.shown[name][-1:]:

@@ -17,6 +17,7 @@ UNIT = 4096  # the size of every file of a Source is a multiple of this, but for
 KEEP_ALL = 10  # seconds for which the policy on the sources pol-* keeps every backup
 QUOTA = 6 << 20  # bytes, on the sources quota-*
 SOLO = "solo-"  # starts the name of a source whose only client judges its own answers
+SELF_JUDGED = (SOLO, "s3:")  # the clients of a bucket do so too
 ONE_SITE = 9  # the exit code of a change that only one site has yet
 REUSED_HOLD = "again"  # the one name of a hold that clients place more than once
 

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 from checker.rig import files
 from checker.rig.cluster import Cluster
 from checker.rig.mishaps import Process
-from checker.rig.record import SITES, SOLO, Event, Record, Row, now
+from checker.rig.record import SELF_JUDGED, SITES, Event, Record, Row, now
 
 ANY = (None, *SITES)  # the choices for --site
 ROLES = ("restore", "compliance", "auditor", "admin")  # each has a credential of that name
@@ -48,6 +48,7 @@ class Run:
         self.revoked_at_one_site: list[str] = []
         self.kept_until = 0.0  # when the last --keep of a Source's backup ends
         self.healthy_at = 0.0  # when the cluster last healed
+        self.tidy_up: Callable[[], None] = lambda: None  # what clients have left to do once all have stopped
         self.skewed = False  # whether any clock has been wrong yet
         self.record.note("begin", wall=time.time(), args=vars(args), machine=describe_machine(work))
 
@@ -65,6 +66,7 @@ class Run:
         then: Callable[[], None] | None = None,
         parse: Callable[[Event, bytes], None] | None = None,
         stdin: Any = subprocess.PIPE,
+        program: str = "",
         **facts: Any,
     ) -> Event:
         """Runs one command and records it, with any further facts that the judge needs.
@@ -77,7 +79,7 @@ class Run:
         env = dict(os.environ, XDG_CACHE_HOME=f"{self.work}/cache/{machine}", XDG_STATE_HOME=f"{self.work}/state")
         words = [str(word) for word in argv]
         event = dict(who=who, machine=machine, site=site, argv=words, t0=now(), **facts)
-        command = [self.binary, "--config", config, *(["--site", site] if site else []), *words]
+        command = [program or self.binary, "--config", config, *(["--site", site] if site else []), *words]
         process = subprocess.Popen(command, env=env, stdin=stdin, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         try:
             if during:
@@ -141,9 +143,9 @@ class Run:
             if event["rc"] != 0:
                 return
             rows = [parse_row(entry) for entry in json.loads(out)]
-            event["rows"] = [row for row in rows if not row.source.startswith(SOLO)]
+            event["rows"] = [row for row in rows if not row.source.startswith(SELF_JUDGED)]
             if keep_solo:
-                event["solo"] = [row for row in rows if row.source.startswith(SOLO)]
+                event["solo"] = [row for row in rows if row.source.startswith(SELF_JUDGED)]
             have = {backup.id for backup in self.known}
             self.known += [Backup(row.id, row.source) for row in event["rows"] if row.id not in have]
 
@@ -155,7 +157,8 @@ class Run:
 
     def find(self, pattern: str, site: str | None, source: str | None = None) -> Event:
         def extract(out: Any) -> Any:
-            return [[f["id"], f["source"], f["path"], f["size"]] for f in out if not f["source"].startswith(SOLO)]
+            found = [f for f in out if not f["source"].startswith(SELF_JUDGED)]
+            return [[f["id"], f["source"], f["path"], f["size"]] for f in found]
 
         flags = ["--source", source] if source else []
         return self.ask("find", "find", pattern, *flags, who="compliance", site=site, source=source, extract=extract)
