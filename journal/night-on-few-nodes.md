@@ -45,6 +45,17 @@ The first rule seldom applied, since a commit takes only twice as long as a prep
 
 **Three wasted reads on every replica.** A twin decoded each member that it had just filed (11 µs a backup), and an erasure opened the disk's files for an empty table (12 at the homes). A search by halves for a source's newest backup, new for buckets, took fifty scans for each erasure: applying went from 438 µs to 254 once small sources had one scan again.
 
+## Under a light load
+
+Waiting for company could slow backups where processors are to spare. So `bench night --scale 0.05 --at-once 48 --nights 2` ran alternately without and with thrift, gaps and the rule for groups, on five cores:
+
+| Second night | Window, s | p50, ms | p99, ms | Nodes' CPU, s |
+| --- | --- | --- | --- | --- |
+| Without | 9.23, 8.99 | 163, 152 | 254, 280 | 31.0, 32.1 |
+| With | 7.34, 7.74 | 130, 127 | 250, 261 | 21.0, 21.7 |
+
+An earlier run with them took 9.24 s, so the window's gain is within the noise. With a fault halfway, one run each, the slowest backup took 0.51 s for a killed leader, 0.56 for a killed entry node, 1.21 for a paused leader and 1.46 for a paused entry node. None failed. A paused entry node also makes the window 14 to 15 s, with or without these changes.
+
 ## On 32 cores
 
 `bench night`, alternating, with the first four changes and that search. The machine waited for its host throughout, and less with each run, which flatters whichever build ran second. Only the last pair is near fair. The new build counted its calls, and its first run was profiled.
