@@ -17,8 +17,8 @@ A frozen volume looks clean, and so does its snapshot. So a device is noted only
 
 The root volume is read-only by the time that it is clean, and there is nowhere else to write. The hook makes it writable for a moment, after all other programs
 have ended, and notes that mount too. Other volumes need an earlier hook, since systemd has detached LVM by then.
-Even that hook found no volume in the first run on a whole system: LVM's own `blk-availability` service had deactivated it. Ordering the hook before that
-would make a cycle at boot on machines with iSCSI, so the hook activates the watched volumes for a moment.
+LVM's own `blk-availability` service may deactivate a volume even before that hook. Ordering the hook before it would make a cycle at boot on machines
+with iSCSI, so the hook activates the watched volumes for a moment.
 
 XFS counts no mounts, so nothing shows that it was mounted nowhere else. It is still read whole.
 
@@ -27,6 +27,9 @@ XFS counts no mounts, so nothing shows that it was mounted nowhere else. It is s
 The note also has the superblock's count of written KiB, which the next mount must start from. That catches a disk that went back to the middle of its session.
 It was meant to catch `debugfs -w` too, and the test of that failed: a small edit leaves the count as it was (279 before and after). debugfs sets only the time of
 the last write, which the next mount overwrites. A raw write sets nothing. That test is kept as N34a, and the round of reading saves such an edit within 30 nights.
+
+At first the count had to be equal, and on a whole system the volume on LVM was read again after every restart. We blamed `blk-availability`, wrongly: the volume was
+there and noted. The `fsck` at boot had added 3 KiB. The count may now be up to 16 KiB higher, and never lower.
 
 ## Tests
 

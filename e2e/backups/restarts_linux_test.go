@@ -44,6 +44,7 @@ func TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean(t *testing.T) {
 	require.Equal(t, volumeFiles, total, "each file has one turn in the 30 nights after a restart")
 	require.Zero(t, night("")+night("")+night(""))
 	require.LessOrEqual(t, night(restart+`date >m/srv/new; `+restart+restart), mostInTurn)
+	require.LessOrEqual(t, night(stopClean+note+`e2fsck -p disk; `+mountAgain), mostInTurn)
 	require.LessOrEqual(t, night(stopClean+note+`mount -o ro,loop disk m`), mostInTurn)
 	m.sh(`umount m; cp disk next; mv next disk; ` + mountAgain)
 

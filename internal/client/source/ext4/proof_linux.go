@@ -107,6 +107,9 @@ func (d device) isMounted(mode string) bool {
 	})
 }
 
+// bootCheckKiB allows for the fsck at each boot, which writes a few KiB even to a clean volume.
+const bootCheckKiB = 16
+
 // wasMountedWith reports whether the superblock had this count of written KiB when the kernel loaded it.
 // The kernel shows only its sum with what has been written since, and that may grow between two looks.
 func (d device) wasMountedWith(writtenKiB uint64) bool {
@@ -117,5 +120,5 @@ func (d device) wasMountedWith(writtenKiB uint64) bool {
 			return false
 		}
 	}
-	return writtenKiB+looks[0] <= looks[1] && looks[1] <= writtenKiB+looks[2]
+	return writtenKiB+looks[0] <= looks[1] && looks[1] <= writtenKiB+bootCheckKiB+looks[2]
 }

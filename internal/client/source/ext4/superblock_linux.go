@@ -38,7 +38,7 @@ type Session struct {
 type superblock struct {
 	Session // the present one, or else the last
 	clean   bool
-	// writtenKiB is how much has ever been written to the volume, also by tools such as e2fsck and debugfs.
+	// writtenKiB is how much has ever been written to the volume, also by e2fsck.
 	writtenKiB uint64
 }
 
