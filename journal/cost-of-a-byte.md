@@ -181,7 +181,18 @@ On four cores, 70,000 entries took 3.1 to 3.7 s with 0.4.0 and 2.9 to 3.8 now.
 | Waking a reader only for a whole shard, with `SO_RCVLOWAT` | Not built. A slow link would then look silent. |
 | Direct writes | Not built. With cold shards, buffered writes are 9% of the profile, and alignment needs a change of format or a copy. |
 
-The three trials with sockets and threads ran on four saturated cores, where threads seldom sleep. They might show more on an idle machine.
+The three trials with sockets and threads ran on four saturated cores, where threads seldom sleep. So they were repeated, in turn, on the idle machine:
+
+| Nodes' CPU seconds for a GB | New | Already stored | Restored |
+| --- | --- | --- | --- |
+| 8291fbc0 | 30.9, 16.7, 16.6 | 1.02, 1.01, 1.06 | 4.22, 4.20, 4.22 |
+| 4de346ff, with its trials off | 16.5, 16.0, 16.2 | 1.36, 1.31, 1.20 | 4.82, 4.37, 4.36 |
+| Socket calls that the scheduler does not see | 15.5, 15.7, 15.5 | 1.10, 1.23, 1.17 | 4.26, 4.34, 4.20 |
+| Socket calls of 960 KiB | 15.4, 17.1, 16.5 | 1.17, 1.12, 1.11 | 4.75, 5.02, 4.14 |
+| Two threads for each node, and for the client | 13.9, 14.7, 12.5 | 1.00, 1.18, 0.85 | 3.89, 4.07, 3.47 |
+
+The first gains 4%, which did not seem worth an unsafe path for one system under every call. Two threads gain 14%, but slowed the client too, so that run does not say what the nodes' share is. It is the best lead.
+In both sets of runs the first was on a new machine, whose memory had never been touched. That probably explains its 30 s.
 
 What is left of a new GB, in one profile: AES 17%, switching and waking threads 13%, writing and syncing files 14%, sockets 13%, copies 8%, CRC 6% and SHA-256 4%. Three quarters of the copies are in or beside `crypto/tls`.
 A pack causes about 900 context switches over all nodes, and half of those are a thread that has run out of work. Go's AES does not use the processor's vector instructions for it, and `crypto/tls` takes no other.
