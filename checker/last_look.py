@@ -40,11 +40,17 @@ def all_rows(listing: Event) -> Any:
 
 
 def await_expiries(run: Run) -> None:
-    """Expiry pauses for as long as the sites were apart, which cannot be longer than the run."""
-    cleanup = run.ask("must", "gc", "--wait")
-    pause = (cleanup["out"] or {}).get("put_off_seconds", 0)
-    run.demand(pause < run.age(), "expiry-put-off-too-long", cleanup, pause)
-    time.sleep(min(pause, run.age()))
+    """Expiry pauses for as long as the sites were apart, which cannot be longer than the run.
+
+    The countdown may run a little slow, so a second, far shorter wait can follow the first.
+    """
+    longest = float(run.age())
+    for _ in range(2):
+        cleanup = run.ask("must", "gc", "--wait")
+        pause = (cleanup["out"] or {}).get("put_off_seconds", 0)
+        run.demand(pause <= longest, "expiry-put-off-too-long", cleanup, pause)
+        time.sleep(min(pause, longest))
+        longest = pause / 5
 
 
 def inventory(run: Run) -> Event:

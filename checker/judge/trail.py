@@ -77,7 +77,8 @@ def settings(h: History, trail: Event, entries: list[Entry]) -> None:
     entries = [entry for entry in entries if entry["backup"] is None]
     for command, requests in repeats.items():
         count = sum(is_entry_of(entry, list(command)) for entry in entries)
-        most = sum(map(may_have_acted, requests))
+        at_each_site = sum("each has taken the revocation by itself" in e["err"] for e in requests)
+        most = sum(map(may_have_acted, requests)) + at_each_site
         if not count and done(requests):
             h.violation("setting-not-audited", done(requests)[0], " ".join(command))
         elif count > most:
