@@ -118,7 +118,11 @@ var drainLimits = batch.Limits{InFlight: 64, BatchWeight: 4096, QueueWeight: 1 <
 // drain returns once no restore of a removed backup can still succeed at this site.
 func (s *Service) drain(ctx context.Context, id vault.BackupID) error {
 	for {
-		leased, err := s.drains.Do(ctx, id, 1)
+		var leased bool
+		err := pace.Retry(ctx, site.ElectionPatience, func() (err error) {
+			leased, err = s.drains.Do(ctx, id, 1)
+			return err
+		})
 		if err != nil || !leased {
 			return vault.NoEffect(err)
 		}
@@ -128,14 +132,19 @@ func (s *Service) drain(ctx context.Context, id vault.BackupID) error {
 	}
 }
 
+// drainBatch asks once. All waiting is left to the callers, so that it ends with them.
 func (s *Service) drainBatch(ids []vault.BackupID) (leased []bool, _ error) {
+	leader, _ := s.config.Log.Leader()
+	if leader == 0 {
+		return nil, vault.Errorf(vault.Unavailable, "cell %d has no leader", s.cell)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 	defer cancel()
 	request := new(Subject)
 	for _, id := range ids {
 		request.Id = append(request.Id, id[:]...)
 	}
-	reply, err := askLeader(ctx, s, drainCall, request)
+	reply, err := drainCall.Call(ctx, s.config.Peers.Node(leader), request)
 	if err != nil {
 		return nil, err
 	}
@@ -155,8 +164,8 @@ func (s *Service) serveDrain(ctx context.Context, _ *vault.Identity, request *Su
 		return nil, err
 	}
 	// The leases of earlier leaders are not known, so one is waited out.
-	if left := leaseHeld - time.Since(l.since); left > 0 && !pace.Sleep(ctx, left) {
-		return nil, vault.Errorf(vault.Unavailable, "gave up waiting for earlier restores to stop")
+	if time.Since(l.since) < leaseHeld {
+		return request, nil
 	}
 	leased := new(Subject)
 	for raw := range slices.Chunk(request.Id, len(vault.BackupID{})) {
