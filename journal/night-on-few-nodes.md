@@ -23,6 +23,8 @@ The counts are of `bench night --scale 0.3 --nights 2 --at-once 1024` on five co
 
 **Thrifty rounds** (`cell/thrift.go`). A round went to seven followers, and its commit to all seven again. A busy leader now sends it to three, tells only the proposer of the commit, and sends the rest together every 50 ms. That timer is also the hedge: a silent voter costs one such wait, and then loses its place. A cell that is not busy behaves as before.
 At first a leader stayed busy for two seconds. `TestFullDiskIsNeverAcknowledged` then hung, since it expects every node's disk to meet an entry that is proposed after a second's rest. It now stays busy for half a second at most.
+One burst could also make it busy. `TestR8_ABackupThatFiveOldDisksLackIsListedAsCopying` then failed every time: its five disks go back at the instant of an acknowledgement, and the other three had yet to get the entry. Thrift now needs a load that has lasted a quarter of a second.
+**Under such a load that cost remains:** for up to 50 ms an acknowledged entry is on four of a site's disks, where it used to reach all eight within a few. If all four go back or are lost just then, the cell must catch up from its twin. Only a majority was ever promised.
 
 **Gaps** (`batch.Limits.Gap`). A thousand erasures at once passed through batchers that allow many batches in flight, and crumbled into batches of a few. In a crowd a batch now waits 3 to 100 ms after the last. A lone caller never waits. I had expected the rounds to halve. They did not move beyond the noise, since on five cores the batches were already further apart than that. Only the calls about leases clearly fell.
 

@@ -18,7 +18,8 @@ const (
 	longestHold = 50 * time.Millisecond
 	// maxHeldBytes are worth a call, and are far below what Raft lets be in flight.
 	maxHeldBytes = 512 << 10
-	// A leader is busy while it has busyRequests rounds and reads in each busySpan.
+	// A leader is busy while it has busyRequests rounds and reads in each busySpan, from the second such span on.
+	// So the burst of a lone backup reaches every disk at once.
 	busyRequests = 12
 	busySpan     = 250 * time.Millisecond
 	// A node that proposes is favoured for favourSpan, unless it has been late within that.
@@ -29,17 +30,21 @@ const (
 type thrift struct {
 	spanBegan time.Time
 	requests  int // since then
+	earlier   int // in the span just before
 	busyUntil time.Time
 	holding   bool // a timer will release all that is held
 }
 
 func (t *thrift) countRequest() {
 	now := time.Now()
-	if now.Sub(t.spanBegan) > busySpan {
-		t.spanBegan, t.requests = now, 0
+	switch age := now.Sub(t.spanBegan); {
+	case age >= 2*busySpan:
+		t.spanBegan, t.earlier, t.requests = now, 0, 0
+	case age >= busySpan:
+		t.spanBegan, t.earlier, t.requests = now, t.requests, 0
 	}
 	t.requests++
-	if t.requests >= busyRequests {
+	if min(t.earlier, t.requests) >= busyRequests {
 		t.busyUntil = t.spanBegan.Add(2 * busySpan)
 	}
 }

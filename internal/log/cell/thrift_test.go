@@ -11,7 +11,8 @@ import (
 func (c *cluster) busyFollower() *host {
 	time.Sleep(2 * favourSpan)
 	follower := without(c.voters(), c.leader())[0]
-	for range 2 * busyRequests {
+	for range 6 * busyRequests {
+		time.Sleep(busySpan / (2 * busyRequests))
 		require.NoError(c.t, c.try(follower.cell()))
 	}
 	return follower
