@@ -30,6 +30,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Finer chunks where edits recur](finer-chunks.md) | A trial sent 0.34 of the bytes for an image and 0.57 for a database. It is not in the product. | |
 | [One large file](large-file-limits.md) | The disk and the processors each rule out the aim for a first backup. | Its rewriting of segments, by [compaction](compaction.md) |
 | [Saving a name once](saving-a-name-once.md) | The log has as few bytes of a name's keyed hash as set it apart, and one site reserves at the other. | |
+| [Objects as backups](objects-as-backups.md) | Order alone hides an overwritten version, two nodes keep a bucket's names in memory, and parts are cut again at their seams. | |
+| [The S3 endpoint](s3-endpoint.md) | A second program on versitygw, which follows ceph/s3-tests where two suites disagree. It lists what remains. | |
 
 ## Restores
 

@@ -6,6 +6,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 
 | ID | Bug | State |
 | --- | --- | --- |
+| O1 | [A delete of an object passed a put that was pending](O1-delete-passes-a-pending-put.md) | Fixed before any release |
 | | [The scripts of earlier bugs, against these fixes](scripts-of-0.5.0.md) | |
 | W6 | [A repeated recovery rolled back a server that lacked one path](W6-recover-rolled-back-new-work.md) | Fixed |
 | W7 | [One recovery plan chose different backups on different machines](W7-plan-time-without-offset.md) | Fixed |

@@ -69,9 +69,12 @@ func (s *Service) find(ctx context.Context, from *vault.Identity, request *api.F
 		if len(request.Version) > 0 && (!bytes.Equal(b.Id, request.Version) || !b.Object.Versioned) {
 			return false
 		}
-		return (!request.Unversioned || !b.Object.Versioned) && listing(b) != nil
+		return (!request.Unversioned || !b.Object.Versioned) && (request.All || listing(b) != nil)
 	}
 	reply, overwritten := new(api.ObjectsReply), false
+	if request.All {
+		reply.Guard = catalog.GuardOf(state, request.Source, s.Keys.NameHash(request.Source, request.Name))
+	}
 	var found []*catalog.Backup
 	for v, err := range s.versions(ctx, state, request.Source, request.Name, admits) {
 		if err == nil {
@@ -79,6 +82,10 @@ func (s *Service) find(ctx context.Context, from *vault.Identity, request *api.F
 		}
 		if err != nil {
 			return nil, err
+		}
+		if listing(v.Backup) == nil { // it is pending, so no erasure may pass its row on the strength of this answer
+			clear(reply.Guard)
+			continue
 		}
 		hidden := v.Object.Hidden || overwritten && !v.Object.Versioned
 		overwritten = overwritten || !v.Object.Versioned
@@ -90,9 +97,6 @@ func (s *Service) find(ctx context.Context, from *vault.Identity, request *api.F
 		if !request.All {
 			return reply, nil
 		}
-	}
-	if request.All {
-		reply.Guard = catalog.GuardOf(state, request.Source, s.Keys.NameHash(request.Source, request.Name))
 	}
 	if slices.ContainsFunc(reply.Objects, func(o *api.StoredObject) bool { return o.Backup.LockedUntil != 0 || len(o.Backup.Holds) > 0 }) {
 		return reply, s.noteProtection(ctx, reply, found)

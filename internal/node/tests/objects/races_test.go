@@ -61,7 +61,7 @@ func TestR25_RacesAtBothSitesAreLinearizable(t *testing.T) {
 			clients.Go(func() {
 				for i := range 60 {
 					time.Sleep(rand.N(300 * time.Millisecond))
-					op := porcupine.Operation{Call: clock.Add(1)}
+					op := porcupine.Operation{ClientId: c, Call: clock.Add(1)}
 					var err error
 					op.Input, op.Output, err = s.randomStep(b, &seen, fmt.Sprint(c, "-", i))
 					op.Return = clock.Add(1)
@@ -76,7 +76,7 @@ func TestR25_RacesAtBothSitesAreLinearizable(t *testing.T) {
 		}
 		clients.Wait()
 		require.Greater(t, len(history), 340)
-		require.True(t, porcupine.CheckOperations(register, history))
+		requireLinearizable(t, history)
 		s.Await("one version is left at most", func() bool { return s.backups() <= 1 })
 	})
 }
@@ -109,4 +109,20 @@ func (s *store) randomStep(b *objects.Bucket, seen *string, value string) (in st
 		return in, false, nil
 	}
 	return in, true, err
+}
+
+// requireLinearizable shows the steps around the one that cannot be placed. Clients of even numbers are at east.
+func requireLinearizable(t *testing.T, history []porcupine.Operation) {
+	verdict, info := porcupine.CheckOperationsVerbose(register, history, 0)
+	if verdict == porcupine.Ok {
+		return
+	}
+	placed := 0
+	for _, partial := range info.PartialLinearizations()[0] {
+		placed = max(placed, len(partial))
+	}
+	for _, op := range history[max(placed-14, 0):min(placed+10, len(history))] {
+		t.Logf("client %d, from %d to %d: %+v gave %q", op.ClientId, op.Call, op.Return, op.Input, fmt.Sprint(op.Output))
+	}
+	t.Fatalf("only %d of %d steps are linearizable", placed, len(history))
 }
