@@ -89,6 +89,8 @@ No backup failed, and the link carried about the usual 1.3 times what was sent. 
 Parked backups are not gathered in groups, so each small one has packs of its own. The twin asks for, codes, syncs and registers each pack by itself, and the profile is spread over those calls and syncs.
 The next step is to park small backups in groups, which would mend the parked nights too.
 
+Whether parking's hooks slow a two-site night is open. Three pairs of small runs showed about 15% more processor time, but the newer build always ran second, with the earlier runs' clusters still up on the same cores. It needs an idle machine.
+
 ## A short cut, without parking
 
 A cut of 45 seconds failed every backup that was sending (N32), since the client waited only while both sites had enough nodes.

@@ -43,14 +43,24 @@ This needs both sites and the compliance role, and goes into the audit trail.`,
 	}
 }
 
-// noteParkedAt says what the replacement of a site, or of some of its cells, would lose.
-func (a *app) noteParkedAt(ctx context.Context, c *client.Client, m *site.Map, at vault.Site) {
+// parkedLosses says what the replacement of a site, or of some of its cells, would lose.
+func parkedLosses(ctx context.Context, c *client.Client, m *site.Map, at vault.Site) (notes []string) {
 	name := m.Sites[at].Name
 	status, err := c.QuickStatus(ctx)
 	if err == nil && status.Sites[at].Parked > 0 {
-		a.note("%s has %s: those in the cells that are replaced will be lost", name, human.Count(status.Sites[at].Parked, "parked backup"))
+		count := human.Count(status.Sites[at].Parked, "parked backup")
+		notes = append(notes, name+" has "+count+": those in the cells that are replaced will be lost")
 	}
 	if err != nil || len(status.Sites[at].CellsWithoutLeader) > 0 {
-		a.note("%s cannot say how many parked backups it has: any that it took while the sites were apart will be lost", name)
+		notes = append(notes, name+" cannot say how many parked backups it has: any that it took while the sites were apart will be lost")
 	}
+	return notes
+}
+
+// noteLosses says them once: before the question, or else when the change is taken. A refused change loses nothing.
+func (r *reshaper) noteLosses() {
+	for _, loss := range r.losses {
+		r.note("%s", loss)
+	}
+	r.losses = nil
 }

@@ -55,6 +55,7 @@ type reshaper struct {
 	dev      *dev.Cluster
 	hardware *install.Hardware
 	secrets  *config.Cluster
+	losses   []string
 }
 
 // reshaping completes a command. adds says whether it brings new nodes.
@@ -97,9 +98,10 @@ func (a *app) reshaping(command *cobra.Command, adds bool, intend func(m *site.M
 			err = r.addNodes(ctx, m, want)
 		}
 		if err == nil && want.change.Lost {
-			a.noteParkedAt(ctx, c, m, want.change.Add[0].SiteID())
+			r.losses = parkedLosses(ctx, c, m, want.change.Add[0].SiteID())
 		}
 		if err == nil && want.question != "" && !*r.yes {
+			r.noteLosses()
 			err = a.confirm(ctx, want.question)
 		}
 		if err != nil {
@@ -180,6 +182,7 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 		}
 		return err
 	}
+	r.noteLosses()
 	nodes, err := r.configure(ctx, m, change.Add)
 	if unlockSecrets(); err != nil {
 		return fmt.Errorf("the cluster has taken the change, but (see lockvault node config): %w", err)
