@@ -205,16 +205,17 @@ func TestR22_APolicyWaitsForTheKeepOfARepeat(t *testing.T) {
 	})
 }
 
+// A full source may still send a sixteenth of its quota. Here that covers a whole segment, wherever the cluster's secret cuts it.
 func TestR22_AFullQuotaChangesNoVerdict(t *testing.T) {
 	withArchive(t, func(t *testing.T, a archive) {
-		require.NoError(t, a.Client("").SetQuota(t.Context(), client.Quota{Sources: source, Bytes: 200 << 10}))
+		require.NoError(t, a.Client("").SetQuota(t.Context(), client.Quota{Sources: source, Bytes: 2000 << 10}))
 		first := a.mustSave("east", "7", segment(1), once)
 		var err error
 		for n := uint64(10); err == nil; n++ {
-			_, err = a.save("", fmt.Sprint(n), nodetest.NoiseBytes(n, 20<<10), once)
+			_, err = a.save("", fmt.Sprint(n), nodetest.NoiseBytes(n, 200<<10), once)
 		}
 		require.ErrorIs(t, err, client.Full)
-		require.NoError(t, a.Client("").SetQuota(t.Context(), client.Quota{Sources: source, Bytes: 100 << 10}))
+		require.NoError(t, a.Client("").SetQuota(t.Context(), client.Quota{Sources: source, Bytes: 1000 << 10}))
 		for _, site := range nodetest.SiteNames {
 			require.Equal(t, first.ID, a.mustSave(site, "7", segment(1), once).ID)
 			_, err = a.save(site, "7", segment(2), once)
