@@ -15,6 +15,12 @@ The plan walks the parent's chunks beside the export's extents. A chunk that no 
 
 The server chooses the parent, which is the source's newest usable backup. `--since` only has to name that one. So two disks in one source are always read whole.
 
+## Figures
+
+A disk of 16 GiB, which repeats 256 MiB of random bytes, got 2,621 new random writes of 64 KiB before each run. Full reads took 18.9, 18.9 and 20.9 s, and the
+backups by bitmap between them 3.9, 3.1 and 4.0 s. That is a fifth, and misses the aim of a sixth. The client used 1.9 to 2.5 CPU-seconds, against 18 to 20.
+Both kinds store about 400 MB, on 16 nodes that shared the client's three cores. An earlier series, whose full reads had almost nothing to store, gave 5.3, 4.6 and 5.1 s against 21.5, 21.4 and 26.9.
+
 ## A wrong bitmap
 
 A chunk's key is a hash of its bytes, so a sample needs nothing from the cluster. Regions take their turns by steps of the golden ratio. A hash, as for files, would

@@ -13,7 +13,7 @@ number it records cannot be used again after a crash. The rest of this page is a
 | Look for a gap in the journal's sequence numbers | By our reading of how they are assigned, an unmount and a replay leave the same gap. Not tried. |
 | Read the superblock after the unmount, and note its count of mounts if it is clean | Chosen. Each count from the parent's up to the present one must have a note. A crash leaves none, and nor does another system's mount. |
 
-A frozen volume looks clean, and so does its snapshot. So a device is noted only if it can be opened exclusively or is read-only, and no other device shows that mount as running.
+A clean superblock alone proves too little: see [N34c](bugs/N34c-crash-noted-as-clean.md). So a mount is noted only if this boot saw it running, and its device can now be opened exclusively or is read-only.
 
 The root volume is read-only by the time that it is clean, and there is nowhere else to write. The hook makes it writable for a moment, after all other programs
 have ended, and notes that mount too. Other volumes need an earlier hook, since systemd has detached LVM by then.
@@ -33,5 +33,5 @@ there and noted. The `fsck` at boot had added 3 KiB. The count may now be up to 
 
 ## Tests
 
-`TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean` changes a file's bytes on the raw disk in nine doubtful histories, and each must be read whole.
+`TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean` changes a file's bytes on the raw disk in eleven doubtful histories, and each must be read whole.
 `e2e/guest` installs the package in an emulated Debian, and restarts and crashes that.

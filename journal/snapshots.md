@@ -26,6 +26,9 @@ built: they would not be of one moment.
 A file with `chattr +C` is overwritten in place, and its extents keep their age. btrfs still copies each block once after a snapshot, even a deleted one.
 So such a file is bridged only from a parent that was a snapshot.
 
+A snapshot of a 233 MB tree with one changed file now reads 3.6 to 5.5 MB in 0.3 s, where reading all takes 0.9 s from memory.
+Measuring that found a wrong guess: a quiet subvolume's own generation can be older than its last snapshot's, so a live backup after one read everything. It now records the file system's.
+
 ZFS could not be run, so it has no proof and no `--snapshot`.
 
 ## The thirtieth

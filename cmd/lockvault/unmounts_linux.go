@@ -16,8 +16,9 @@ func (a *app) systemCommands() []*cobra.Command {
 		Short: "Note which ext4 volumes were cleanly unmounted",
 		Long: `Reads the superblock of each ext4 volume that this machine backs up, and notes those that are
 cleanly unmounted or read-only. The next backup then need not read their unchanged files again.
-The package runs this at each shutdown. Without a DEVICE it looks at every block device.`,
-		Example: `  umount /mnt/scans && lockvault note-unmounts /dev/sdb1`,
+Run it just before the unmount too, as the package does at each shutdown.
+Without a DEVICE it looks at every block device.`,
+		Example: `  lockvault note-unmounts /dev/sdb1 && umount /mnt/scans && lockvault note-unmounts /dev/sdb1`,
 	}
 	// Gains a note for the root volume. Off, since it makes a read-only root writable for a moment. Turn it on when
 	// all other programs have ended, at the end of a shutdown. See journal/restarts.md.

@@ -28,7 +28,8 @@ func newWatchedVolume(t *testing.T) (m machine, note, noteLive string) {
 func TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean(t *testing.T) {
 	t.Parallel()
 	m, note, noteLive := newWatchedVolume(t)
-	restart, hide := stopClean+note+mountAgain, spoil("disk", 7)
+	shutDown := noteLive + stopClean + note
+	restart, hide := shutDown+mountAgain, spoil("disk", 7)
 	night := func(script string) int {
 		m.sh(script)
 		return m.night("m/srv", "m/srv")
@@ -44,8 +45,8 @@ func TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean(t *testing.T) {
 	require.Equal(t, volumeFiles, total, "each file has one turn in the 30 nights after a restart")
 	require.Zero(t, night("")+night("")+night(""))
 	require.LessOrEqual(t, night(restart+`date >m/srv/new; `+restart+restart), mostInTurn)
-	require.LessOrEqual(t, night(stopClean+note+`e2fsck -p disk; `+mountAgain), mostInTurn)
-	require.LessOrEqual(t, night(stopClean+note+`mount -o ro,loop disk m`), mostInTurn)
+	require.LessOrEqual(t, night(shutDown+`e2fsck -p disk; `+mountAgain), mostInTurn)
+	require.LessOrEqual(t, night(shutDown+`mount -o ro,loop disk m`), mostInTurn)
 	m.sh(`umount m; cp disk next; mv next disk; ` + mountAgain)
 
 	for _, doubt := range []struct{ name, script string }{
@@ -55,9 +56,11 @@ func TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean(t *testing.T) {
 		{"a crash after a note of the frozen volume", `fsfreeze -f m; (` + noteLive + `) || :; fsfreeze -u m; ` + cutPower + hide + mountAgain},
 		{"a crash before a clean restart", cutPower + hide + mountAgain + restart},
 		{"a crash after a clean restart", restart + cutPower + hide + mountAgain},
-		{"a rescue system", stopClean + note + mountAgain + stopClean + hide + mountAgain},
-		{"a full check", stopClean + note + `sleep 1; e2fsck -fp disk; ` + hide + mountAgain},
-		{"a disk that went back to the middle of its session", `sync -f m; cp disk old; date >m/x; ` + stopClean + note + `mv old disk; ` + hide + mountAgain},
+		{"a rescue system", shutDown + mountAgain + stopClean + hide + mountAgain},
+		{"a crash, and a shutdown after the journal's replay", cutPower + `e2fsck -p disk; ` + hide + note + mountAgain},
+		{"another system's mount, and then a shutdown", shutDown + mountAgain + stopClean + hide + note + mountAgain},
+		{"a full check", shutDown + `sleep 1; e2fsck -fp disk; ` + hide + mountAgain},
+		{"a disk that went back to the middle of its session", `sync -f m; cp disk old; date >m/x; ` + shutDown + `mv old disk; ` + hide + mountAgain},
 	} {
 		t.Log(doubt.name)
 		require.Equal(t, volumeFiles, night(doubt.script), doubt.name)
@@ -68,9 +71,9 @@ func TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean(t *testing.T) {
 // debugfs mounts nothing, and the next mount overwrites the one field of the superblock that it sets.
 func TestKnownBug_N34a_AnEditOfAnUnmountedDiskIsSavedAtOnce(t *testing.T) {
 	t.Parallel()
-	m, note, _ := newWatchedVolume(t)
+	m, note, noteLive := newWatchedVolume(t)
 	m.night("m/srv", "m/srv")
-	m.sh(stopClean + note + `debugfs -w -R 'mkdir /mended' disk; ` + spoil("disk", 7) + mountAgain)
+	m.sh(noteLive + stopClean + note + `debugfs -w -R 'mkdir /mended' disk; ` + spoil("disk", 7) + mountAgain)
 	m.OK(m.backup("m/srv")...)
 	saved := m.OK("cat", "latest", "7", "--source", m.source())
 	knowntest.Expect(t, saved == string(must(os.ReadFile(m.dir+"/m/srv/7"))), "the backup has the file's bytes")

@@ -1,8 +1,8 @@
 // Package ext4 proves that an ext4 volume was cleanly unmounted each time since a backup. It works only on Linux.
 //
 // The superblock counts the volume's sessions: the times that it was mounted for writing, by any system. Between
-// sessions it also says whether the last one ended cleanly, but the next mount erases that. So late in each shutdown
-// this machine reads the superblock again and, if it is clean, notes the session. For example:
+// sessions it also says whether the last one ended cleanly, but the next mount erases that. So in each shutdown
+// this machine reads the superblock before and after the unmount and, if it is then clean, notes the session. For example:
 //
 //	session 7  a backup runs; the machine shuts down   noted
 //	session 8  the power fails                         not noted

@@ -7,17 +7,29 @@ import (
 	"strings"
 )
 
-// LVM deactivates a volume right after it is unmounted in a shutdown, which hides its superblock.
-// So a watched volume's folder has its name in lvmFile.
+// lvmFile, in a volume's folder, has its name if it is on LVM, which may deactivate it early in a shutdown.
 const lvmFile = "lvm"
 
-func (n Notes) rememberLVM(dev device, s Session) error {
-	uuid, _ := os.ReadFile(string(dev) + "/dm/uuid") // other devices have neither
-	name, _ := os.ReadFile(string(dev) + "/dm/name")
+// lvmName is "" for other devices.
+func (d device) lvmName() string {
+	uuid, _ := os.ReadFile(string(d) + "/dm/uuid") // most have neither
+	name, _ := os.ReadFile(string(d) + "/dm/name")
 	if !strings.HasPrefix(string(uuid), "LVM-") {
+		return ""
+	}
+	return string(name)
+}
+
+func (n Notes) lvmNameOf(s Session) string {
+	name, _ := os.ReadFile(filepath.Join(n.folderOf(s), lvmFile)) // most have none
+	return string(name)
+}
+
+func (n Notes) rememberLVM(dev device, s Session) error {
+	if n.lvmNameOf(s) == dev.lvmName() {
 		return nil
 	}
-	return os.WriteFile(filepath.Join(n.folderOf(s), lvmFile), name, 0o600)
+	return os.WriteFile(filepath.Join(n.folderOf(s), lvmFile), []byte(dev.lvmName()), 0o600)
 }
 
 // ActivateLVM activates the watched volumes that are inactive, if a boot would. undo deactivates those again.

@@ -15,15 +15,16 @@ const keptNotes = 1000
 
 // Record notes the last session of each watched volume that is now cleanly unmounted, or cleanly made read-only,
 // and returns their devices. It looks at the given block devices, or at all if there are none.
+// It must have been called while the session ran, too.
 // With remountRoot, it makes a read-only "/" writable for that.
 func (n Notes) Record(nodes []string, remountRoot bool) (noted []string, err error) {
 	devices, err := devicesAt(nodes)
 	if watched, _ := os.ReadDir(string(n)); err != nil || len(watched) == 0 {
 		return nil, err
 	}
-	ended := n.endedCleanly(devices)
+	ended, err := n.endedCleanly(devices)
 	if len(ended) == 0 {
-		return nil, nil
+		return nil, err
 	}
 	write := func() (err error) {
 		for dev, block := range ended {
@@ -73,34 +74,55 @@ func devicesAt(nodes []string) (devices []device, err error) {
 	return devices, nil
 }
 
-// endedCleanly returns the watched volumes whose last session has, and is not noted yet.
-// A frozen volume looks clean too, and so does its snapshot. So no device may show the session as still running.
-func (n Notes) endedCleanly(devices []device) map[device]superblock {
-	ended, running := map[device]superblock{}, map[Session]bool{}
+// watchedAmong returns the devices that have watched volumes. A snapshot or a clone has its origin's UUID.
+// On LVM its name tells it apart. Elsewhere neither of the two counts.
+func (n Notes) watchedAmong(devices []device) (watched []device) {
+	byVolume := map[[16]byte][]device{}
 	for _, dev := range devices {
-		block, err := readSuperblock(dev.node(), unix.O_EXCL)
-		inUse := errors.Is(err, unix.EBUSY)
-		if inUse {
-			inUse = !dev.isMounted("ro")
-			block, err = readSuperblock(dev.node(), 0)
+		block, err := readSuperblock(dev.node(), 0)
+		if err == nil && unix.Access(n.folderOf(block.Session), unix.F_OK) == nil && n.lvmNameOf(block.Session) == dev.lvmName() {
+			byVolume[block.Volume] = append(byVolume[block.Volume], dev)
 		}
-		if err != nil || unix.Access(n.folderOf(block.Session), unix.F_OK) != nil {
+	}
+	for _, alike := range byVolume {
+		if len(alike) == 1 {
+			watched = append(watched, alike[0])
+		}
+	}
+	return watched
+}
+
+// runningFile, in a volume's folder, has the last session that was seen running, and in which boot.
+const runningFile = "running"
+
+// endedCleanly marks the sessions that are running, and returns those that were marked in this boot and have now ended cleanly.
+// Any other may have been another system's, or have ended in a crash whose journal has since been replayed.
+func (n Notes) endedCleanly(devices []device) (map[device]superblock, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, err
+	}
+	ended := map[device]superblock{}
+	for _, dev := range n.watchedAmong(devices) {
+		running, flags := dev.isMounted("rw"), unix.O_EXCL // which fails if it is mounted out of sight
+		if running || dev.isMounted("ro") {
+			flags = 0
+		}
+		block, err := readSuperblock(dev.node(), flags)
+		if err != nil {
 			continue
 		}
-		text, _ := os.ReadFile(n.fileOf(block.Session)) // mostly there is none
+		markFile, mark := filepath.Join(n.folderOf(block.Session), runningFile), fmt.Sprint(string(boot), block.Session)
+		marked, _ := os.ReadFile(markFile) // either may be missing
+		noted, _ := os.ReadFile(n.fileOf(block.Session))
 		switch {
-		case !block.clean || dev.isMounted("rw"):
-			running[block.Session] = true
-		case !inUse && string(text) != block.note():
+		case running: // even if it looks clean, as it does while it is frozen
+			_ = os.WriteFile(markFile, []byte(mark), 0o600) // a failure only costs its note
+		case block.clean && string(marked) == mark && string(noted) != block.note():
 			ended[dev] = block
 		}
 	}
-	for dev, block := range ended {
-		if running[block.Session] {
-			delete(ended, dev)
-		}
-	}
-	return ended
+	return ended, nil
 }
 
 // withWritableRoot is for the end of a shutdown, when "/" is read-only and nothing else runs. Making it writable
