@@ -25,18 +25,13 @@ import (
 func TestR14_ANodeDoesNotLeaveWithTheKeyOfACommitThatWaits(t *testing.T) {
 	for _, silent := range []bool{false, true} {
 		t.Run(fmt.Sprint("silent ", silent), func(t *testing.T) {
-			t.Parallel()
-			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) { removeDuringACommit(t, s, silent) })
+			withSpareNodes(t, func(t *testing.T, s *nodetest.Steered) { removeDuringACommit(t, s, silent) })
 		})
 	}
 }
 
 // removeDuringACommit removes the holders of a key between its storing and its commit. If silent, they do not say what they hold.
 func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool) {
-	for at := range vault.Site(vault.Sites) {
-		s.BootAndSettle(reshape(s, withNodes(s, new(client.Reshaping), at, 0, 8)))
-	}
-	s.Healthy()
 	var holders sync.Map
 	var gateway atomic.Uint32
 	mayCommit := make(chan struct{})
@@ -79,12 +74,17 @@ func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool) {
 	}
 }
 
-// withSpareNodes runs a test on cells of 16 nodes.
+// withSpareNodes runs a test on cells of 16 nodes. Three share a rack, which keeps the packs at 4+2:
+// a cell with wide packs would refuse to let all six holders of a key leave.
 func withSpareNodes(t *testing.T, test func(*testing.T, *nodetest.Steered)) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		for at := range vault.Site(vault.Sites) {
-			s.BootAndSettle(reshape(s, withNodes(s, new(client.Reshaping), at, 0, 8)))
+			change := withNodes(s, new(client.Reshaping), at, 0, 8)
+			for _, n := range change.Add[:vault.CellFailures+1] {
+				n.Rack = "shared"
+			}
+			s.BootAndSettle(reshape(s, change))
 		}
 		s.Healthy()
 		test(t, s)
