@@ -198,3 +198,9 @@ On 8291fbc0 each ran three times on four busy cores. The six plain tests passed 
 | `TestStatusWarnsWhileThereIsStillRoomToRepairAHost` | As strict. Its 70% now counts the logs, which is about 66% by the parent's measure, against that one's 65%. The first version asked for about 57%. |
 | `TestRepairBesideALightLoadKeepsHalfOfItsSpeed` | As strict as the first version, as long as both repairs make as many reads. Needless reads beside a load would raise its rate, where they would have lengthened the first version's time. |
 | The two tests of a refill | Stricter than any committed version: N29a demands the aim of the first backup too. Its demands on the bytes, the time and the restore are plain assertions, so the expected failure hides none of them. |
+
+## Crowded disks
+
+`TestShardsMoveToAddedNodesThroughPowerCutsAndErasures` failed in one run of six once `status` wanted 2 MiB free on a node and not 1.5, and later in one of two.
+Three added nodes can take only half of each 4 MiB disk, which left about 2 MiB. So `status` was right that the largest pack might not fit.
+Making relief keener changed nothing: 8 of 16 runs failed. The test's disks and backups are now a third larger, as that limit is. Its faults and assertions are the same.

@@ -25,19 +25,22 @@ const smallDisk, streamBytes = 4 << 20, 384 << 10
 type crowded struct {
 	*nodetest.Steered
 	east, west []*nodetest.Machine // as they began
+	size       int                 // of each backup
 	seed       uint64
 	saved      map[uint64]client.BackupID // by seed
 }
 
-func withCrowded(t *testing.T, test func(*crowded)) {
+func withCrowded(t *testing.T, test func(*crowded)) { withCrowdedAt(t, smallDisk, streamBytes, test) }
+
+func withCrowdedAt(t *testing.T, disk uint64, size int, test func(*crowded)) {
 	t.Parallel()
 	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.ChunkSize = 64 << 10 }, func(_ *testing.T, s *nodetest.Steered) {
 		s.Halt(s.Site(0))
 		for _, m := range s.Site(0) {
-			m.Config.Capacity = smallDisk
+			m.Config.Capacity = disk
 		}
 		s.BootAndSettle(s.Site(0))
-		test(&crowded{Steered: s, east: slices.Clone(s.Site(0)), west: slices.Clone(s.Site(1)), saved: map[uint64]client.BackupID{}})
+		test(&crowded{Steered: s, size: size, east: slices.Clone(s.Site(0)), west: slices.Clone(s.Site(1)), saved: map[uint64]client.BackupID{}})
 	})
 }
 
@@ -46,7 +49,7 @@ func (c *crowded) fill(most int) (count int) {
 	via := c.Client("west")
 	for ; count < most; count++ {
 		c.seed++
-		saved, err := via.Backup(c.T.Context(), nodetest.Noise(c.seed, streamBytes), client.BackupOptions{Source: fmt.Sprint("db-", c.seed)})
+		saved, err := via.Backup(c.T.Context(), nodetest.Noise(c.seed, c.size), client.BackupOptions{Source: fmt.Sprint("db-", c.seed)})
 		if err != nil {
 			require.ErrorIs(c.T, err, client.Full)
 			break
@@ -63,7 +66,7 @@ func (c *crowded) isWholeAtEast() {
 	time.Sleep(nodetest.SettleTime)
 	east := c.Client("east")
 	for seed, id := range c.saved {
-		nodetest.Restores(c.T, east, id, nodetest.NoiseBytes(seed, streamBytes))
+		nodetest.Restores(c.T, east, id, nodetest.NoiseBytes(seed, c.size))
 	}
 }
 
@@ -81,7 +84,9 @@ func TestACellTakesBackupsAfterTwoNodesHaveLostTheirShardsToTheOthers(t *testing
 }
 
 func TestShardsMoveToAddedNodesThroughPowerCutsAndErasures(t *testing.T) {
-	withCrowded(t, func(c *crowded) {
+	// Three added nodes can take only half of each disk. That must leave room for a shard of the largest pack.
+	const disk = smallDisk * 4 / 3
+	withCrowdedAt(t, disk, streamBytes*4/3, func(c *crowded) {
 		c.fill(100)
 		offers := make(chan *repair.Offer)
 		c.Steer(func(h *nodetest.HeldCall) error {
@@ -96,7 +101,7 @@ func TestShardsMoveToAddedNodesThroughPowerCutsAndErasures(t *testing.T) {
 		})
 		added := reshape(c.Steered, withNodes(c.Steered, new(client.Reshaping), 0, 0, 3))
 		for _, m := range added {
-			m.Config.Capacity = 4 * smallDisk
+			m.Config.Capacity = 4 * disk
 		}
 		c.Boot(added)
 		random, admin := rand.New(rand.NewPCG(1, 2)), c.Client("west")
