@@ -9,6 +9,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | --- | --- | --- |
 | [The night on 16 nodes](night-on-few-nodes.md) | Thrifty rounds, gaps between batches, stacks and the collector. The aims are missed, and it says what bounds them. | |
 | [The night on many cells](night-on-many-cells.md) | Small packs keep to two cells, and idle cells call less. That halves the night on 1,000 nodes, and misses the aim. | |
+| [Shared rounds](shared-rounds.md) | Small packs go to all cells, and groups share R19's questions. Even filling costs 0.7 ms a backup on 1,000 nodes. | |
+| [The age of the store](age-of-the-store.md) | Marking takes half the time, and memory levels off. The 100th night still misses its aim. | |
 | [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. The night is 1.3 times as fast, and missed its aims. One crossing was built, and removed. | |
 | [The upload protocol](upload-protocol.md) | Begin, Query, Put and Commit, with signed grants. Large backups still use it. | For small backups, by [groups](group-commit.md) |
 | [The nightly window](nightly-window.md) | Three releases of tuning one upload for each backup. It missed 5 s. | Mostly, by [groups](group-commit.md) |

@@ -16,6 +16,8 @@ Groups' packs went to all cells in turn, so a group's members had chunks in all 
 
 ## Small packs keep to two cells
 
+[Shared rounds](shared-rounds.md) have since replaced this.
+
 | Option | Verdict |
 | --- | --- |
 | A standing word from each cell, once a second | The study measured 12% less CPU on 16 nodes and 30% on 256. It weakens R19, whose word must be later than the Save. |

@@ -1,0 +1,43 @@
+# Cleanup's share, and the age of the store
+
+The aims were a cleanup that adds 5% to the window, a 100th night within 10% of the second, and memory and descriptors that level off. All runs were on 16 nodes, on five cores of a busy machine, one each.
+
+## Cleanup's floor is not in its cycles
+
+At `--scale 0.02` the last backup waited 2.4 s for cleanup. I had expected sleeps in a cycle, and found none. The logs showed both cycles ending within 0.4 s, and `gc --wait` on the idle cluster took 0.25 s.
+The cycles began five seconds after the cluster's first, which fits R15: a new leader waits that long before it acknowledges an erasure, and so short a benchmark starts its last night sooner. That wait stays.
+
+On 1,000 nodes `gc` ends about 10 s after the window, since compaction gives way for 0.2 s for each cell. It takes the nodes 20 to 58 CPU seconds more, which the window's figure leaves out.
+What cleanup adds to the window over ten pairs of runs was not measured.
+
+## A hundred nights
+
+`bench night --scale 0.03 --at-once 320 --nights 100`. The machine's speed drifts, so the figures in brackets are the nodes' CPU over the generator's. The first run was profiled, and the second has other changes too.
+
+| Nodes' CPU a backup, ms | Nights 2 to 12 | Nights 89 to 99 | Growth | Night 100, with cleanup |
+| --- | --- | --- | --- | --- |
+| 2073a948 | 2.62 (3.42) | 3.50 (3.98) | 34% (16%) | 4.86 (5.78) |
+| 83ddde9a | 2.09 (2.65) | 2.45 (2.93) | 17% (11%) | 3.69 (4.17) |
+
+That misses the aim. In the first run, what grew was R19's polls, the flushes of the index and Pebble's compactions, and on the last night marking, at 0.7 ms a backup. [Stamps](shared-rounds.md) made polls follow files and not packs.
+
+Marking built a bitmap for each pack of each backup. It now decodes into the marks (fb94fcee): `BenchmarkMarkFiveNights` took 1.55 and 1.79 s, and now 0.86 and 0.67.
+
+**Marking still reads a whole generation once that has lost a member.** Neither way round that was built:
+
+| Option | Why not |
+| --- | --- |
+| Count each slot's uses, and subtract a removed backup | One wrong count frees live data. A mark that is taken afresh cannot drift |
+| Keep marks for each span of the log, and read only spans that lost a member | A large source's nights reach the same packs, so the marks would grow with the number of spans. Tiered policies remove backups from many spans each day |
+
+## Four hundred nights
+
+`bench night --scale 0.01 --at-once 520 --nights 400 --keep-nights 5`, which holds the live set constant.
+
+| Night | 21 | 70 | 120 | 170 | 220 | 320 | 400 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A node's mean memory, MiB | 114 | 182 | 235 | 250 | 262 | 265 | 260 |
+
+Memory levels off with no change to the code. In a run that kept every night, most of the heap was the recent changes and the cache of the node's stores, which [have bounds](../docs/cells.md#limits) that a small load takes long to reach. The highest of three nodes that were watched was 429 MB.
+
+Descriptors went from about 90 to between 120 and 210, and were **still rising**. The growth is in the state's table files, since tombstones and the audit trail are kept for good. By default Pebble keeps at most 1,000 open for each store. A lower bound was not tried.
