@@ -204,3 +204,30 @@ On 8291fbc0 each ran three times on four busy cores. The six plain tests passed 
 `TestShardsMoveToAddedNodesThroughPowerCutsAndErasures` failed in one run of six once `status` wanted 2 MiB free on a node and not 1.5, and later in one of two.
 Three added nodes can take only half of each 4 MiB disk, which left about 2 MiB. So `status` was right that the largest pack might not fit.
 Making relief keener changed nothing: 8 of 16 runs failed. The test's disks and backups are now a third larger, as that limit is. Its faults and assertions are the same.
+
+## Changes with parking, images, S3 and wide packs
+
+A reader who wrote none of them read the diff of every test that existed at 8291fbc0, up to 4e5f1007, and most later edits of newer tests. No test file was deleted.
+The verdicts come from reading. New cases, new signatures and new rows of the role tables are left out.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestR22_AFullQuotaChangesNoVerdict` | Its quotas are ten times as large, after it failed by chance. | **Loosened.** The failure was real: a full source whose other bytes pass a sixteenth of its quota is told that it is full, and not that the name is taken. Nothing is lost, but the test now avoids that case. |
+| `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` | It waits until the two forms' change times differ. | **Loosened,** as a cost of the new rule. Two copies made in one tick are now lookalikes. That errs on the safe side, and the manual says so. |
+| `TestASnapshotKeepsACaseOpenWhateverItsName` | Its decoy is ruled out, and the row with changes has moved to a new test that has no decoy. | Another expectation: a namesake now needs a ruling. The decoy must still survive. |
+| The known bugs L5 and T41 | They are plain tests. L5's old backup now has the file's real times. | Stricter. |
+| The test of immutable files | It demands the saved flags, where it demanded a warning. | Stricter. |
+| `TestR22_APolicyWaitsForTheKeepOfARepeat` | The backup that expires is an ordinary one. | As strict. No policy may expire one that was saved once. |
+| The two races in the index | They race real offers, and demand more of the lookups. | Stricter. The package's helper now waits for the records, and new tests cover a crash, a stop and a power cut before then. |
+| S16, and the test of convergence | They use small backups, so that the fault still makes copies. | As strict. S16's large backup was dropped, so no test says how it fares. |
+| The placement of small packs | Three tests replace two. | Another rule. The share of a catalog cell and the move from a fuller cell are still demanded. |
+| `TestACellWithoutACatalogSeldomCallsItsTwin` | It counts one more kind of call. | Stricter. |
+| `TestR19_RoundsOutliveTheirCollectorAndFindLostDisks` (new) | After it failed, it lifts `stopCopying` before its reads. | Sound. That fault also cut east's cells from each other, and west is halted first, so nothing can be copied. |
+| Wide packs that do not fit | They are stored as 4+2, where they were refused. | Another rule. The old demand stands where not even 4+2 fits. |
+| The upgrade host by host | The old release is the linked one. | As strict, and a second case is stricter. |
+| The two tests of R14 with leaving nodes | Three nodes share a rack, which keeps packs at 4+2. | As strict. The same race in a cell with wide packs has no test. |
+| `TestShardsMoveToAddedNodesThroughPowerCutsAndErasures` | Disks and backups are a third larger, after it failed. | Sound. The room that `status` asks for had grown by a third, so this is the first ratio again. |
+| The tests of restarts, of thrift and of a sleeping client | They follow the new shutdown notes, keep the leader busy for longer, and let time pass. | As strict or stricter. |
+| The simulation's model and watcher | A hold that exits 9 may act at any later time, but one site must have it on return. A parked backup's packs may reach the twin after its checkpoint. | Sound. Both apply only to the new answers, and all packs are still demanded once the twin lists the backup. |
+| `TestMergeKnowsEveryFieldOfTheMap` | It counts a new field, whose rule has a test. | As strict. |
+| The roles of `request.withdraw` | A source may call it too. | A wider right, which came with objects. It was not checked here that a source can withdraw only its own requests. |

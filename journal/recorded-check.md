@@ -285,3 +285,87 @@ Each of the 56 tokens and recovery credentials that were refused for a restart f
 
 The draws emptied single cells but no whole site, and replaced no cell or site. In 10100 the upgrade was finished, but the old release was not started afterwards.
 A paused leader in 10101 stalled no backup for over 1.8 s, which does not show that the stall of 10012 is gone.
+
+## Parking, images, mounts and S3
+
+Someone who wrote none of the product listed [what these features promise](promises-0.6.0.md), and added clients for them. That list also says what is still not judged.
+
+### The short run failed in CI
+
+On 8291fbc0, `case redact` exited 1 eight times in CI, and named two lookalikes that the log did not show. The likely cause was found by reading: the load deletes `patients/1`,
+a new `shared/1` can get its inode number, and the same number and last name then made a lookalike. Five runs of that commit on ext4, XFS and overlayfs did not reproduce it.
+The product was changed to use no inode numbers (6e356527), and its own test forces that reuse. The judge was not loosened: exit 1 is still a violation there.
+
+Now the client asks `case show` after such an exit, and prints the paths. For the first violation of each kind, the output has the related requests, the nodes' log lines and the kind of machine.
+A further client makes true lookalikes and neighbours on purpose. CI leaves out the mount, which needs `/dev/fuse`, and the S3 clients, with which two shared cores dealt only two or three faults.
+
+The short run can still fail by chance in theory, since S16, L36 and X2 are open and no kind can be switched off. None of them showed in any short run below.
+
+### Changes to the judge and the rig
+
+| Change | Why |
+| --- | --- |
+| `guarded-backup-in-doubt` and `live-backup-refused-in-doubt` are back. | The rewrite had lost them. |
+| A token or recovery credential may be refused only if, in one round, two nodes of that site's cell 0 restarted and four were out. | That is the least that begins a new life. The dealer compares process IDs to learn it. Before, any large fault at the site was an excuse. |
+| A start on a full disk may fail with "no space left on device", and with nothing else. | The manual says that it does. Seed 11201 dealt only that fault. |
+| A parked backup, or a hold that exited 9, counts as saved from the next healthy `status`. It is excused only if its site lost over two disks of a cell before then. | So all the older checks apply to it, with no second model. |
+| `status` and `check` may report damage in a round in which a parked backup was listed as damaged. A client then erases it. | They were right in 11107. Damage to a saved backup, or to a parked one without lost disks, is still a violation. |
+| The last look waits a second time for the pause in expiry, for at most a fifth as long. | In 11301 it waited the 166 s that `gc` had named, and nothing expired. In a trial the countdown fell by 23.4 s in 25 s, which would leave about the 10 s from which `gc` does not wait. That run did not record what was left, so this is not proved. |
+
+### Every run
+
+Violations are as first judged, and only CI's seed was repeated. Runs have 16 nodes unless stated. "A branch" was a change before it landed.
+Two runs nearly always shared four cores, on a crowded machine. **Every stall came with the cores at least 92% busy, so these runs say nothing about stalls.** None was traced.
+The clients grew meanwhile. Among the long runs, those for parking took part in 11205, 11107, 11110 and the runs from 11301 on, and those for S3 in 11207 and from 11301 on.
+
+| Seed | Commit | Options | Faults | Requests | Violations | They were |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 8291fbc0 | CI's, on ext4 and 2 cores | 5 | 2,559 | 0 |  |
+| 1 | 8291fbc0 | CI's, on root and 2 cores | | | | **No verdict:** by a mistake it shared its folder and output with the run above. |
+| 1 | 8291fbc0 | CI's, on xfs and 2 cores | 5 | 2,362 | 0 |  |
+| 1 | 8291fbc0 | CI's, on ext4 and 1 core | 3 | 1,405 | 0 |  |
+| 1 | 8291fbc0 | CI's, on overlay and 2 cores | 5 | 2,627 | 0 |  |
+| 11001 | a branch | CI's, on tmpfs and 2 cores | 6 | 2,307 | 0 |  |
+| 1 | 8291fbc0 | CI's, on ext4 and 2 cores | 5 | 2,849 | 2 | `case-redact-exit`, which the new client found |
+| 11201 | 7c768980 | `--mounts --only fill_many_and_restart --seconds 120 --pace 4 --prove 0 --just-saved 0 --without lookalikes` | 4 | 2,511 | 0 |  |
+| 1 | 6bfe0e35 | CI's, on ext4 and 2 cores | 5 | 2,327 | 0 |  |
+| 11103 | 49933503 | CI's, on xfs and 2 cores | 3 | 1,740 | 0 |  |
+| 11202 | 6bfe0e35 | `--nodes 32 --catalog-cells 2 --seconds 240 --network --overlap 1 --pace 3 --prove 0.2` | 14 | 7,402 | 4 | S16 2; L54 1, under slow clocks; stall-on-broken-link 1 (4.6 s) |
+| 1 | 49933503 | CI's, on overlay and 4 cores | 5 | 2,615 | 0 |  |
+| 11105 | a branch | `--nodes 48 --catalog-cells 2 --seconds 200 --overlap 1 --pace 3 --prove 0.2` | 4 | 4,251 | 3 | S16 2; `dev heal` failed 1 |
+| 11203 | 49933503 | `--nodes 32 --catalog-cells 2 --seconds 240 --network --overlap 1 --pace 3 --prove 0.2` | 13 | 7,244 | 3 | S16 2; a stall |
+| 11106 | 597e867d | CI's, on btrfs and 2 cores, no root | 5 | 2,364 | 0 |  |
+| 11204 | a branch | CI's, on ext4 and 4 cores, `--pace 2` | 5 | 3,425 | 26 | **The checker's:** that branch had `--as`, and no `--image` yet |
+| 11205 | 597e867d | `--seconds 180 --only cut,cut_for_long,kill_site,pause_site,flap,cut_one_way --pace 3 --prove 0 --just-saved 0.1` | 7 | 3,234 | 2 | A revocation exited 5, before one site could take it; a stall |
+| 11107 | 597e867d | `--nodes 32 --catalog-cells 2 --seconds 240 --only kill_site,cut,roll_back_,empty_,replace_,rebuild --overlap 1 --pace 3 --prove 0.2` | 5 | 8,309 | 49 | Four damaged parked backups kept the cluster unhealthy, and **the run did not finish** (47); 2 stalls |
+| 11206 | b3e71562 | `--nodes 32 --catalog-cells 2 --seconds 180 --only mild --pace 3 --prove 0 --just-saved 0` | 6 | 2,844 | 6 | Stalls, the worst of 13.5 s beside a stuttering node |
+| 11108 | a branch | `--nodes 80 --catalog-cells 2 --seconds 200 --only empty_,roll_back_,rot_node,kill_leader,rebuild --pace 5 --prove 0.2 --just-saved 0.5` | 4 | 3,033 | 2 | S16 |
+| 11207 | a branch | `--seconds 150 --only kill_leader,cut,kill_site,flap,empty_cell,pause_gateways --pace 3 --prove 0 --just-saved 0.1` | 8 | 4,505 | 0 |  |
+| 11109 | cf97da0b | `--nodes 24 --seconds 240 --overlap 1 --pace 3 --prove 0.3` | 9 | 5,876 | 2 | read-refused-in-doubt (L42) |
+| 11208 | 224f8d1d | `--seconds 240 --only disks,empty_,roll_back_,rebuild,replace --overlap 1 --pace 2 --prove 0.2 --key-dir` | 10 | 5,663 | 3 | S16 2; a stall |
+| 1 | c5e152af | CI's, on xfs and 2 cores, no root | 4 | 2,031 | 0 |  |
+| 11110 | a branch | `--seconds 200 --only cut,cut_for_long,kill_site,pause_site,flap,cut_one_way,kill_site_and_two --overlap 1 --pace 2.5 --prove 0 --just-saved 0.1` | 11 | 5,165 | 2 | S16 |
+| 11111 | 08d01e80 | CI's, on root and 1 core | 2 | 1,139 | 0 |  |
+| 11210 | 08d01e80 | `--nodes 64 --catalog-cells 3 --seconds 240 --overlap 1 --pace 5 --prove 0.2` | 15 | 5,635 | 465 | **The checker's:** it did not know exit 9 yet (461). S16 2; L54 1; a stall |
+| 11112 | ae9ab632 | `--nodes 32 --catalog-cells 2 --seconds 170 --only kill_leader,pause_leader,kill_leaders,storm_of_starts,storm_of_pauses,roll_back_the_majority,empty_two,kill_cell --pace 3 --prove 0 --just-saved 0.2` | 6 | 3,749 | 0 |  |
+| 1 | adbd76fd | CI's, on ext4 and 2 cores | 3 | 1,688 | 0 |  |
+| 11211 | adbd76fd | `--nodes 24 --seconds 170 --only empty_,roll_back_five,kill_two,rot_node,replace_node,kill_site --pace 3 --prove 0.4` | 8 | 5,734 | 5 | L42 2; S16 2; a stall |
+| 1 | 10eb116d | CI's, on root and 2 cores, no root | 2 | 1,746 | 2 | **The checker's:** space-not-freed, for the part of an S3 upload that it had not aborted |
+| 1 | 10eb116d | CI's, on root and 2 cores, no root | 3 | 1,814 | 0 |  |
+| 11301 | 10eb116d | `--nodes 24 --seconds 420 --network --overlap 2 --pace 4 --prove 0.2` | 9 | 6,700 | 142 | not-expired 140 (see below); S16 2 |
+| 11302 | 10eb116d | `--nodes 32 --catalog-cells 2 --seconds 420 --only disks,empty_,roll_back_,rebuild,replace --overlap 1 --pace 4 --prove 0.15 --key-dir` | 11 | 8,540 | 5 | role-exceeded 2 (see below); S16 2; **the checker's:** each site had rightly recorded a revocation that each took alone |
+| 11303 | 0e81086c | `--nodes 64 --catalog-cells 3 --seconds 400 --network --overlap 1 --pace 7 --prove 0.1 --just-saved 0.1` | 11 | 6,367 | 5 | S16 2; 3 stalls |
+| 11304 | 0d1ee0b4 | `--seconds 400 --overlap 2 --pace 3 --prove 0.1 --chunk-size 16KiB` | 16 | 6,821 | 2 | Stalls |
+| 1 | ad85056b | CI's, on ext4 and 2 cores | 5 | 2,978 | 0 |  |
+| All | | | 242 | 141,559 | 730 | |
+
+No run lost a saved backup, broke a lock or a hold, or served erased or wrong bytes. These findings were the product's:
+
+| Seen | What it is |
+| --- | --- |
+| `case-redact-exit` | `case redact` exited 0 although a redacted copy was a lookalike. Fixed in 6bfe0e35. |
+| Damaged parked backups | Five disks of a cell went back after it had parked four backups. Losing them is within the promise, but they stayed for good, and by the manual one that had asked for a lock could not be erased. It now can be. |
+| `dev heal` failed | A development node that was out of descriptors failed to read its orders, and never tried again. |
+| `role-exceeded-hold`, `role-exceeded-credential` | Open, as N36. A forbidden `hold --source` or `credential revoke` exits 6 and not 8 if a node dies during its first try. The trail and the last listings show that neither took effect. |
+
+Not run: 256 nodes, `--upgrade-to`, the aimed steps, and the 500 faults that are wanted on the final code.
