@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -49,6 +50,7 @@ func TestR28_Snapshots(t *testing.T) {
 		"other bytes under the same stamps": btrfsHiddenWrite,
 		"of a block device":                 blockSnapshots,
 		"the live name":                     liveName,
+		"what is missing":                   snapshotGaps,
 		"removal":                           snapshotRemoval,
 		"usage":                             snapshotUsage,
 	} {
@@ -179,6 +181,16 @@ func liveName(t *testing.T, c *e2e.Cluster) {
 	for _, saved := range m.List("--source", m.source()) {
 		require.Contains(t, opened, saved.ID)
 	}
+}
+
+func snapshotGaps(t *testing.T, c *e2e.Cluster) {
+	m := newMachine(t, c, newBtrfs+`date >m/srv/1; btrfs subvolume create m/srv/db; date >m/srv/db/2
+		btrfs subvolume snapshot -r m/srv/db m/srv/old; btrfs subvolume snapshot -r m/srv m/snap
+		mkdir point; date >point/stray; mount --bind m/snap point`)
+	assert.Contains(t, m.Run(append(m.backup("point"), "--as=/no/such/srv")...).Stderr, "unreadable: /no/such/srv/db:")
+	assert.Contains(t, m.names(7, append(m.backup("point"), m.asSrv())...), "unreadable: "+m.dir+"/m/srv/old:")
+	m.sh(`umount point`)
+	assert.Contains(t, m.names(1, append(m.backup("point"), m.asSrv())...), "nothing is mounted")
 }
 
 func snapshotRemoval(t *testing.T, c *e2e.Cluster) {

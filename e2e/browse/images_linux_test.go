@@ -155,6 +155,14 @@ func TestR28_AWriteThatTheBitmapLacksIsFoundAndFlagsTheEarlierBackups(t *testing
 	require.Equal(t, 3, strings.Count(h.OK("audit", "list"), "a dirty bitmap missed a write"))
 }
 
+func TestR28_ACleanRangeThatHasTurnedToZerosInsideAChunkIsSaved(t *testing.T) {
+	h := newHost(t)
+	h.sh(`qemu-img convert -O qcow2 -o cluster_size=2048 first.img disk.qcow2; qemu-img bitmap --add disk.qcow2 nightly`)
+	first := h.night("").ID
+	h.sh(`qemu-io -c 'write -z -u 1M 2K' disk.qcow2; qemu-img bitmap --clear disk.qcow2 nightly`)
+	h.restores(h.night(first).ID, "disk.qcow2")
+}
+
 // A backup by bitmap keeps its parent's chunk boundaries, where a full read finds others.
 func TestDiffFindsABitmapsImageEqualToAFullReadOfIt(t *testing.T) {
 	h := newHost(t)

@@ -205,6 +205,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	r.startReview()
 	if r.parent = newParent(r, begun); r.review != nil && !r.AllowEmpty {
 		r.review.Expect(r.parent.coverage)
+		r.check(r.review.CheckSnapshot(r.parent.coverage))
 	}
 	r.sender.init(r)
 	r.treeStore.run, r.last.run = r, r

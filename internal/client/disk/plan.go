@@ -69,9 +69,9 @@ func (p *planner) overHole(now Extent) {
 }
 
 func (p *planner) overChunk(old tree.Extent, sampled bool) error {
-	parts, clean, zero := make([]Extent, 0, 8), true, true
+	parts, clean, zero := make([]Extent, 0, 8), true, false
 	err := p.walk(old.Length, func(now Extent) {
-		parts, clean, zero = append(parts, now), clean && now.Clean, zero && now.Zero
+		parts, clean, zero = append(parts, now), clean && now.Clean, zero || now.Zero
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // A Disk can read a snapshot and save it as the live path. Only place.osPath leads into the snapshot. Names, real paths
@@ -90,19 +91,47 @@ func (d *Disk) lackedBySnapshot(in handle, n *Node) (skipped string, err error) 
 		return skippedMount, nil
 	case m != nil && slices.Contains([]string{"proc", "sysfs"}, m.FSType):
 		return skippedKernel, nil
-	case m == nil && isSnapshotOrGone(d.Locate(n.Path)), d.realPath(n.Path) == d.snapshot.realPath:
+	case m == nil && isSiblingOrGone(in, d.Locate(n.Path)), d.realPath(n.Path) == d.snapshot.realPath:
 		return skippedSnapshot, nil
 	}
 	return "", errNotInSnapshot
 }
 
-func isSnapshotOrGone(osPath string) bool {
-	h, err := openNamed(osPath, true)
+// isSiblingOrGone reports whether a stub stands for another snapshot of the same subvolume, or for one that has been
+// deleted. Only the origin itself can show that. in is the stub's folder.
+func isSiblingOrGone(in handle, livePath string) bool {
+	origin, err := openNamed(filepath.Dir(livePath), true)
+	if err != nil {
+		return false
+	}
+	defer origin.Close()
+	if !in.isSnapshotOf(origin) {
+		return false
+	}
+	h, err := openNamed(livePath, true)
 	if err != nil {
 		return errors.Is(err, ErrVanished)
 	}
 	defer h.Close()
-	return h.isPristine()
+	return h.isPristine() && h.isSnapshotOf(origin)
+}
+
+// snapshotMount returns api.Coverage.SnapshotMount.
+func (d *Disk) snapshotMount() []byte {
+	if d.snapshot == nil {
+		return nil
+	}
+	return []byte(d.machineMounts.holding(d.snapshot.realPath))
+}
+
+// CheckSnapshot fails if the snapshot is a bare mount point, or lies under one, where the last backup's was mounted.
+func (r *Review) CheckSnapshot(last *api.Coverage) error {
+	d, point := r.disk, string(last.GetSnapshotMount())
+	if d.snapshot == nil || point == "" || !tree.Within(d.snapshot.realPath, point) || d.machineMounts[point] != nil {
+		return nil
+	}
+	return vault.Errorf(vault.Failed,
+		"no backup was made: nothing is mounted at %s, where the last snapshot was; if that is right, use --allow-empty", point)
 }
 
 // openOrigin opens the live path, if the snapshot's files are to be judged on its ground: see mirroredFile.

@@ -214,6 +214,7 @@ func (d *Disk) under(point string) (paths []string) {
 func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	c := &api.Coverage{TopBytes: uint32(len(r.disk.top)), Rules: currentRules, IgnoredInodes: r.disk.IgnoreInode}
 	c.Volumes, c.RoundEnd = r.disk.atTop.CloneVT(), r.grounds.round.End()
+	c.SnapshotMount = r.disk.snapshotMount()
 	c.Symlinks = r.disk.symlinks.record(room / 2)
 	// If there are too many, those that the tree does not show matter most, and then those that hold others.
 	rank := map[bool]int{true: 1}

@@ -598,7 +598,9 @@ type Coverage struct {
 	// Where its part of the round of reading ended, and the next backup's begins: see source.Round.
 	RoundEnd uint32 `protobuf:"fixed32,301,opt,name=round_end,json=roundEnd,proto3" json:"round_end,omitempty"`
 	// For those of the grounds whose volumes keep one.
-	Histories     []*VolumeHistory `protobuf:"bytes,520,rep,name=histories,proto3" json:"histories,omitempty"`
+	Histories []*VolumeHistory `protobuf:"bytes,520,rep,name=histories,proto3" json:"histories,omitempty"`
+	// If a snapshot was read in place of the path, the real path of the mount that held it.
+	SnapshotMount []byte `protobuf:"bytes,521,opt,name=snapshot_mount,json=snapshotMount,proto3" json:"snapshot_mount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +743,13 @@ func (x *Coverage) GetRoundEnd() uint32 {
 func (x *Coverage) GetHistories() []*VolumeHistory {
 	if x != nil {
 		return x.Histories
+	}
+	return nil
+}
+
+func (x *Coverage) GetSnapshotMount() []byte {
+	if x != nil {
+		return x.SnapshotMount
 	}
 	return nil
 }
@@ -1181,7 +1190,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06object\x18\xea\x03 \x01(\v2\x15.lockvault.api.ObjectR\x06object\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x05\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -1200,7 +1209,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"mount_sums\x18\xc3\x01 \x03(\v2\x18.lockvault.api.MountSumsR\tmountSums\x121\n" +
 	"\avolumes\x18\xac\x02 \x01(\v2\x16.lockvault.api.VolumesR\avolumes\x12\x1c\n" +
 	"\tround_end\x18\xad\x02 \x01(\aR\broundEnd\x12;\n" +
-	"\thistories\x18\x88\x04 \x03(\v2\x1c.lockvault.api.VolumeHistoryR\thistories\"a\n" +
+	"\thistories\x18\x88\x04 \x03(\v2\x1c.lockvault.api.VolumeHistoryR\thistories\x12&\n" +
+	"\x0esnapshot_mount\x18\x89\x04 \x01(\fR\rsnapshotMount\"a\n" +
 	"\aVolumes\x12\x10\n" +
 	"\x03top\x18\x01 \x01(\x06R\x03top\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x06R\x05above\x12\x16\n" +
