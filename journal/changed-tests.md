@@ -231,3 +231,8 @@ The verdicts come from reading. New cases, new signatures and new rows of the ro
 | The simulation's model and watcher | A hold that exits 9 may act at any later time, but one site must have it on return. A parked backup's packs may reach the twin after its checkpoint. | Sound. Both apply only to the new answers, and all packs are still demanded once the twin lists the backup. |
 | `TestMergeKnowsEveryFieldOfTheMap` | It counts a new field, whose rule has a test. | As strict. |
 | The roles of `request.withdraw` | A source may call it too. | A wider right, which came with objects. It was not checked here that a source can withdraw only its own requests. |
+
+## A hold whose judge forgets it
+
+`TestR18_AChangeIsNotRefusedForItsOwnEffectThoughItsJudgeForgetsIt` failed once in a full run, and not in 120 runs alone. West took the hold while east was down, and said so with exit 9, which is newer than the test and is no refusal.
+The test now accepts that answer if both sites then have the hold.

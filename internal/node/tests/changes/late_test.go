@@ -302,7 +302,11 @@ func TestR18_AChangeIsNotRefusedForItsOwnEffectThoughItsJudgeForgetsIt(t *testin
 			return cmp.Or(err, h.Send())
 		})
 		_, err := west.HoldSources(ctx, "laptop", "matter", "court order")
-		if err != nil {
+		if client.KindOf(err) == client.OneSite { // west took it alone while east was down
+			for _, at := range nodetest.SiteNames {
+				s.Await(at+" has the hold", func() bool { holds, _ := s.Client(at).SourceHolds(ctx); return len(holds) == 1 })
+			}
+		} else if err != nil {
 			require.Equal(t, client.Unknown, client.KindOf(err), "the hold stands, and the client was told: %v", err)
 		}
 	})
