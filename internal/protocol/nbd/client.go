@@ -66,7 +66,7 @@ func (c *Client) send(r request, payload []byte) {
 		message = append(message, payload)
 	}
 	if _, err := message.WriteTo(c.conn); err != nil {
-		c.stop(err)
+		c.stop(explainHangUp(err))
 	}
 }
 

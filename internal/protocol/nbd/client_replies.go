@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 )
 
 // mostStatusReply is the protocol's limit of 2^20 extents, and the number of their context.
@@ -27,10 +28,7 @@ func (c *Client) receiveAll() {
 	for err == nil {
 		err = c.receiveReply()
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errors.New("the NBD server closed the connection")
-	}
-	c.stop(err)
+	c.stop(explainHangUp(err))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, left := range c.calls {
@@ -150,6 +148,16 @@ func (a *call) isFilled() bool {
 
 var errorTexts = map[uint32]string{
 	errPermission: "permission denied", errIO: "input/output error", errInvalid: "invalid request", errNoSpace: "no space left",
+}
+
+// explainHangUp gives one message for all the ways in which a read or a write learns that the server has gone.
+func explainHangUp(err error) error {
+	for _, sign := range []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE, syscall.ECONNRESET} {
+		if errors.Is(err, sign) {
+			return errors.New("the NBD server closed the connection")
+		}
+	}
+	return err
 }
 
 func (a *call) failure(number uint32) error {

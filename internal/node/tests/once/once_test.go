@@ -4,6 +4,7 @@ package once_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -202,6 +204,16 @@ func TestR22_APolicyWaitsForTheKeepOfARepeat(t *testing.T) {
 		a.requireListed(independent.ID, kept.ID, newest.ID)
 		time.Sleep(10 * time.Minute)
 		a.requireListed(independent.ID, newest.ID)
+	})
+}
+
+func TestKnownBug_N38_AFullQuotaHidesALargeClash(t *testing.T) {
+	withArchive(t, func(t *testing.T, a archive) {
+		a.mustSave("east", "7", nodetest.NoiseBytes(1, 200<<10), once)
+		require.NoError(t, a.Client("").SetQuota(t.Context(), client.Quota{Sources: source, Bytes: 100 << 10}))
+		_, err := a.save("east", "7", nodetest.NoiseBytes(2, 200<<10), once)
+		require.Error(t, err)
+		knowntest.Expect(t, errors.Is(err, client.Locked), "other bytes under a stored name are refused as such")
 	})
 }
 
