@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -19,6 +20,25 @@ func (s *Service) TwinAway(ctx context.Context) bool {
 		return !s.config.Compared() || s.cellmatesCutOffToo(ctx)
 	}
 	return s.touchFailed.Load() && !s.twinServes(ctx)
+}
+
+// returnPatience is how long a twin that has just started or come back is given to show it.
+// Nodes that were down are dialled again within a second.
+const returnPatience = 1250 * time.Millisecond
+
+// twinStaysAway is TwinAway, but does not rely on what this node last heard.
+func (s *Service) twinStaysAway(ctx context.Context) bool {
+	if !s.TwinAway(ctx) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, returnPatience)
+	defer cancel()
+	for waiting := true; waiting; waiting = pace.Sleep(ctx, returnPatience/20) {
+		if _, err := touchCall.Call(ctx, s.twin(), &api.Empty{}); err == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // cellmatesCutOffToo asks them once in touchGap. A node that alone has lost its way sends its clients to the others.

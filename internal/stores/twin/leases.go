@@ -46,7 +46,13 @@ func (s *Service) Serve(ctx context.Context, from *vault.Identity, id vault.Back
 }
 
 func (s *Service) open(ctx context.Context, from *vault.Identity, id vault.BackupID, serving bool) (*Opening, error) {
-	if view(s, func(r rsm.Reader) bool { return s.withheld(r, catalog.GetBackup(r, id)) && !catalog.Unparking(r, id) }) {
+	withheld := func(r rsm.Reader) bool { return s.withheld(r, catalog.GetBackup(r, id)) && !catalog.Unparking(r, id) }
+	if view(s, withheld) { // this node may only have yet to apply the outcome
+		if err := s.config.Log.Barrier(ctx); err != nil {
+			return nil, vault.NoEffect(err)
+		}
+	}
+	if view(s, withheld) {
 		return nil, vault.Errorf(vault.Unavailable, "this site has yet to hear that the other has backup %s", id)
 	}
 	var b *catalog.Backup
