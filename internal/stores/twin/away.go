@@ -84,10 +84,13 @@ func (s *Service) reunite(waiting []struct{}) ([]struct{}, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), reunitePatience)
 	defer cancel()
-	err := both(
-		func() error { _, err := s.serveReunite(ctx, nil, nil); return err },
-		func() error { _, err := reuniteCall.Call(ctx, s.twin(), new(api.Empty)); return err },
-	)
+	// The twin may answer before it has dialled this cell again.
+	err := pace.Retry(ctx, 2*returnPatience, func() error {
+		return both(
+			func() error { _, err := s.serveReunite(ctx, nil, nil); return err },
+			func() error { _, err := reuniteCall.Call(ctx, s.twin(), new(api.Empty)); return err },
+		)
+	})
 	if err == nil {
 		s.reunitedAfter.Store(missed)
 	}
