@@ -207,12 +207,12 @@ Making relief keener changed nothing: 8 of 16 runs failed. The test's disks and 
 
 ## Changes with parking, images, S3 and wide packs
 
-A reader who wrote none of them read the diff of every test that existed at 8291fbc0, up to 4e5f1007, and most later edits of newer tests. No test file was deleted.
+A reader who wrote none of them read the diff of every test that existed at 8291fbc0, up to 1e7872d4, and most later edits of newer tests. No test file was deleted.
 The verdicts come from reading. New cases, new signatures and new rows of the role tables are left out.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `TestR22_AFullQuotaChangesNoVerdict` | Its quotas are ten times as large, after it failed by chance. | **Loosened.** The failure was real: a full source whose other bytes pass a sixteenth of its quota is told that it is full, and not that the name is taken. Nothing is lost, but the test now avoids that case. |
+| `TestR22_AFullQuotaChangesNoVerdict` | Its quotas are ten times as large, after it failed by chance. | **Loosened.** The failure was real: a full source whose other bytes pass a sixteenth of its quota is told that it is full, and not that the name is taken. Nothing is lost, but the test now avoids that case. It has since come back as the expected failure N38. |
 | `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` | It waits until the two forms' change times differ. | **Loosened,** as a cost of the new rule. Two copies made in one tick are now lookalikes. That errs on the safe side, and the manual says so. |
 | `TestASnapshotKeepsACaseOpenWhateverItsName` | Its decoy is ruled out, and the row with changes has moved to a new test that has no decoy. | Another expectation: a namesake now needs a ruling. The decoy must still survive. |
 | The known bugs L5 and T41 | They are plain tests. L5's old backup now has the file's real times. | Stricter. |
@@ -229,6 +229,7 @@ The verdicts come from reading. New cases, new signatures and new rows of the ro
 | `TestShardsMoveToAddedNodesThroughPowerCutsAndErasures` | Disks and backups are a third larger, after it failed. | Sound. The room that `status` asks for had grown by a third, so this is the first ratio again. |
 | The tests of restarts, of thrift and of a sleeping client | They follow the new shutdown notes, keep the leader busy for longer, and let time pass. | As strict or stricter. |
 | The simulation's model and watcher | A hold that exits 9 may act at any later time, but one site must have it on return. A parked backup's packs may reach the twin after its checkpoint. | Sound. Both apply only to the new answers, and all packs are still demanded once the twin lists the backup. |
+| `TestR18_AChangeIsNotRefusedForItsOwnEffectThoughItsJudgeForgetsIt` | After it failed, it also accepts exit 9. | Sound. That is no refusal, a site was down, and both sites must then have the hold. |
 | `TestMergeKnowsEveryFieldOfTheMap` | It counts a new field, whose rule has a test. | As strict. |
 | The roles of `request.withdraw` | A source may call it too. | A wider right, which came with objects. It was not checked here that a source can withdraw only its own requests. |
 

@@ -315,7 +315,7 @@ The short run can still fail by chance in theory, since S16, L36 and X2 are open
 ### Every run
 
 Violations are as first judged, and only CI's seed was repeated. Runs have 16 nodes unless stated. "A branch" was a change before it landed.
-Two runs nearly always shared four cores, on a crowded machine. **Every stall came with the cores at least 92% busy, so these runs say nothing about stalls.** None was traced.
+Two runs nearly always shared four cores, on a crowded machine. **Wherever it was measured, a stall came with the cores at least 92% busy, so these runs say nothing about stalls.** None was traced.
 The clients grew meanwhile. Among the long runs, those for parking took part in 11205, 11107, 11110 and the runs from 11301 on, and those for S3 in 11207 and from 11301 on.
 
 | Seed | Commit | Options | Faults | Requests | Violations | They were |
@@ -357,9 +357,12 @@ The clients grew meanwhile. Among the long runs, those for parking took part in 
 | 11303 | 0e81086c | `--nodes 64 --catalog-cells 3 --seconds 400 --network --overlap 1 --pace 7 --prove 0.1 --just-saved 0.1` | 11 | 6,367 | 5 | S16 2; 3 stalls |
 | 11304 | 0d1ee0b4 | `--seconds 400 --overlap 2 --pace 3 --prove 0.1 --chunk-size 16KiB` | 16 | 6,821 | 2 | Stalls |
 | 1 | ad85056b | CI's, on ext4 and 2 cores | 5 | 2,978 | 0 |  |
-| All | | | 242 | 141,559 | 730 | |
+| 11402 | 4e5f1007 | `--nodes 48 --catalog-cells 3 --seconds 480 --overlap 2 --pace 5 --prove 0.05 --just-saved 0.15 --bulk 16` | 22 | 8,574 | 6 | needless-policy-clash 1; S16 2; not-oldest-first 2, under wrong clocks and so probably L54; a stall |
+| 11401 | 4e5f1007 | `--nodes 24 --seconds 480 --network --overlap 2 --pace 4 --prove 0.05 --just-saved 0.15 --bulk 16` | 17 | 9,729 | 4 | S16 2; 2 stalls, in 11 s for which the checker's own watch on the cores has no sample |
+| 1 | 1e7872d4 | CI's, on root and 2 cores, no root | 4 | 2,227 | 0 |  |
+| All | | | 285 | 162,089 | 740 | |
 
-No run lost a saved backup, broke a lock or a hold, or served erased or wrong bytes. These findings were the product's:
+No run lost a saved backup, broke a lock or a hold, or served erased or wrong bytes. The last long runs, 11401 and 11402, do not cover f7f20470 or anything later. These findings were the product's:
 
 | Seen | What it is |
 | --- | --- |
@@ -367,5 +370,6 @@ No run lost a saved backup, broke a lock or a hold, or served erased or wrong by
 | Damaged parked backups | Five disks of a cell went back after it had parked four backups. Losing them is within the promise, but they stayed for good, and by the manual one that had asked for a lock could not be erased. It now can be. |
 | `dev heal` failed | A development node that was out of descriptors failed to read its orders, and never tried again. |
 | `role-exceeded-hold`, `role-exceeded-credential` | Open, as N36. A forbidden `hold --source` or `credential revoke` exits 6 and not 8 if a node dies during its first try. The trail and the last listings show that neither took effect. |
+| `needless-policy-clash` | Open, and not traced. In 11402 one `policy remove` exited 1 with "the policies have changed meanwhile", although no other client had asked for a change for 12 s. It ran in a round that put twin cells on empty disks and back, beside a cut. |
 
 Not run: 256 nodes, `--upgrade-to`, the aimed steps, and the 500 faults that are wanted on the final code.
