@@ -34,7 +34,7 @@ func (s *Service) AwaitHome(ctx context.Context, commits, removals []byte) (sett
 		return nil
 	}
 	err := pace.Retry(ctx, site.ElectionPatience, func() error {
-		if !s.config.Compared() || !s.InTouch() || wire.Down(s.twin()) {
+		if !s.config.Compared() || s.twinStaysAway(ctx) {
 			return nil
 		}
 		err := both(
