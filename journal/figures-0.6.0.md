@@ -1,9 +1,135 @@
 # The figures of 0.6.0
 
 Each benchmark ran 0.5.0 (dc4a8c6f) and the new code in turn, three times each, on an otherwise idle 32-core AMD EPYC virtual machine with 128 GB.
-There was no warm-up and no profiling, and the seed was 1. Every run is here, and every run passed its checks.
+There was no warm-up and no profiling, and the nights' seed was 1. Every run is here, and every run passed its checks.
 
-## Against the aims
+## The latest state: 718620e0
+
+Machines differ, so each aim is a ratio to 0.5.0. The figures are medians, with the worst run in brackets, and the night is the one with cleanup unless it says otherwise.
+**Every aim for the nodes and the window was missed.** The fixes that came after 718620e0 were not measured.
+
+| Figure | 0.5.0 | New | Ratio | Aim | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 nodes: nodes' CPU a backup, ms | 8.09 (8.93) | 3.67 (4.67) | 0.45 | 0.19 | Missed |
+| 1,000 nodes: window, s | 19.69 (22.11) | 11.07 (14.01) | 0.56 | 0.26 | Missed |
+| 1,000 nodes: first night, s | 44.49 (64.69) | 19.33 (26.18) | 0.43 | 0.33 | Missed |
+| 16 nodes: nodes' CPU a backup, ms | 2.58 (2.61) | 1.81 (2.22) | 0.70 | 0.48 | Missed |
+| 16 nodes: window, s | 7.79 (7.95) | 6.45 (7.36) | 0.83 | 0.54 | Missed |
+| 16 nodes: p99, ms | 505 (541) | 416 (768) | 0.82 | 0.65 | Missed |
+| Nodes' CPU for a new random GB, s | 20.08 (20.47) | 14.98 (15.72) | 0.75 | 0.56 | Missed |
+| The same, already stored | 2.48 (2.59) | 1.03 (1.06) | 0.42 | 0.31 | Missed |
+| The same, restored | 5.77 (5.87) | 4.37 (4.43) | 0.76 | 0.50 | Missed |
+| The client's CPU for a new random GB, s | 3.70 (3.73) | 3.48 (3.54) | 0.94 | No rise | Met |
+| The same, already stored | 1.64 (1.66) | 1.49 (1.56) | 0.91 | No rise | Met |
+| The same, restored | 2.85 (2.93) | 2.39 (2.43) | 0.84 | No rise | Met |
+
+**The runs on 16 nodes had two nights, to save time.** The aims and the earlier runs below are of the fifth night of five, which is cheaper: 0.5.0 took 2.14 ms a backup there.
+So compare these runs with each other, and not with those.
+
+The nodes' CPU is what `bench night` prints for each night. The machine's CPU covers the whole run, with its start, clients and checks: its ratio is 0.61 on 1,000 nodes, and 0.93 on 16.
+The wait for the host is added up over all processors and the whole run.
+
+These runs do not measure text, a night after 100 nights, or the [other aims](#against-the-aims) that the earlier runs left out.
+Nor do they say what each change gains by itself. A comparison of [the index's hubs](index-hubs.md) alone was planned, and not run for lack of time.
+
+### Two nights on 1,000 nodes
+
+`lockvault bench night --nodes 1000 --nights 2`. Each run compared both listings and 108,160 restores, and no window was held open for cleanup.
+
+| Night | Pair | Build | Window, s | p50, ms | p99, ms | Slowest, ms | Nodes' CPU, s | Clients' CPU, s | Nodes' memory, GiB | Duplicate chunks | Retries |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 0.5.0 | 64.69 | 2196 | 6517 | 15631 | 1352.2 | 207.8 | 29 | 7027 | 0 |
+| 1 | 1 | New | 19.33 | 700 | 1843 | 3177 | 310.0 | 147.4 | 33 | 3772 | 0 |
+| 1 | 2 | 0.5.0 | 43.42 | 1545 | 5378 | 9664 | 911.8 | 153.7 | 29 | 6580 | 143 |
+| 1 | 2 | New | 18.40 | 665 | 1805 | 2896 | 295.8 | 144.0 | 31 | 4387 | 5 |
+| 1 | 3 | 0.5.0 | 44.49 | 1585 | 4736 | 8196 | 936.3 | 155.3 | 28 | 4494 | 36 |
+| 1 | 3 | New | 26.18 | 945 | 2608 | 4651 | 439.3 | 172.5 | 32 | 4269 | 34 |
+| 2 | 1 | 0.5.0 | 22.11 | 804 | 1779 | 2794 | 464.2 | 63.6 | 30 | 803 | 0 |
+| 2 | 1 | New | 11.07 | 399 | 843 | 1587 | 190.8 | 60.0 | 36 | 2275 | 0 |
+| 2 | 2 | 0.5.0 | 19.69 | 721 | 1744 | 2986 | 420.5 | 59.5 | 30 | 0 | 0 |
+| 2 | 2 | New | 10.54 | 372 | 824 | 1534 | 185.7 | 60.2 | 35 | 0 | 0 |
+| 2 | 3 | 0.5.0 | 19.32 | 729 | 1635 | 2779 | 413.5 | 56.9 | 30 | 507 | 2 |
+| 2 | 3 | New | 14.01 | 482 | 1431 | 1941 | 243.0 | 71.3 | 35 | 0 | 0 |
+
+| Pair | Build | Whole run, s | Machine's CPU, s | Waited for the host, s | Chunks reclaimed in the window | Duplicates after a last cleanup | Fullest cell against the mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.5.0 | 189.1 | 4622 | 22.01 | 181,255 | 23 | 1.14 |
+| 1 | New | 123.0 | 2644 | 3.85 | 176,107 | 0 | 1.09 |
+| 2 | 0.5.0 | 155.7 | 3800 | 2.27 | 181,460 | 0 | 1.18 |
+| 2 | New | 121.4 | 2640 | 2.72 | 174,967 | 0 | 1.12 |
+| 3 | 0.5.0 | 180.2 | 4324 | 4.19 | 179,476 | 0 | 1.18 |
+| 3 | New | 149.3 | 3357 | 3.49 | 169,718 | 0 | 1.09 |
+
+The new code is faster in every pair, and its cells now fill evenly. Its nodes take 5 to 6 GiB more memory on the second night.
+It is no faster than the earlier state below (10.5 s and 3.41 ms), in which most cells were idle. The two were not run in turn.
+
+0.5.0's slowest run also waited longest for its host. The new code's third run was a quarter to two fifths slower than its other two, with no such wait. The cause is not known.
+
+### Two nights on 16 nodes
+
+`lockvault bench night --nights 2`, with the same checks. No window was held open for cleanup. The whole run includes the large backup of the next section.
+
+| Night | Pair | Build | Window, s | p50, ms | p99, ms | Slowest, ms | Nodes' CPU, s | Clients' CPU, s | Nodes' memory, GiB | Duplicate chunks | Retries |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 0.5.0 | 16.93 | 606 | 1577 | 2853 | 262.0 | 170.3 | 4.0 | 9073 | 0 |
+| 1 | 1 | New | 12.94 | 460 | 1179 | 2002 | 186.7 | 140.7 | 5.3 | 4124 | 0 |
+| 1 | 2 | 0.5.0 | 14.13 | 506 | 1344 | 1965 | 212.3 | 145.8 | 4.1 | 5284 | 0 |
+| 1 | 2 | New | 13.00 | 465 | 1151 | 1714 | 183.8 | 141.3 | 5.3 | 6249 | 0 |
+| 1 | 3 | 0.5.0 | 13.43 | 480 | 1249 | 1890 | 204.2 | 139.3 | 4.0 | 6009 | 0 |
+| 1 | 3 | New | 13.28 | 470 | 1282 | 2067 | 192.4 | 143.5 | 5.3 | 3977 | 0 |
+| 2 | 1 | 0.5.0 | 7.79 | 293 | 541 | 991 | 135.9 | 60.1 | 5.7 | 3094 | 0 |
+| 2 | 1 | New | 6.45 | 238 | 416 | 813 | 93.2 | 57.0 | 7.0 | 0 | 0 |
+| 2 | 2 | 0.5.0 | 7.95 | 295 | 499 | 1035 | 134.2 | 58.5 | 6.2 | 0 | 0 |
+| 2 | 2 | New | 6.39 | 242 | 377 | 897 | 94.1 | 57.0 | 7.2 | 1688 | 0 |
+| 2 | 3 | 0.5.0 | 7.27 | 266 | 505 | 913 | 122.9 | 55.9 | 5.7 | 0 | 0 |
+| 2 | 3 | New | 7.36 | 257 | 768 | 1185 | 115.4 | 58.9 | 6.6 | 1160 | 0 |
+
+| Pair | Build | Whole run, s | Machine's CPU, s | Waited for the host, s | Chunks reclaimed in the window | Duplicates after a last cleanup | Fullest cell against the mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.5.0 | 72.6 | 1432 | 2.51 | 174,718 | 29 | 1.00 |
+| 1 | New | 67.8 | 1254 | 0.98 | 155,743 | 0 | 1.00 |
+| 2 | 0.5.0 | 71.2 | 1347 | 5.72 | 164,591 | 0 | 1.00 |
+| 2 | New | 67.1 | 1243 | 0.88 | 157,172 | 0 | 1.00 |
+| 3 | 0.5.0 | 69.4 | 1290 | 1.90 | 172,919 | 0 | 1.00 |
+| 3 | New | 71.1 | 1288 | 5.89 | 166,362 | 0 | 1.00 |
+
+The nodes' CPU fell in every pair, and their memory rose by about 1 GiB. In pair 3 the new code lost on the second night's window, and its p99 was the worst of the six.
+At both sizes and in every pair, it reclaimed 3 to 11% fewer chunks inside the window, so a little of the gain may be cleanup that was done later. The cause was not looked for.
+
+### A GB of random bytes
+
+This ran after each run on 16 nodes, on one new cluster each time, by [the manual's method](../docs/figures.md#one-large-backup) with seed 31. The restored bytes matched.
+The cells give the three runs in order.
+
+| Nodes' CPU, s a GB | 0.5.0 | New | Ratio of medians |
+| --- | --- | --- | --- |
+| Random, new | 20.47, 19.97, 20.08 | 15.72, 14.98, 14.38 | 0.75 |
+| Random, already stored | 2.26, 2.59, 2.48 | 1.03, 0.93, 1.06 | 0.42 |
+| Random, 2% changed | 1.87, 1.97, 2.03 | 1.74, 1.87, 1.70 | 0.88 |
+| Random, restored | 5.39, 5.87, 5.77 | 4.43, 4.37, 4.28 | 0.76 |
+
+| Client's CPU, s a GB | 0.5.0 | New | Ratio of medians |
+| --- | --- | --- | --- |
+| Random, new | 3.70, 3.73, 3.70 | 3.54, 3.48, 3.25 | 0.94 |
+| Random, already stored | 1.60, 1.64, 1.66 | 1.56, 1.48, 1.49 | 0.91 |
+| Random, 2% changed | 1.21, 1.23, 1.27 | 1.23, 1.20, 1.18 | 0.98 |
+| Random, restored | 2.72, 2.85, 2.93 | 2.43, 2.33, 2.39 | 0.84 |
+
+| Wall time, s a GB | 0.5.0 | New | Ratio of medians |
+| --- | --- | --- | --- |
+| Random, new | 1.70, 1.79, 1.95 | 1.85, 1.73, 1.97 | 1.03 |
+| Random, already stored | 0.32, 0.32, 0.30 | 0.37, 0.34, 0.36 | 1.12 |
+| Random, 2% changed | 0.37, 0.37, 0.36 | 0.35, 0.36, 0.39 | 0.97 |
+| Random, restored | 0.58, 0.56, 0.69 | 0.71, 0.61, 0.66 | 1.14 |
+
+The client's restore, which the earlier state had made a third dearer, is now cheaper than 0.5.0's in every pair.
+Nothing is clearly faster by the clock. A GB that is already stored took longer in every pair, and a restore in two of three.
+
+## An earlier state: c61d9be3 and ae22c02d
+
+These runs came before small packs were placed evenly. In all that follows, "new" means those two builds.
+
+### Against the aims
 
 Machines differ, so each aim is a ratio to 0.5.0. The figures are medians, and the night is the one with cleanup unless it says otherwise.
 
@@ -21,12 +147,12 @@ Machines differ, so each aim is a ratio to 0.5.0. The figures are medians, and t
 | The client's CPU for those three, s | 3.59, 1.55, 2.92 | 3.39, 1.53, 3.89 | 0.94, 0.99, 1.33 | No rise | Missed for the restore |
 
 **The medians on 1,000 nodes flatter the new code.** Two of 0.5.0's runs waited long for their host's processors, and only one new run did.
-Against 0.5.0's one quiet run, the three ratios are 0.40, 0.49 and 0.39, and all miss. Quote those.
+Against 0.5.0's one quiet run, the three ratios are 0.40, 0.49 and 0.39, and all miss.
 
 These runs do not measure the other aims: what cleanup adds over ten pairs, faults at the peak, separate machines, a GB on 128 nodes,
 the busiest cell's share, index reads, disk for each byte, and small edits.
 
-## 1,000 nodes on one machine
+### 1,000 nodes on one machine
 
 `lockvault bench night --nodes 1000 --nights 2`. The new code is c61d9be3, as it was before a rebase onto other changes.
 The last column is how long the machine's processors waited for their host, added up over the whole run. Runs took 111 to 218 s.
@@ -53,7 +179,7 @@ The fullest cell held 47.4, 47.1 and 47.2 times the mean, against 1.17, 1.14 and
 [cost of keeping small packs in two cells](night-on-many-cells.md#small-packs-keep-to-two-cells) when all cells report one disk.
 So the new figure is of a cluster in which most cells are idle. A store whose chunks lie in every cell was not measured.
 
-## 16 nodes
+### 16 nodes
 
 `lockvault bench night`. The new code is ae22c02d. No run waited more than 5 s for its host, yet 0.5.0's first was its slowest on every night.
 
@@ -95,7 +221,7 @@ Each run compared 120,640 restores. No backup was retried, and no window was hel
 The [changes to applying](night-on-many-cells.md#applying), which saved 8% in profiles on a busy machine, do not show in the total.
 The first night left more duplicates: 7,405 to 9,509 against 4,886 to 7,177. The cause was not looked for. Night 5's cleanup removed them all.
 
-## The CPU for a GB
+### The CPU for a GB
 
 This ran after each run on 16 nodes, with the same builds and [the manual's method](../docs/figures.md#one-large-backup).
 To save time, each run used one new cluster for each kind of data, and not the median of three. The cells give the three runs in order.

@@ -29,6 +29,8 @@ Calls for a pack of 60 new chunks, at 100 packs a second in simulated time, with
 
 What is left is mostly lookups, which wait at most 32 ms for a round.
 
+What the hubs alone gain in time and CPU (cf97da0b against b3e71562) has not been measured. [The figures of 0.6.0](figures-0.6.0.md) include them with the other changes.
+
 ## Writing behind without losing entries
 
 A lost entry costs only space, but nothing would notice it before the daily check. There are three ways, each with a rule and a test. The third was found only by its test:
