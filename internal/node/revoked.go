@@ -23,7 +23,6 @@ func (n *node) admittedAfresh(route wire.Route) wire.Route {
 		}
 		if beginsChange {
 			n.twin.Reunite(ctx)
-			defer n.twin.Reunite(ctx) // the twin may come back during the call
 		}
 		if err := n.settings.Fresh(ctx); err != nil {
 			return nil, err

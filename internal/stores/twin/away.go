@@ -84,13 +84,17 @@ func (s *Service) reunite(waiting []struct{}) ([]struct{}, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), reunitePatience)
 	defer cancel()
-	// The twin may answer before it has dialled this cell again.
-	err := pace.Retry(ctx, 2*returnPatience, func() error {
+	exchange := func() error {
 		return both(
 			func() error { _, err := s.serveReunite(ctx, nil, nil); return err },
 			func() error { _, err := reuniteCall.Call(ctx, s.twin(), new(api.Empty)); return err },
 		)
-	})
+	}
+	// A twin that answers may have yet to dial this cell again.
+	began, err := time.Now(), exchange()
+	for err != nil && !wire.Down(s.twin()) && time.Since(began) < returnPatience && pace.Sleep(ctx, returnPatience/20) {
+		err = exchange()
+	}
 	if err == nil {
 		s.reunitedAfter.Store(missed)
 	}

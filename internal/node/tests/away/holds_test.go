@@ -88,11 +88,7 @@ func TestR26_AHoldNeedsOneSite(t *testing.T) {
 		require.ErrorIs(t, kind.release(c.ctx, c.Client(""), id), client.Unavailable)
 
 		nodetest.Join(c.at(east), c.at(west))
-		err := c.erase(id)
-		if client.KindOf(err) == client.Unavailable { // a dial from the time of the cut can outlast one request
-			err = c.erase(id)
-		}
-		require.ErrorIs(t, err, client.Locked)
+		require.ErrorIs(t, c.erase(id), client.Locked)
 		c.Healthy()
 		for _, siteName := range nodetest.SiteNames {
 			require.Equal(t, []string{"court"}, c.holdsOn(siteName, id))
