@@ -242,4 +242,9 @@ The test now accepts that answer if both sites then have the hold.
 
 `TestR26_AHoldNeedsOneSite` wanted exit 3 from an erasure that began as the link came back. Once a hold took 1.25 s longer, one of its four cases got exit 5 in 20 of 24 runs.
 Nodes took up to about 4 s to find the twin again, depending on when the cut ended, and a change gives up after 4 s. Exit 5 is a true answer, and nothing is erased.
-The test now allows one such answer, and then wants exit 3. That is weaker on how soon the sites work together again.
+The test was made to allow one such answer, which a second reader judged to be a loosening, and that was undone. A change now waits 5.5 s for a twin that is down.
+
+## A cut that came too late
+
+`TestR18_AQuotaThatTheTwinDecidedAndLostNeverActs` failed in about 2% of runs, always with the quota in force at the home before the decision's disks had returned. The client had been told that the outcome was unknown.
+The home had presumably heard of the decision while the test read the twin's fence, before it cut the link. The test now reads that first, and loses other calls about records until the cut. Its assertions are the same.

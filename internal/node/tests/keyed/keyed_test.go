@@ -83,11 +83,21 @@ func requireQuotas(s *nodetest.Steered, want ...client.Quota) {
 }
 
 // cutAfterDecision has the link fail between the twin's decision and its answer.
+// No other call carries the decision across meanwhile.
 func cutAfterDecision(s *nodetest.Steered) {
+	var deciding atomic.Bool
 	s.Steer(func(h *nodetest.HeldCall) error {
+		decide, ok := h.Request.(*records.Decide)
+		decides := ok && decide.Fence == fenceOf(s)
+		if decides {
+			deciding.Store(true)
+			defer deciding.Store(false)
+		}
 		err := h.Send()
-		if decide, ok := h.Request.(*records.Decide); ok && err == nil && decide.Fence == fenceOf(s) {
+		if decides && err == nil {
 			nodetest.Split(s.Site(0), s.Site(1))
+		}
+		if err == nil && deciding.Load() && strings.HasPrefix(h.Method, "records.") {
 			return vault.Errorf(vault.Unknown, "the connection broke")
 		}
 		return err
