@@ -373,3 +373,17 @@ No run lost a saved backup, broke a lock or a hold, or served erased or wrong by
 | `needless-policy-clash` | Open, and not traced. In 11402 one `policy remove` exited 1 with "the policies have changed meanwhile", although no other client had asked for a change for 12 s. It ran in a round that put twin cells on empty disks and back, beside a cut. |
 
 Not run: 256 nodes, `--upgrade-to`, the aimed steps, and the 500 faults that are wanted on the final code.
+
+## After the fixes to holds and objects
+
+The author of those fixes made two more runs, with `--only cut,kill_site,flap,cut_one_way,kill_leader,kill_entry --pace 3 --prove 0 --just-saved 0.1`.
+
+| Seed | Code | Faults | Requests | Violations |
+| --- | --- | --- | --- | --- |
+| 11501 | 61698528 | 22 | 12,423 | Each site kept 1 chunk twice |
+| 11502 | 73e0b0c6 | 14 | 9,639 | Each site kept 8 chunks twice |
+
+The duplicates were not traced. Two sites that park the same chunk each store it, and [the index's hubs](index-hubs.md) are new too.
+
+A second reader judged two of the checker's own changes to be loosenings, and they have yet to be undone. One damaged parked backup excuses every report of damage in its round, at either site.
+And the last look's second wait for the pause in expiry allows 20% more time, where 6% was measured.
