@@ -70,6 +70,7 @@ func New(cfg *Config, options Options) (*Client, error) {
 	if c.cluster, err = remote.New(c.pool, cfg.Map, c.cache, options.Site); err != nil {
 		return nil, err
 	}
+	c.cluster.Self = cfg.Identity
 	c.cluster.PreferNearer(network)
 	return c, nil
 }

@@ -32,6 +32,9 @@ func IsDisk(dest string) bool { return disk.IsDisk(dest) }
 // run runs a job, and opens its disk if it has one.
 func (c *Client) run(ctx context.Context, job *backup.Job) (_ *backup.Result, err error) {
 	image := job.Image
+	if job.Once {
+		return c.runOnce(ctx, job)
+	}
 	if image == nil {
 		return backup.Run(ctx, job)
 	}

@@ -48,6 +48,8 @@ type Job struct {
 	StreamName string
 	// CheckStream, if set, is called at the end of the stream, and can still fail it.
 	CheckStream func() error
+	// StreamRead, if set, is shown each part of the stream before that is sent.
+	StreamRead func(data []byte, last bool)
 	// Image, if set, takes the place of Stream.
 	Image *Image
 	// Once commits the stream only if the source has no backup of its name.

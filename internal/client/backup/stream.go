@@ -41,6 +41,9 @@ func (p *pipeline) stream() error {
 		if last && offset == 0 && length == 0 && old != nil && old.Size > 0 && !p.AllowEmpty && !p.Once {
 			return turnedEmpty(n.Path, "did its producer fail?")
 		}
+		if p.StreamRead != nil {
+			p.StreamRead(p.lastRead.into[:length], last)
+		}
 		p.add(step{node: n, file: f, offset: offset, length: length, unfinished: !last, last: last, before: before.at(offset)})
 		if last {
 			return nil
@@ -63,6 +66,7 @@ func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
 	b, o := p.open, &streamRead{reader: reader, done: make(chan struct{})}
 	p.lastRead = o
 	into := b.bytes()[b.start:][:p.blockBytes]
+	o.into = into
 	pause := time.NewTimer(streamPause)
 	defer pause.Stop()
 	go func() {
@@ -101,6 +105,7 @@ type streamRead struct {
 	reader io.Reader
 	done   chan struct{}
 	// These are the goroutine's own until done is closed.
+	into   []byte
 	length int
 	err    error
 }

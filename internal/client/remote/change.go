@@ -95,7 +95,20 @@ func (d *doubter) Call(ctx context.Context, method wire.Spec, request, reply wir
 		err := d.route.cluster.CallNode(ctx, s, node, method, request, reply)
 		// A node may have logged its command twice, and only the second found the ticket Stale.
 		kind := vault.KindOf(err)
-		d.doubt = d.doubt || kind == vault.Unknown || kind == vault.Stale || err != nil && ctx.Err() != nil
+		unanswered := kind == vault.Unknown || kind == vault.Stale || err != nil && ctx.Err() != nil
+		if unanswered && d.route.cluster.forbids(method) {
+			return vault.NoEffect(err)
+		}
+		d.doubt = d.doubt || unanswered
 		return err
 	})
+}
+
+// forbids reports whether the credential's roles rule a change out. No node carries out such a try, answered or not.
+func (c *Cluster) forbids(change wire.Spec) bool {
+	if c.Self == nil {
+		return false
+	}
+	self, err := c.Self()
+	return err == nil && !self.Has(change.Roles)
 }

@@ -17,6 +17,9 @@ import (
 
 // Cluster is safe for concurrent use, and does nothing until it is called.
 type Cluster struct {
+	// Self returns what the client's credential says of it. It may be nil.
+	Self func() (*vault.Identity, error)
+
 	pool    *wire.Pool
 	cache   cache.Cache
 	first   *site.Map // the config's

@@ -37,8 +37,16 @@ type lateCopy struct {
 
 // late jams the client's connections once its next ticket is on its way back, so that what they hold is the change itself.
 func late(s *nodetest.Steered, siteName string) *lateCopy {
+	return lateAs(s, siteName, vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
+}
+
+func lateAs(s *nodetest.Steered, siteName string, who vault.Identity) *lateCopy {
 	l := &lateCopy{s: s, network: &nodetest.Jam{Network: &s.Network}}
-	l.Client = s.ClientOn(siteName, l.network)
+	config, err := s.Secrets.Client(who)
+	require.NoError(s.T, err)
+	l.Client, err = client.New(config, client.Options{Site: siteName, Cache: client.NoCache{}, Network: l.network})
+	require.NoError(s.T, err)
+	s.Clients = append(s.Clients, l.Client)
 	var once sync.Once
 	s.Steer(func(h *nodetest.HeldCall) error {
 		if h.Method == "twin.ticket" {
@@ -335,5 +343,16 @@ func TestR18_ADeniedRepeatDoesNotHideAnErasure(t *testing.T) {
 		_, err = officer.Erase(ctx, id)
 		require.ErrorIs(t, s.ReadAt("east", id), client.NotFound)
 		require.Equal(t, client.Unknown, client.KindOf(err), "the backup is erased, and the client was told: %v", err)
+	})
+}
+
+func TestR18_AForbiddenChangeIsDeniedThoughItsFirstTryGotNoAnswer(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		for _, who := range []vault.Identity{{Name: "auditor", Roles: vault.RoleAuditor}, nodetest.MachineNamed("records")} {
+			_, err := lateAs(s, "east", who).HoldSources(t.Context(), "*", "court", "an order")
+			require.Equal(t, client.Denied, client.KindOf(err), "%v", err)
+			_, err = lateAs(s, "east", who).Revoke(t.Context(), "tester")
+			require.Equal(t, client.Denied, client.KindOf(err), "%v", err)
+		}
 	})
 }

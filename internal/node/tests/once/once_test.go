@@ -4,8 +4,8 @@ package once_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +16,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -207,13 +206,22 @@ func TestR22_APolicyWaitsForTheKeepOfARepeat(t *testing.T) {
 	})
 }
 
-func TestKnownBug_N38_AFullQuotaHidesALargeClash(t *testing.T) {
+func TestR22_AFullQuotaHidesNoLargeClash(t *testing.T) {
 	withArchive(t, func(t *testing.T, a archive) {
-		a.mustSave("east", "7", nodetest.NoiseBytes(1, 200<<10), once)
+		stored, other := nodetest.NoiseBytes(1, 200<<10), nodetest.NoiseBytes(2, 200<<10)
+		first := a.mustSave("east", "7", stored, once)
 		require.NoError(t, a.Client("").SetQuota(t.Context(), client.Quota{Sources: source, Bytes: 100 << 10}))
-		_, err := a.save("east", "7", nodetest.NoiseBytes(2, 200<<10), once)
-		require.Error(t, err)
-		knowntest.Expect(t, errors.Is(err, client.Locked), "other bytes under a stored name are refused as such")
+		for name, data := range map[string][]byte{
+			"other": other, "other and shorter": other[:100<<10], "longer": slices.Concat(stored, other),
+		} {
+			_, err := a.save("east", "7", data, once)
+			require.ErrorIs(t, err, client.Locked, name)
+			require.ErrorContains(t, err, first.ID.String())
+		}
+		_, err := a.save("east", "8", other, once)
+		require.ErrorIs(t, err, client.Full)
+		require.Equal(t, first.ID, a.mustSave("east", "7", stored, once).ID)
+		a.requireListed(first.ID)
 	})
 }
 
