@@ -24,9 +24,9 @@ XFS counts no mounts, so nothing shows that it was mounted nowhere else. It is s
 
 ## A wrong guess
 
-The note also has the superblock's count of written KiB, which the next mount must start from. That catches a disk that went back to the middle of its session.
+The note at first had the superblock's count of written KiB, which the next mount must start from. That catches a disk that went back to the middle of its session.
 It was meant to catch `debugfs -w` too, and the test of that failed: a small edit leaves the count as it was (279 before and after). debugfs sets only the time of
-the last write, which the next mount overwrites. A raw write sets nothing. That test is kept as N34a, and the round of reading saves such an edit within 30 nights.
+the last write, which the next mount overwrites. A raw write sets nothing. So the superblock is now also [compared before the next mount](bugs/N34a-edit-of-an-unmounted-disk.md).
 
 At first the count had to be equal, and on a whole system the volume on LVM was read again after every restart. We blamed `blk-availability`, wrongly: the volume was
 there and noted. The `fsck` at boot had added 3 KiB. The count may now be up to 16 KiB higher, and never lower.

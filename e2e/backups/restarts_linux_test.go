@@ -2,26 +2,33 @@ package backups
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // Each mount is of a new copy of the disk, so that none can find the last one still loaded.
 const (
-	stopClean  = `mount -o remount,ro m; cp disk next; umount m; mv next disk; `
-	cutPower   = `sync -f m; cp disk next; umount m; mv next disk; `
-	mountAgain = `mount -o loop disk m; `
+	stopClean = `mount -o remount,ro m; cp disk next; umount m; mv next disk; `
+	cutPower  = `sync -f m; cp disk next; umount m; mv next disk; `
+
+	// look is what the package's udev rule does when a device appears or has been written to.
+	look       = `LOCKVAULT_SUPERBLOCKS=run ./copy-superblock $loop; `
+	boot       = `rm -rf run; loop=$(losetup -f --show disk); ` + look
+	mountLoop  = `mount $loop m; losetup -d $loop; `
+	mountAgain = boot + mountLoop
 )
 
 // newWatchedVolume also returns the scripts that run note-unmounts on its disk, while that is unmounted and while it is not.
 func newWatchedVolume(t *testing.T) (m machine, note, noteLive string) {
 	m = newMachine(t, e2e.StartCluster(t), newExt4+fillSrv+`mkdir notes`)
-	m.Env = []string{"LOCKVAULT_UNMOUNTS=" + m.dir + "/notes"}
-	run := m.Env[0] + " " + e2e.Binary(t) + ` note-unmounts $loop; `
+	m.Env = []string{"LOCKVAULT_UNMOUNTS=" + m.dir + "/notes", "LOCKVAULT_SUPERBLOCKS=" + m.dir + "/run"}
+	require.NoError(t, os.Symlink(must(filepath.Abs("../../packaging/debian/copy-superblock")), m.dir+"/copy-superblock"))
+	run := strings.Join(m.Env, " ") + " " + e2e.Binary(t) + ` note-unmounts $loop; `
 	return m, `cp disk seen; loop=$(losetup -f --show seen); ` + run + `losetup -d $loop; rm seen; `, `loop=$(findmnt -no SOURCE m); ` + run
 }
 
@@ -45,8 +52,8 @@ func TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean(t *testing.T) {
 	require.Equal(t, volumeFiles, total, "each file has one turn in the 30 nights after a restart")
 	require.Zero(t, night("")+night("")+night(""))
 	require.LessOrEqual(t, night(restart+`date >m/srv/new; `+restart+restart), mostInTurn)
-	require.LessOrEqual(t, night(shutDown+`e2fsck -p disk; `+mountAgain), mostInTurn)
-	require.LessOrEqual(t, night(shutDown+`mount -o ro,loop disk m`), mostInTurn)
+	require.LessOrEqual(t, night(shutDown+boot+`e2fsck -p $loop; `+look+mountLoop), mostInTurn)
+	require.LessOrEqual(t, night(shutDown+boot+`mount -o ro $loop m; losetup -d $loop`), mostInTurn)
 	m.sh(`umount m; cp disk next; mv next disk; ` + mountAgain)
 
 	for _, doubt := range []struct{ name, script string }{
@@ -68,13 +75,51 @@ func TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean(t *testing.T) {
 	}
 }
 
-// debugfs mounts nothing, and the next mount overwrites the one field of the superblock that it sets.
-func TestKnownBug_N34a_AnEditOfAnUnmountedDiskIsSavedAtOnce(t *testing.T) {
+// These tools mount nothing, and the next mount overwrites what they have set in the superblock.
+func TestR28_AVolumeIsReadAgainAfterAToolHasWrittenItsSuperblock(t *testing.T) {
+	t.Parallel()
+	m, note, noteLive := newWatchedVolume(t)
+	shutDown, hide := noteLive+stopClean+note, spoil("disk", 7)
+	m.night("m/srv", "m/srv")
+	for _, edit := range []struct{ name, script string }{
+		{"debugfs", `debugfs -w -R 'mkdir /mended' disk; ` + hide + mountAgain},
+		{"a hole that debugfs punched", `debugfs -w -R 'punch /srv/7 1 1' disk; ` + mountAgain},
+		{"tune2fs", `tune2fs -L other disk; ` + hide + mountAgain},
+		{"before an earlier mount", `debugfs -w -R 'mkdir /earlier' disk; ` + hide + mountAgain + shutDown + mountAgain},
+		{"between two looks of one shutdown", `debugfs -w -R 'mkdir /between' disk; ` + hide + note + mountAgain},
+		{"after the device has appeared", hide + boot + `debugfs -w -R 'mkdir /late' $loop; ` + look + mountLoop},
+		{"with no copy by udev", hide + boot + `rm -r run; ` + mountLoop},
+	} {
+		m.sh(shutDown + edit.script)
+		require.GreaterOrEqual(t, m.night("m/srv", "m/srv"), volumeFiles-1, edit.name) // the hole is not read
+		m.sh(shutDown + mountAgain)
+		require.LessOrEqual(t, m.night("m/srv", "m/srv"), mostInTurn, "after %s", edit.name)
+	}
+}
+
+// debugfs writes only the inode for this, and leaves its change time.
+func TestR28_AttributesThatWereSetOnAnUnmountedDiskAreSaved(t *testing.T) {
 	t.Parallel()
 	m, note, noteLive := newWatchedVolume(t)
 	m.night("m/srv", "m/srv")
-	m.sh(noteLive + stopClean + note + `debugfs -w -R 'mkdir /mended' disk; ` + spoil("disk", 7) + mountAgain)
-	m.OK(m.backup("m/srv")...)
-	saved := m.OK("cat", "latest", "7", "--source", m.source())
-	knowntest.Expect(t, saved == string(must(os.ReadFile(m.dir+"/m/srv/7"))), "the backup has the file's bytes")
+	m.sh(noteLive + stopClean + note + `seq -f 'ea_set /srv/%g user.ward 4' 45 | debugfs -w -f - disk; ` + mountAgain)
+	read := m.night("m/srv", "m/srv")
+	require.GreaterOrEqual(t, read, 45)
+	require.LessOrEqual(t, read, 45+mostInTurn)
+}
+
+// Only reading the file can show this edit: see journal/bugs/N34a-edit-of-an-unmounted-disk.md.
+func TestR28_AnEditThatLeavesNoTraceIsSavedWithin30Nights(t *testing.T) {
+	t.Parallel()
+	m, note, noteLive := newWatchedVolume(t)
+	m.night("m/srv", "m/srv")
+	script := noteLive + stopClean + note
+	for file := 1; file <= volumeFiles; file++ {
+		script += spoil("disk", file)
+	}
+	m.sh(script + mountAgain)
+	for range 29 {
+		m.OK(m.backup("m/srv")...)
+	}
+	m.night("m/srv", "m/srv")
 }

@@ -20,6 +20,8 @@ mkfs.ext4 -q -O ^64bit -d "$LOCKVAULT_GUEST" $dir/disk.img
 root=$dir/root; mkdir $root; mount -o loop $dir/disk.img $root; trap 'umount $root' EXIT
 AS_GO_TEST_BUILDS=1 VERSION=1 ../../packaging/build-deb $root
 install -D $LOCKVAULT_CONFIG $root/etc/lockvault/client.json
+chroot $root sh -c 'dpkg -i /lockvault_*.deb' # for the initramfs, which QEMU loads from outside
+cp $root/initrd.img $dir
 cp testdata/steps $root
 echo '/dev/vda / ext4 defaults 0 1' >$root/etc/fstab`
 
@@ -31,7 +33,7 @@ const boot = `qemu-system-x86_64 -accel tcg -smp 2 -m 1G -nographic -no-reboot -
 	` + loadKernel
 
 // The disk has no boot loader, so QEMU loads the kernel.
-const loadKernel = `-kernel "$LOCKVAULT_GUEST/vmlinuz" -initrd "$LOCKVAULT_GUEST/initrd.img" -append "$kernel systemd.run=\"/steps $step\""`
+const loadKernel = `-kernel "$LOCKVAULT_GUEST/vmlinuz" -initrd $dir/initrd.img -append "$kernel systemd.run=\"/steps $step\""`
 
 type guest struct {
 	*e2e.Cluster

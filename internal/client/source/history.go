@@ -13,10 +13,10 @@ import (
 const maxHistories = 256
 
 // bridge reports whether a file is unchanged, given that its inode and stamps are as they were on the earlier ground.
-type bridge func(file *Node) bool
+type bridge func(file *Node, old *tree.Entry) bool
 
 func (b bridge) spans(n *Node, old *tree.Entry) bool {
-	return b != nil && old != nil && SameVersion(old, &n.Entry) && b(n)
+	return b != nil && old != nil && SameVersion(old, &n.Entry) && b(n, old)
 }
 
 // passage is what is known of the way from an earlier ground to a present one.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/client/source/btrfs"
 	"github.com/lockvault/lockvault/internal/client/source/ext4"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -59,16 +60,27 @@ func (d *Disk) bridge(h handle, before, now *api.VolumeHistory) bridge {
 		if !ext4.SystemNotes().CleanSince(int(h), uint16(before.Position), before.MountedAt) {
 			return nil
 		}
-		return func(*Node) bool { return true }
+		return d.hasSameXattrs
 	}
 	written, err := btrfs.WrittenSince(int(h), before.Position)
 	if err != nil {
 		return nil
 	}
-	return func(file *Node) bool {
+	return func(file *Node, _ *tree.Entry) bool {
 		_, found := slices.BinarySearch(written, file.Inode)
 		return !found && (before.Snapshot || !d.mayBeOverwritten(file))
 	}
+}
+
+// hasSameXattrs finds what debugfs can change without a trace in the superblock or the stamps.
+func (d *Disk) hasSameXattrs(file *Node, old *tree.Entry) bool {
+	h, err := d.open(file, false)
+	if err != nil {
+		return false
+	}
+	defer h.Close()
+	now := *file
+	return h.Stat(&now) == nil && slices.Equal(now.Xattrs, old.Xattrs)
 }
 
 func (d *Disk) mayBeOverwritten(file *Node) bool {

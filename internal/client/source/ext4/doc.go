@@ -9,5 +9,8 @@
 //	session 9  a rescue system mounts the volume       not noted
 //	session 10 a backup runs, and lacks notes of 8 and 9, so it reads every file
 //
-// A missing note only costs reading.
+// A tool such as debugfs begins no session, and the next mount erases its trace in the superblock too. So udev keeps a
+// copy of the superblock as each device appears, which must be the one that the last session left.
+//
+// A missing note or copy only costs reading.
 package ext4

@@ -28,7 +28,7 @@ func (n Notes) Record(nodes []string, remountRoot bool) (noted []string, err err
 	}
 	write := func() (err error) {
 		for dev, block := range ended {
-			err, noted = errors.Join(err, n.write(block)), append(noted, dev.node())
+			err, noted = errors.Join(err, n.noteEnd(block)), append(noted, dev.node())
 		}
 		return err
 	}
@@ -113,16 +113,35 @@ func (n Notes) endedCleanly(devices []device) (map[device]superblock, error) {
 			continue
 		}
 		markFile, mark := filepath.Join(n.folderOf(block.Session), runningFile), fmt.Sprint(string(boot), block.Session)
-		marked, _ := os.ReadFile(markFile) // either may be missing
-		noted, _ := os.ReadFile(n.fileOf(block.Session))
+		marked, _ := os.ReadFile(markFile) // it may be missing
 		switch {
 		case running: // even if it looks clean, as it does while it is frozen
 			_ = os.WriteFile(markFile, []byte(mark), 0o600) // a failure only costs its note
-		case block.clean && string(marked) == mark && string(noted) != block.note():
+			n.judgeStart(dev, block.Session)
+		case block.clean && string(marked) == mark:
 			ended[dev] = block
 		}
 	}
 	return ended, nil
+}
+
+// judgeStart adds to the note of the session before a running one whether the volume was untouched between the two.
+// Only this boot can tell.
+func (n Notes) judgeStart(dev device, running Session) {
+	left, err := n.read(running.Volume, running.Count-1)
+	if err != nil {
+		return
+	}
+	left.untouched = dev.wasMountedAsLeft(left)
+	_ = n.write(left) // a failure only costs that note
+}
+
+// noteEnd takes the mark away too, so that a second look cannot note a superblock that was edited after the first.
+func (n Notes) noteEnd(block superblock) error {
+	if err := os.Remove(filepath.Join(n.folderOf(block.Session), runningFile)); err != nil {
+		return err
+	}
+	return n.write(note{Session: block.Session, writtenAt: block.writtenAt, sum: block.sum})
 }
 
 // withWritableRoot is for the end of a shutdown, when "/" is read-only and nothing else runs. Making it writable
@@ -136,21 +155,29 @@ func (n Notes) withWritableRoot(root device, noteRoot bool, write func() error) 
 	}
 	err := write()
 	if noteRoot && err == nil {
-		var now superblock
-		now, err = readSuperblock(root.node(), 0)
-		if err == nil {
-			err = n.write(superblock{Session: now.Session})
-		}
+		err = n.noteOwnSession(root)
 	}
 	return errors.Join(err, unix.Mount("", "/", "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
 }
 
-func (b superblock) note() string {
-	return fmt.Sprintf(noteFormat, b.CheckedAt, b.MountedAt, b.writtenKiB)
+// noteOwnSession notes the session that withWritableRoot has begun. Its last superblock cannot be known yet,
+// but making a volume read-only leaves the time in that as it is.
+func (n Notes) noteOwnSession(root device) error {
+	now, err := readSuperblock(root.node(), 0)
+	if err != nil {
+		return err
+	}
+	left, err := n.read(now.Volume, now.Count-1)
+	if err != nil {
+		return err
+	}
+	left.untouched = true
+	return errors.Join(n.write(left), n.write(note{Session: now.Session, writtenAt: now.writtenAt}))
 }
 
 // write needs no sync or rename: a note that is lost or cut short proves nothing.
-func (n Notes) write(block superblock) error {
-	_ = os.Remove(n.fileOf(Session{Volume: block.Volume, Count: block.Count - keptNotes})) // mostly there is none
-	return os.WriteFile(n.fileOf(block.Session), []byte(block.note()), 0o600)
+func (n Notes) write(left note) error {
+	_ = os.Remove(n.fileOf(Session{Volume: left.Volume, Count: left.Count - keptNotes})) // mostly there is none
+	text := fmt.Appendf(nil, noteFormat, left.CheckedAt, left.MountedAt, left.writtenAt, left.sum, left.untouched)
+	return os.WriteFile(n.fileOf(left.Session), text, 0o600)
 }

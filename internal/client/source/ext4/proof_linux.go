@@ -24,8 +24,23 @@ func SystemNotes() Notes {
 	return Notes(cmp.Or(os.Getenv("LOCKVAULT_UNMOUNTS"), "/etc/lockvault/unmounts"))
 }
 
-// noteFormat is a note's text. The KiB are 0 if they are not known.
-const noteFormat = "version 1\nchecked %d\nmounted %d\nwritten %d KiB\n"
+// note is what this machine saw of a session that ended cleanly.
+type note struct {
+	Session
+	writtenAt uint32 // as in the superblock that it left
+	sum       uint64 // of that superblock; 0 if it is not known
+	// untouched is set once the next session is known to have begun with that superblock.
+	untouched bool
+}
+
+const noteFormat = "version 1\nchecked %d\nmounted %d\nwritten %d\nsum %x\nuntouched %t\n"
+
+func (n Notes) read(volume [16]byte, count uint16) (note, error) {
+	found := note{Session: Session{Volume: volume, Count: count}}
+	text, _ := os.ReadFile(n.fileOf(found.Session)) // what is missing does not parse
+	_, err := fmt.Sscanf(string(text), noteFormat, &found.CheckedAt, &found.MountedAt, &found.writtenAt, &found.sum, &found.untouched)
+	return found, err
+}
 
 func (n Notes) folderOf(s Session) string {
 	return filepath.Join(string(n), hex.EncodeToString(s.Volume[:]))
@@ -50,8 +65,8 @@ func (n Notes) Watch(fd int) (Session, error) {
 	return now.Session, n.rememberLVM(dev, now.Session)
 }
 
-// CleanSince reports whether every session that has ended, from a given one on, has ended cleanly on this machine.
-// fd is open on the volume.
+// CleanSince reports whether every session that has ended, from a given one on, has ended cleanly on this machine,
+// and no tool has written the superblock between two of them. fd is open on the volume.
 func (n Notes) CleanSince(fd int, count uint16, mountedAt uint32) bool {
 	dev, now, err := mountedVolume(fd)
 	if err != nil {
@@ -61,16 +76,18 @@ func (n Notes) CleanSince(fd int, count uint16, mountedAt uint32) bool {
 	if dev.isMounted("rw") {
 		lastEnded--
 	}
-	var writtenKiB uint64
 	for i := int(count); i <= lastEnded; i++ {
-		noted := Session{Volume: now.Volume, Count: uint16(i)}
-		text, _ := os.ReadFile(n.fileOf(noted)) // what is missing does not parse
-		_, err := fmt.Sscanf(string(text), noteFormat, &noted.CheckedAt, &noted.MountedAt, &writtenKiB)
-		if err != nil || noted.CheckedAt != now.CheckedAt || noted.Count == count && noted.MountedAt != mountedAt {
+		left, err := n.read(now.Volume, uint16(i))
+		switch {
+		case err != nil || left.CheckedAt != now.CheckedAt || left.Count == count && left.MountedAt != mountedAt:
+			return false
+		case i == lastEnded:
+			return dev.wasMountedAsLeft(left)
+		case !left.untouched:
 			return false
 		}
 	}
-	return int(count) <= lastEnded && (writtenKiB == 0 || dev.wasMountedWith(writtenKiB))
+	return false
 }
 
 // device is a block device, by its folder in /sys.
@@ -105,20 +122,4 @@ func (d device) isMounted(mode string) bool {
 	return slices.ContainsFunc(table, func(m *mountinfo.Info) bool {
 		return fmt.Sprintf("%d:%d\n", m.Major, m.Minor) == string(number) && slices.Contains(strings.Split(m.VFSOptions, ","), mode)
 	})
-}
-
-// bootCheckKiB allows for the fsck at each boot, which writes a few KiB even to a clean volume.
-const bootCheckKiB = 16
-
-// wasMountedWith reports whether the superblock had this count of written KiB when the kernel loaded it.
-// The kernel shows only its sum with what has been written since, and that may grow between two looks.
-func (d device) wasMountedWith(writtenKiB uint64) bool {
-	var looks [3]uint64
-	for i, name := range []string{"session", "lifetime", "session"} {
-		text, _ := os.ReadFile("/sys/fs/ext4/" + d.name() + "/" + name + "_write_kbytes") // what is missing does not parse
-		if _, err := fmt.Sscan(string(text), &looks[i]); err != nil {
-			return false
-		}
-	}
-	return writtenKiB+looks[0] <= looks[1] && looks[1] <= writtenKiB+bootCheckKiB+looks[2]
 }
