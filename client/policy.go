@@ -46,15 +46,16 @@ func (c *Client) SetPolicy(ctx context.Context, seen *Policies, name string, rul
 	if err := c.checkNotGlobs(ctx, rules.GetSources()...); err != nil {
 		return nil, err
 	}
-	return c.changePolicy(ctx, &api.PolicyChange{Name: name, Rules: rules, Revision: seen.GetRevision()})
+	return c.changePolicy(ctx, seen, &api.PolicyChange{Name: name, Rules: rules})
 }
 
 // UndoPolicy withdraws a change that has not yet taken effect.
 func (c *Client) UndoPolicy(ctx context.Context, seen *Policies, name string) (*Policies, error) {
-	return c.changePolicy(ctx, &api.PolicyChange{Name: name, Undo: true, Revision: seen.GetRevision()})
+	return c.changePolicy(ctx, seen, &api.PolicyChange{Name: name, Undo: true})
 }
 
-func (c *Client) changePolicy(ctx context.Context, change *api.PolicyChange) (*Policies, error) {
+func (c *Client) changePolicy(ctx context.Context, seen *Policies, change *api.PolicyChange) (*Policies, error) {
+	change.Revision, change.LastEdit = seen.GetRevision(), seen.GetLastEdit()
 	return judged(ctx, c.anywhere(0).At(0).With(twoSiteChange), mapJudge, api.ChangePolicy, change, &change.Ticket)
 }
 

@@ -57,6 +57,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Parking](parking.md) | One site keeps a backup in a table of its own, and commits it by the usual steps when the other is back. | |
 | [Holds and revocations at one site](one-site-holds.md) | A lone hold is a row that each removal is judged by, until an ordinary hold takes its place. | |
 | [Redaction](redaction.md) | The servers swap the copy for the original in one change, and close cases. | |
+| [When two changes of policy clash](policy-clash.md) | A change is compared by the name of the last edit, since restarts also raise the revision. | |
 | [Retention policies](retention-policies.md) | A period keeps its first complete backup, and not its last. | |
 | [Audit events](audit-events.md) | The twin keeps each change's event with its verdict. | |
 | [Quotas](quotas.md) | A cheap upper bound, and a measurement only when that would refuse. | |

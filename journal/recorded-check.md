@@ -370,7 +370,7 @@ No run lost a saved backup, broke a lock or a hold, or served erased or wrong by
 | Damaged parked backups | Five disks of a cell went back after it had parked four backups. Losing them is within the promise, but they stayed for good, and by the manual one that had asked for a lock could not be erased. It now can be. |
 | `dev heal` failed | A development node that was out of descriptors failed to read its orders, and never tried again. |
 | `role-exceeded-hold`, `role-exceeded-credential` | Open, as N36. A forbidden `hold --source` or `credential revoke` exits 6 and not 8 if a node dies during its first try. The trail and the last listings show that neither took effect. |
-| `needless-policy-clash` | Open, and not traced. In 11402 one `policy remove` exited 1 with "the policies have changed meanwhile", although no other client had asked for a change for 12 s. It ran in a round that put twin cells on empty disks and back, beside a cut. |
+| `needless-policy-clash` | [Fixed since](policy-clash.md). In 11402 one `policy remove` exited 1 with "the policies have changed meanwhile", although no other client had asked for a change for 12 s. It ran in a round that put twin cells on empty disks and back, beside a cut. |
 
 Not run: 256 nodes, `--upgrade-to`, the aimed steps, and the 500 faults that are wanted on the final code.
 

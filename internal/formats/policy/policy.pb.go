@@ -27,8 +27,8 @@ type Set struct {
 	Policies []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
 	// Counts changes, so that a late request misses.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	// How many of the latest revisions only put a waiting change in force.
-	Activations   uint64 `protobuf:"varint,230,opt,name=activations,proto3" json:"activations,omitempty"`
+	// A random name for the last change that a person made. It is 0 if an earlier release made that.
+	LastEdit      uint64 `protobuf:"fixed64,620,opt,name=last_edit,json=lastEdit,proto3" json:"last_edit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,9 +77,9 @@ func (x *Set) GetRevision() uint64 {
 	return 0
 }
 
-func (x *Set) GetActivations() uint64 {
+func (x *Set) GetLastEdit() uint64 {
 	if x != nil {
-		return x.Activations
+		return x.LastEdit
 	}
 	return 0
 }
@@ -371,11 +371,11 @@ var File_internal_formats_policy_policy_proto protoreflect.FileDescriptor
 
 const file_internal_formats_policy_policy_proto_rawDesc = "" +
 	"\n" +
-	"$internal/formats/policy/policy.proto\x12\x10lockvault.policy\"\x80\x01\n" +
+	"$internal/formats/policy/policy.proto\x12\x10lockvault.policy\"\x83\x01\n" +
 	"\x03Set\x124\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x18.lockvault.policy.PolicyR\bpolicies\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
-	"\vactivations\x18\xe6\x01 \x01(\x04R\vactivationsJ\x04\b\x03\x10\x04\"\x80\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1c\n" +
+	"\tlast_edit\x18\xec\x04 \x01(\x06R\blastEditJ\x04\b\x03\x10\x04J\x06\b\xe6\x01\x10\xe7\x01\"\x80\x01\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05rules\x18\x02 \x01(\v2\x17.lockvault.policy.RulesR\x05rules\x123\n" +

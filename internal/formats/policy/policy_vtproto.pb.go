@@ -5,6 +5,7 @@
 package policy
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -26,7 +27,7 @@ func (m *Set) CloneVT() *Set {
 	}
 	r := new(Set)
 	r.Revision = m.Revision
-	r.Activations = m.Activations
+	r.LastEdit = m.LastEdit
 	if rhs := m.Policies; rhs != nil {
 		tmpContainer := make([]*Policy, len(rhs))
 		for k, v := range rhs {
@@ -165,12 +166,13 @@ func (m *Set) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Activations != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Activations))
+	if m.LastEdit != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastEdit))
 		i--
-		dAtA[i] = 0xe
+		dAtA[i] = 0x26
 		i--
-		dAtA[i] = 0xb0
+		dAtA[i] = 0xe1
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -451,8 +453,8 @@ func (m *Set) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
-	if m.Activations != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Activations))
+	if m.LastEdit != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -640,25 +642,16 @@ func (m *Set) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Activations", wireType)
+		case 620:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEdit", wireType)
 			}
-			m.Activations = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Activations |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.LastEdit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.LastEdit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1389,25 +1382,16 @@ func (m *Set) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Activations", wireType)
+		case 620:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEdit", wireType)
 			}
-			m.Activations = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Activations |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.LastEdit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.LastEdit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -137,7 +137,7 @@ func (s *Set) Propose(name string, change *Pending) error {
 		p = &Policy{Name: name}
 		s.Policies = append(s.Policies, p)
 	}
-	p.Pending, s.Activations = change, 0
+	p.Pending = change
 	s.changed()
 	return nil
 }
@@ -146,14 +146,18 @@ func (s *Set) Propose(name string, change *Pending) error {
 func (s *Set) Activate(name string) {
 	if p := s.Named(name); p.GetPending() != nil {
 		p.Rules, p.Pending = p.Pending.Rules, nil
-		s.Activations++
 		s.changed()
 	}
 }
 
-// EditedSince reports whether anything has happened since a revision, other than waiting changes taking effect.
-func (s *Set) EditedSince(revision uint64) bool {
-	return revision > s.GetRevision() || s.GetRevision()-revision > s.GetActivations()
+// EditedSince reports whether a person has changed the policies since they had this revision and last edit.
+// The revision also rises when a waiting change takes effect and when cells restart, so it decides only for
+// policies and clients of an earlier release, which name no edit.
+func (s *Set) EditedSince(revision, lastEdit uint64) bool {
+	if lastEdit == 0 {
+		return revision != s.GetRevision()
+	}
+	return lastEdit != s.GetLastEdit()
 }
 
 func (s *Set) changed() {

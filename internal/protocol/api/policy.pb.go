@@ -30,8 +30,9 @@ type PolicyChange struct {
 	Rules *policy.Rules `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
 	// Withdraw the waiting change instead.
 	Undo bool `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
-	// The revision of the policies that the caller saw.
+	// The revision and the last edit of the policies that the caller saw.
 	Revision      uint64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	LastEdit      uint64  `protobuf:"fixed64,620,opt,name=last_edit,json=lastEdit,proto3" json:"last_edit,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -91,6 +92,13 @@ func (x *PolicyChange) GetUndo() bool {
 func (x *PolicyChange) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *PolicyChange) GetLastEdit() uint64 {
+	if x != nil {
+		return x.LastEdit
 	}
 	return 0
 }
@@ -275,12 +283,13 @@ var File_internal_protocol_api_policy_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_policy_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/policy.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a$internal/formats/policy/policy.proto\x1a\"internal/protocol/api/ticket.proto\"\xb7\x01\n" +
+	"\"internal/protocol/api/policy.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a$internal/formats/policy/policy.proto\x1a\"internal/protocol/api/ticket.proto\"\xd5\x01\n" +
 	"\fPolicyChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05rules\x18\x02 \x01(\v2\x17.lockvault.policy.RulesR\x05rules\x12\x12\n" +
 	"\x04undo\x18\x03 \x01(\bR\x04undo\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\x12.\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
+	"\tlast_edit\x18\xec\x04 \x01(\x06R\blastEdit\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"U\n" +
 	"\x0ePreviewRequest\x12-\n" +
 	"\x05rules\x18\x01 \x03(\v2\x17.lockvault.policy.RulesR\x05rules\x12\x14\n" +

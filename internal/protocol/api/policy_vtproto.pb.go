@@ -5,6 +5,7 @@
 package api
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	policy "github.com/lockvault/lockvault/internal/formats/policy"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -29,6 +30,7 @@ func (m *PolicyChange) CloneVT() *PolicyChange {
 	r.Name = m.Name
 	r.Undo = m.Undo
 	r.Revision = m.Revision
+	r.LastEdit = m.LastEdit
 	r.Ticket = m.Ticket.CloneVT()
 	if rhs := m.Rules; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *policy.Rules }); ok {
@@ -148,6 +150,14 @@ func (m *PolicyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastEdit != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastEdit))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.Ticket != nil {
 		size, err := m.Ticket.MarshalToSizedBufferVT(dAtA[:i])
@@ -407,6 +417,9 @@ func (m *PolicyChange) SizeVT() (n int) {
 		l = m.Ticket.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastEdit != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -657,6 +670,16 @@ func (m *PolicyChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEdit", wireType)
+			}
+			m.LastEdit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastEdit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1230,6 +1253,16 @@ func (m *PolicyChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEdit", wireType)
+			}
+			m.LastEdit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastEdit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -84,9 +85,10 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 		if m.Policies == nil {
 			m.Policies = new(policy.Set)
 		}
-		if m.Policies.EditedSince(change.Revision) {
+		if m.Policies.EditedSince(change.Revision, change.LastEdit) {
 			return vault.Errorf(vault.Failed, "the policies have changed meanwhile: look at them, and try again")
 		}
+		m.Policies.LastEdit = rand.Uint64()
 		return m.Policies.Propose(change.Name, pending)
 	})
 	return changed.GetPolicies(), err

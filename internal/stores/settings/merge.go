@@ -43,7 +43,10 @@ func merge(a, b *site.Map) *site.Map {
 	m.Version, m.Change = a.Version+1, site.Rendezvous(a.Change, b.Change)
 	m.HoldsRevision = max(a.HoldsRevision, b.HoldsRevision) + 1
 	if a.Policies != nil || b.Policies != nil {
-		m.Policies = &policy.Set{Policies: m.Policies.GetPolicies(), Revision: max(a.Policies.GetRevision(), b.Policies.GetRevision()) + 1}
+		m.Policies = &policy.Set{
+			Policies: m.Policies.GetPolicies(), LastEdit: m.Policies.GetLastEdit(),
+			Revision: max(a.Policies.GetRevision(), b.Policies.GetRevision()) + 1,
+		}
 	}
 	return m
 }
@@ -174,13 +177,14 @@ func (p parted) policies() *policy.Set {
 	case !a:
 		return p.b.Policies
 	}
-	set := new(policy.Set)
+	set := &policy.Set{LastEdit: p.a.Policies.GetLastEdit()}
 	var rivals []*policy.Policy
 	for _, both := range pairs(p.a.Policies.GetPolicies(), p.b.Policies.GetPolicies(), (*policy.Policy).GetName) {
 		kept := both.kept(true, true)
 		if !samePolicy(both.a, both.b) {
 			both.a.KeepAll()
 			both.b.KeepAll()
+			set.LastEdit = site.Rendezvous(p.a.Change, p.b.Change) // nobody has seen these policies
 		}
 		if len(kept) > 1 && !samePolicy(both.a, both.b) {
 			rivals = append(rivals, both.b)

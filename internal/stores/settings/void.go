@@ -73,6 +73,6 @@ func overtake(base, next *site.Map, life uint64, lodged []*site.Step) {
 	lost := unknown(base, lodged)
 	follow(base, next, &site.Step{Life: life, Version: max(base.Version+1, latest(lost).GetVersion()) + 1}, lost)
 	if next.Change, next.HoldsRevision = rand.Uint64(), next.HoldsRevision+2; next.Policies != nil {
-		next.Policies.Revision, next.Policies.Activations = next.Policies.Revision+2, 0
+		next.Policies.Revision += 2
 	}
 }

@@ -17,7 +17,8 @@ import (
 const day = 24 * time.Hour
 
 func (r *rig) policyChange(daily uint32, lockDaily time.Duration) *api.PolicyChange {
-	return &api.PolicyChange{Name: "all", Ticket: testnet.Ticket(), Revision: r.siteMap.Load().Policies.GetRevision(), Rules: &policy.Rules{
+	seen := r.siteMap.Load().Policies
+	return &api.PolicyChange{Name: "all", Ticket: testnet.Ticket(), Revision: seen.GetRevision(), LastEdit: seen.GetLastEdit(), Rules: &policy.Rules{
 		Sources: []string{"*"}, Zone: "UTC", Within: int64(time.Minute),
 		Tiers: []*policy.Tier{{Keep: daily, LockNanos: int64(lockDaily)}, {}, {}, {}},
 	}}

@@ -39,3 +39,28 @@ func TestR17_MorePoliciesThanTheLimitCanBePreviewedAfterAMerge(t *testing.T) {
 		require.Empty(t, nodetest.Collect(t, s.Client("").PreviewPolicies(ctx, merged)))
 	})
 }
+
+func TestR17_DisksThatComeBackDoNotClashWithAChangeOfPolicy(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx := t.Context()
+		s.SetPolicy(time.Hour, 0)
+		seen, err := s.Client("").Policies(ctx)
+		require.NoError(t, err)
+		hold := func(name string) func() {
+			return func() {
+				_, err := s.Client("").HoldSources(ctx, "*", name, "an order")
+				require.NoError(t, err)
+			}
+		}
+		partHistories(s, hold("first"), hold("second"))
+		now, err := s.Client("").Policies(ctx)
+		require.NoError(t, err)
+		require.Greater(t, now.Revision, seen.Revision, "the merge raises the revision")
+
+		_, err = s.Client("").SetPolicy(ctx, seen, "p", nil)
+		require.NoError(t, err)
+		_, err = s.Client("").UndoPolicy(ctx, seen, "p")
+		require.ErrorContains(t, err, "changed meanwhile")
+	})
+}
