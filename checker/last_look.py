@@ -42,7 +42,7 @@ def all_rows(listing: Event) -> Any:
 def await_expiries(run: Run) -> None:
     """Expiry pauses for as long as the sites were apart, which cannot be longer than the run.
 
-    The countdown may run a little slow, so a second, far shorter wait can follow the first.
+    The countdown may run a little slow, so a short second wait can follow the first. Their sum has that limit.
     """
     longest = float(run.age())
     for _ in range(2):
@@ -50,7 +50,7 @@ def await_expiries(run: Run) -> None:
         pause = (cleanup["out"] or {}).get("put_off_seconds", 0)
         run.demand(pause <= longest, "expiry-put-off-too-long", cleanup, pause)
         time.sleep(min(pause, longest))
-        longest = pause / 5
+        longest = max(0, min(pause / 10, longest - pause))
 
 
 def inventory(run: Run) -> Event:

@@ -3,6 +3,7 @@ import contextlib
 import os
 import random
 import shutil
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -17,6 +18,11 @@ from checker.rig.threads import together
 
 SIZE = 8 << 20
 BITMAP = "changes"
+
+
+def listens(path: str) -> bool:
+    with socket.socket(socket.AF_UNIX) as probe:
+        return probe.connect_ex(path) == 0
 
 
 class Disk(Solo):
@@ -48,9 +54,8 @@ class Disk(Solo):
         command = ["qemu-nbd", "-r", "-t", "--shared", "0", "-B", BITMAP, "-k", self.socket, self.image]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
             try:
-                while server.poll() is None and not os.path.exists(self.socket):
+                while server.poll() is None and not listens(self.socket):
                     time.sleep(0.02)
-                time.sleep(0.1)  # it listens only after it has made the socket
                 yield f"nbd+unix:///?socket={self.socket}"
             finally:
                 server.kill()

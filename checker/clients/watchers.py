@@ -19,7 +19,7 @@ def cleaner(run: Run, rng: random.Random) -> float:
 
 
 def inspector(run: Run, rng: random.Random) -> float:
-    run.call("inspect", *rng.choice(("check", "check --read-data", "audit verify")).split(), site=rng.choice(ANY))
+    run.ask("inspect", *rng.choice(("check", "check --read-data", "audit verify")).split(), site=rng.choice(ANY))
     return 5
 
 

@@ -3,11 +3,24 @@ import collections
 import re
 
 from checker.judge.history import History, command, done, earliest
-from checker.rig.record import Event
+from checker.rig.record import SITES, Event
 
 # The changes that need both sites.
 CHANGES = """backup save twice lock hold release erase redact hold-source release-source issue revoke case-open
     case-close policy-set policy-remove policy-reg quota-set""".split()
+
+
+def check_found_only_parked_damage(h: History, e: Event) -> bool:
+    if e["rc"] != 1 or not e["out"]:
+        return False
+    sites = e["out"]["sites"]
+    named = {(site["name"], damage["id"]) for site in sites for damage in site["damage"]}
+    return 0 < len(named) == sum(site["damaged_backups"] for site in sites) and named <= h.parked_damage_during(e)
+
+
+def status_shows_only_parked_damage(h: History, e: Event) -> bool:
+    damaged = {site for site, _ in h.parked_damage_during(e)}
+    return bool(damaged) and all(site in damaged for site, packs in zip(SITES, e["out"]["lost"]) if packs)
 
 
 def kind_of_wrong_exit(h: History, e: Event) -> str | None:
@@ -24,7 +37,7 @@ def kind_of_wrong_exit(h: History, e: Event) -> str | None:
     if op == "inspect" and rc not in (0, 5):
         if "audit" in e["argv"]:
             return "audit-cried-wolf"
-        return None if h.parked_damage_during(e) else "check-cried-wolf"
+        return None if check_found_only_parked_damage(h, e) else "check-cried-wolf"
     if op == "list" and e.get("final") and rc != 0:
         return "one-site-cannot-restore"
     if op == "gc" and rc not in (0, 5):
@@ -59,7 +72,7 @@ def status(h: History) -> None:
     """M59, M90: no data is called lost, and the cluster is not called healthy with a node down or the link cut."""
     for e in (e for e in h.by["verdict"] if e["out"]):
         verdict = e["out"]["verdict"]
-        if (verdict == "data-lost" or any(e["out"]["lost"])) and not h.parked_damage_during(e):
+        if (verdict == "data-lost" or any(e["out"]["lost"])) and not status_shows_only_parked_damage(h, e):
             h.violation("status-cried-wolf", e, e["out"])
         elif verdict == "healthy" and any(f["t0"] < e["t0"] and e["t1"] < f["t1"] for f in h.ops("down", "cut")):
             h.violation("falsely-healthy", e)

@@ -179,10 +179,11 @@ class History:
         faults = [f for f in self.by["fault"] if e["t0"] < f["t1"] and f["t0"] < shared]
         return any(e["site"] in (None, site) for f in faults for site in f.get("lost_disks", ()))
 
-    def parked_damage_during(self, e: Event) -> bool:
-        """Whether a parked backup was listed as damaged in the same round of faults. one_site.py judges that."""
-        listings = [other for other in done(self.by["parked"]) if any(row.damaged for row in other["out"])]
-        return any(f in self.during(e) for listing in listings for f in self.during(listing))
+    def parked_damage_during(self, e: Event) -> set[tuple[str, str]]:
+        """The site and ID of each parked backup listed as damaged in the same round. one_site.py judges those."""
+        rounds = self.during(e)
+        listings = [other for other in done(self.by["parked"]) if any(f in rounds for f in self.during(other))]
+        return {(listing["site"], row.id) for listing in listings for row in listing["out"] if row.damaged}
 
     def separations_around(self, e: Event) -> list[Event]:
         """The cuts, and the outages of the other site, that lasted from before a request until after it."""

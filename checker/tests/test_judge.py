@@ -211,11 +211,29 @@ class OneSite(unittest.TestCase):
         self.assertEqual(kinds(*self.CUT, self.parked(), pair([ID])), set())
         self.assertEqual(kinds(*self.CUT, self.parked(), pair([])), {"parked-backup-missing"})
 
-    def test_it_is_damaged_only_if_its_site_has_lost_disks(self):
+    def damage(self):
         rows = [[ID, "s", "parked", 1, None, [], True, "2027"]]
-        damage = self.parked(), request("parked", 15, out=rows), request("inspect", 15, 1)
-        self.assertEqual(kinds(*self.CUT, *damage), {"listed-as-damaged"})
-        self.assertEqual(kinds(*self.CUT, self.EAST_EMPTIED, *damage), set())
+        return *self.CUT, self.parked(), request("parked", 15, site="east", out=rows)
+
+    def check(self, rc=1, site="east", id=ID, count=1):
+        sites = [{"name": site, "damaged_backups": count, "damage": [{"id": id}]}]
+        return request("inspect", 15, rc, out={"sites": sites})
+
+    def test_it_is_damaged_only_if_its_site_has_lost_disks(self):
+        self.assertEqual(kinds(*self.damage(), self.check()), {"listed-as-damaged"})
+        self.assertEqual(kinds(*self.damage(), self.EAST_EMPTIED, self.check()), set())
+
+    def test_its_damage_excuses_no_other_complaint(self):
+        def verdict(event):
+            return kinds(*self.damage(), self.EAST_EMPTIED, event)
+
+        def status(*lost):
+            return request("verdict", 15, out={"verdict": "data-lost", "lost": lost})
+
+        for check in self.check(rc=4), self.check(site="west"), self.check(id="b" * 32), self.check(count=2):
+            self.assertEqual(verdict(check), {"check-cried-wolf"})
+        self.assertEqual(verdict(status(1, 0)), set())
+        self.assertEqual(verdict(status(1, 1)), {"status-cried-wolf"})
 
     def test_its_lock_counts_from_the_commit(self):
         self.assertEqual(kinds(*self.CUT, self.parked(lock=8), request("erase", 25, id=ID)), {"lock-broken"})
