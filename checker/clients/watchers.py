@@ -35,8 +35,8 @@ def trail_follower(run: Run, rng: random.Random) -> float:
 
 def watcher(run: Run, rng: random.Random) -> float:
     def extract(out: Any) -> Any:
-        lost = [site["lost_packs"] for site in out["sites"]]
-        return dict(verdict=out["verdict"], problems=out["problems"][:3], lost=lost, level=out["format_level"])
+        packs = {kind: [site[f"{kind}_packs"] for site in out["sites"]] for kind in ("lost", "wide")}
+        return dict(verdict=out["verdict"], problems=out["problems"][:3], level=out["format_level"], **packs)
 
     run.ask("verdict", "status", who="auditor", site=rng.choice(ANY), extract=extract)
     return 1

@@ -2,7 +2,7 @@
 import collections
 import re
 
-from checker.judge.history import History, command, done, earliest
+from checker.judge.history import History, command, done
 from checker.rig.record import SITES, Event
 
 # The changes that need both sites.
@@ -78,15 +78,6 @@ def status(h: History) -> None:
             h.violation("falsely-healthy", e)
 
 
-def format_level(h: History) -> None:
-    """Once an upgrade is finished, a whole cluster never shows the old level again."""
-    levels = [(e, e["out"].get("level")) for e in h.by["verdict"] if e["out"] and e["out"].get("level")]
-    finished = earliest(e["t1"] for e in done(h.by["upgrade"]))
-    for e, level in levels:
-        if e["t0"] > finished and level <= levels[0][1] and h.only_mild_during(e):
-            h.violation("format-level-fell", e, level)
-
-
 def changes_need_both_sites(h: History) -> None:
     new_names = [e for e in done(h.by["once"]) if not e["out"]["already_saved"]]
     objects = [e for e in done(h.by["s3-write"]) if not e.get("changes_nothing")]
@@ -116,4 +107,4 @@ def late_copies(h: History) -> None:
             h.figures.append(f"{way}: {len(held)} calls were held up, and {itself} were the change itself (call {nth})")
 
 
-CHECKS = (exits, status, format_level, changes_need_both_sites, demands, late_copies)
+CHECKS = (exits, status, changes_need_both_sites, demands, late_copies)

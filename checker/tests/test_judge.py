@@ -261,3 +261,14 @@ class OneSite(unittest.TestCase):
         self.assertEqual(verdict(5, "west"), set())
         self.assertEqual(verdict(5, "east"), {"revoked-accepted"})
         self.assertEqual(verdict(25, "west"), {"revoked-accepted"})
+
+
+class Upgrades(unittest.TestCase):
+    def test_no_pack_is_wide_before_the_upgrade_is_finished(self):
+        def status(t0, level, wide):
+            return request("verdict", t0, out={"verdict": "healthy", "lost": [0, 0], "level": level, "wide": [0, wide]})
+
+        upgrade = status(0, 1, 0), request("upgrade", 5)
+        self.assertEqual(kinds(*upgrade, status(6, 2, 1)), set())
+        self.assertEqual(kinds(*upgrade, status(4, 1, 1)), {"new-format-before-finish"})
+        self.assertEqual(kinds(*upgrade, status(6, 1, 0)), {"format-level-fell"})
