@@ -39,7 +39,7 @@ The whole chain is flagged, and not its last 30 nights: a stale range that was o
 ## The recipe
 
 Swapping two bitmaps and merging them back after a failure loses bits if the script is killed before the merge. So the lasting bitmap is only copied.
-It is reset in one transaction, after the new ID is on the disk. A kill at any point leaves it with too many bits, never too few.
+One transaction replaces it by a bitmap that has [the new ID in its name](bugs/N37-bitmap-of-a-clone.md). A kill at any point leaves it with too many bits, never too few.
 
 ## The NBD client
 

@@ -163,6 +163,27 @@ func TestR28_ACleanRangeThatHasTurnedToZerosInsideAChunkIsSaved(t *testing.T) {
 	h.restores(h.night(first).ID, "disk.qcow2")
 }
 
+func TestR28_ABitmapIsNotAppliedToTheBackupOfAClone(t *testing.T) {
+	h := newHost(t)
+	h.sh(`qemu-img bitmap --add disk.qcow2 nightly`)
+	first := h.night("").ID
+	h.sh(`cp disk.qcow2 clone.qcow2; qemu-io -c 'write -P 1 5M 1' disk.qcow2; qemu-io -c 'write -P 2 9M 1' clone.qcow2`)
+	second := h.night(first)
+	require.Less(t, int(second.ReadBytes), diskDataBytes/2)
+
+	// The clone gets the same file name, socket and bitmap.
+	h.sh(`mv clone.qcow2 disk.qcow2`)
+	ofClone := h.night(second.ID)
+	h.restores(ofClone.ID, "disk.qcow2")
+	require.NotContains(t, h.OK("list"), "suspect")
+
+	// The same file is known again at another address.
+	h.sh(`qemu-nbd --fork --socket $PWD/elsewhere -r -B nightly disk.qcow2`)
+	var again e2e.Saved
+	h.JSON(&again, imageBackup("nbd+unix:///?socket="+h.dir+"/elsewhere", "--dirty-bitmap", "nightly", "--since", ofClone.ID)...)
+	require.Less(t, int(again.ReadBytes), diskDataBytes/2)
+}
+
 // A backup by bitmap keeps its parent's chunk boundaries, where a full read finds others.
 func TestDiffFindsABitmapsImageEqualToAFullReadOfIt(t *testing.T) {
 	h := newHost(t)
@@ -271,5 +292,12 @@ func TestARunningMachineIsBackedUpAsTheManualSays(t *testing.T) {
 	h.sh("%s", functions+`write 8; kill -KILL $(cat pid); `+startMachine)
 	require.GreaterOrEqual(t, night(":", ":"), diskDataBytes)
 	require.Less(t, night("write 9", ":"), little)
+
+	// An old copy is written over the disk's file, and brings the ID of its own last backup along.
+	const stopMachine = `kill $(cat pid); flock running true; `
+	h.sh("%s", stopMachine+`cp disk.qcow2 old.qcow2; cp first.img old.img; `+startMachine)
+	require.Less(t, night("write 10", ":"), little)
+	h.sh("%s", stopMachine+`cp old.qcow2 disk.qcow2; cp old.img first.img; `+startMachine)
+	require.GreaterOrEqual(t, night(":", ":"), diskDataBytes)
 	require.NotContains(t, h.OK("list"), "suspect")
 }

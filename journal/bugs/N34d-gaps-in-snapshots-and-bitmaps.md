@@ -8,6 +8,6 @@ Fixed before any release. An independent check found them.
 | A nested subvolume was skipped as a snapshot when the live path was on another machine. | Its absence from the live path was taken for a deletion. | Only the snapshot's own origin can show that, and only that origin's snapshots are skipped. |
 | A snapshot's mount failed, and a stray file in its mount point was saved as the live path. | Only the live path's mounts were recorded. | The snapshot's mount is recorded too. |
 
-The check also gave `--since` a backup of a clone of the disk. An export has no identity, so only the samples can notice that. The manual says so.
+The check also gave `--since` a backup of a clone of the disk. That is [N37](N37-bitmap-of-a-clone.md).
 
 **Tests.** `TestR28_ACleanRangeThatHasTurnedToZerosInsideAChunkIsSaved`, and "what is missing" in `TestR28_Snapshots`.

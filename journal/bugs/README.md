@@ -36,6 +36,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N34c | [A mount that ended in a crash was noted as clean](N34c-crash-noted-as-clean.md) | Fixed |
 | N36 | [A forbidden change was reported as in doubt](N36-forbidden-change-in-doubt.md) | Fixed |
 | N38 | [A full quota hid a clash under `--once`](N38-full-quota-hides-a-clash.md) | Fixed |
+| N37 | [A disk's bitmap was applied to its clone's backup](N37-bitmap-of-a-clone.md) | Fixed before any release, with a limit |
+| N38 | [A full quota hides a clash under `--once`](N38-full-quota-hides-a-clash.md) | Open |
 | N39 | [A site took part in a backup before it had the other's hold](N39-change-before-the-hold-arrives.md) | Partly fixed |
 | N40 | [One site showed an object that the other then lacked](N40-object-shown-then-missing.md) | Fixed |
 | N34d | [Three gaps in snapshots and bitmaps passed with exit 0](N34d-gaps-in-snapshots-and-bitmaps.md) | Fixed |

@@ -79,9 +79,9 @@ func (p *pipeline) image(manifest *api.Manifest) error {
 	root := source.ImpliedFolder("")
 	p.add(step{node: &root})
 	s := &imageSaver{pipeline: p, next: step{node: p.streamNode(), file: &file{streamed: true, image: p.Image}}}
-	old := p.parent.find(p.StreamName)
+	old, origin := p.parent.find(p.StreamName), p.Image.Origin()
 	var err error
-	if p.mayUseBitmap(old) {
+	if p.mayUseBitmap(old, origin) {
 		round := source.NextRound(p.parent.image.RoundEnd, time.Since(p.parent.scanStarted))
 		manifest.Image = &api.Image{Chain: p.parent.image.Chain, ByBitmap: true, RoundEnd: round.End()}
 		err = s.byBitmap(old, round)
@@ -91,6 +91,7 @@ func (p *pipeline) image(manifest *api.Manifest) error {
 		defer s.before.close()
 		err = disk.PlanWhole(p.Image, s)
 	}
+	manifest.Image.Origin = origin.Digests()
 	s.next.last = true
 	s.addStep()
 	return p.Image.failure(err)
@@ -105,7 +106,7 @@ func (i *Image) failure(err error) error {
 }
 
 // mayUseBitmap tells the user if a bitmap that was asked for is of no use. old is the parent's file.
-func (r *run) mayUseBitmap(old *tree.Entry) bool {
+func (r *run) mayUseBitmap(old *tree.Entry, origin disk.Origin) bool {
 	var doubt string
 	switch image := r.Image; {
 	case image.Bitmap == "" || r.Reread:
@@ -118,6 +119,8 @@ func (r *run) mayUseBitmap(old *tree.Entry) bool {
 		doubt = "the last backup is not an image of that name"
 	case old.Size != image.Size():
 		doubt = "its size has changed"
+	case !origin.Matches(r.parent.image.Origin):
+		doubt = "the last backup was read from another file or server, and may be of a clone"
 	case image.IsFlagged(r.ctx, r.parent.image.Chain):
 		doubt = "its dirty bitmap has missed a write"
 	default:

@@ -54,6 +54,7 @@ func openDeviceForWriting(path string) (Writer, error) {
 
 func (d *device) Size() int64   { return d.size }
 func (*device) HasBitmap() bool { return false }
+func (*device) Origin() Origin  { return Origin{} }
 func (d *device) Extents(offset int64) ([]Extent, error) {
 	return []Extent{{Length: d.size - offset}}, nil
 }

@@ -27,6 +27,8 @@ type Reader interface {
 	Extents(offset int64) ([]Extent, error)
 	// HasBitmap reports whether it has the dirty bitmap that was asked for. Without that, no extent is clean.
 	HasBitmap() bool
+	// Origin is empty unless the disk is an export.
+	Origin() Origin
 	// Unchanged follows the last read. It fails if the disk is known to have been written since it was opened.
 	Unchanged() error
 }
@@ -62,6 +64,7 @@ type imageFile struct {
 
 func (f *imageFile) Size() int64   { return f.size }
 func (*imageFile) HasBitmap() bool { return false }
+func (*imageFile) Origin() Origin  { return Origin{} }
 
 func (f *imageFile) Close() error {
 	f.File.Close()

@@ -29,7 +29,9 @@ type Image struct {
 	// It took the clean ranges from its parent.
 	ByBitmap bool `protobuf:"varint,2,opt,name=by_bitmap,json=byBitmap,proto3" json:"by_bitmap,omitempty"`
 	// As in a Coverage, for the samples of those ranges.
-	RoundEnd      uint32 `protobuf:"fixed32,3,opt,name=round_end,json=roundEnd,proto3" json:"round_end,omitempty"`
+	RoundEnd uint32 `protobuf:"fixed32,3,opt,name=round_end,json=roundEnd,proto3" json:"round_end,omitempty"`
+	// Digests of the NBD server that it was read from, and of that server's files. The next backup uses a bitmap only from there.
+	Origin        []uint64 `protobuf:"fixed64,640,rep,packed,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *Image) GetRoundEnd() uint32 {
 		return x.RoundEnd
 	}
 	return 0
+}
+
+func (x *Image) GetOrigin() []uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 // ChainFlag says that a dirty bitmap has missed a write somewhere in one of a source's chains.
@@ -239,11 +248,12 @@ var File_internal_protocol_api_image_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_image_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/image.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"W\n" +
+	"!internal/protocol/api/image.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"p\n" +
 	"\x05Image\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x1b\n" +
 	"\tby_bitmap\x18\x02 \x01(\bR\bbyBitmap\x12\x1b\n" +
-	"\tround_end\x18\x03 \x01(\aR\broundEnd\"i\n" +
+	"\tround_end\x18\x03 \x01(\aR\broundEnd\x12\x17\n" +
+	"\x06origin\x18\x80\x05 \x03(\x06R\x06origin\"i\n" +
 	"\tChainFlag\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\x06R\x05chain\x12.\n" +

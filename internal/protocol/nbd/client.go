@@ -26,6 +26,7 @@ type Client struct {
 	stop context.CancelCauseFunc
 	conn net.Conn
 	in   *bufio.Reader
+	name string // of the export
 
 	info     exportInfo
 	sizes    blockSizes
@@ -40,6 +41,9 @@ type Client struct {
 
 // Size returns the export's size in bytes.
 func (c *Client) Size() int64 { return int64(c.info.Size) }
+
+// Peer returns the connection, only to tell who serves it, and the export's name.
+func (c *Client) Peer() (conn net.Conn, export string) { return c.conn, c.name }
 
 // ReadOnly reports whether the server refuses writes.
 func (c *Client) ReadOnly() bool { return c.info.Flags&exportReadOnly != 0 }

@@ -1,0 +1,31 @@
+# N37: A disk's bitmap was applied to its clone's backup
+
+Fixed before any release, but for a limit that is proved below.
+
+**How it showed.** Two clones of a disk shared a source and a `--name`. One was backed up, and the other then gave that ID to `--since`.
+Its backup took every clean range from the first clone, and exited 0 unless a sample happened to differ.
+
+**Cause.** Nothing tied the ID to the bitmap. The manual's recipe had the same fault: it kept the ID in a file beside the disk, which stayed when the disk was exchanged.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the bitmaps' names, or a disk's UUID | A clone has the same ones, and tools that rotate names would always read everything. |
+| Compare addresses alone | `qemu-nbd` often serves one file after another at one socket, and other tools make a new socket each night. It fails both ways. |
+| Require the ID in the bitmap's name | It is the one real proof, but `--dirty-bitmap` must take any name. **The recipe now does it.** |
+| Compare all the files that the server has open | A scratch file, a log or a PID file is new each night. |
+| **Compare the files that store bitmaps** | Chosen. A bitmap lives in a qcow2 file, whose header says so, or else only in a running server. |
+
+**Fix.** A backup records digests of the server's address, its process and its open qcow2 files. The next one uses a bitmap only if every open file that stores bitmaps is among them.
+If it sees no such file, the process or the address must be. Otherwise it reads everything, and says why.
+
+**Cost.** A disk is read whole once after it is moved, renamed or migrated. A remote server must keep its address.
+
+**Tests.** `TestR28_ABitmapIsNotAppliedToTheBackupOfAClone`, `TestAnExportIsKnownByTheFilesThatStoreItsBitmaps`, and the end of `TestARunningMachineIsBackedUpAsTheManualSays`.
+
+## What cannot be told
+
+Let A be the disk, and B a clone that differs from A's last backup in one range which both bitmaps call clean. Give them the same size, bitmap and zero ranges.
+Serve B from a remote server at A's address, or copy it over A's file, which keeps the path, the inode and the birth time. Then every answer that the client can get is the same for both,
+but for the bytes of that range. The range may be any clean one. So a client that is right for every such B must read all the clean ranges of A, and the bitmap would save nothing.
+
+This is the case of a write that the bitmap has missed, and it is handled alike: the samples reach the range within 30 backups, and the backups in between are flagged.
