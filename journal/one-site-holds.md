@@ -18,7 +18,7 @@ For example, west holds backup X during a cut. When the link is mended, west's l
 row as it enacts that. A hold on sources is put into the map in the same way. The map keeps the digests of those that it has taken over, so that a cell which slept through the release does not place it again.
 Releases therefore did not change at all.
 
-A node that has missed the twin exchanges holds and revocations with it before it gives a ticket or serves an upload. While the sites are in touch, that costs two atomic loads.
+The twin refuses every command until holds and revocations have crossed. [N39](bugs/N39-change-before-the-hold-arrives.md) tells why the first design, in which each node noticed the cut by itself, was not enough.
 
 **A removal that was under way** is the one thing that a lone hold cannot stop, since the twin may have decided it. The home knows by its open intent, and the twin by its doubt, so either can name it. If the twin had not decided,
 the home asks for a cancellation, as the twin may not have the hold yet. If the twin took the hold before the intent reached it, it refuses.

@@ -279,7 +279,7 @@ func (n *node) openCatalog() (err error) {
 		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, RaiseMarks: n.rebuild.RaiseMarks, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 		MarkCommit:  n.rebuild.MarkCommit,
 		MarkAlone:   n.rebuild.MarkAlone,
-		RefreshMap:  n.settings.Refresh,
+		Revocations: n.settings,
 		FlagCopying: shortages.FlagCopying,
 		ReopenCases: cases.Reopener(n.gated),
 		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },

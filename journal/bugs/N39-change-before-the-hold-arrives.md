@@ -1,16 +1,31 @@
 # N39: A site took part in a backup before it had the other's hold
 
-Partly fixed.
+Fixed.
 
 ## How it showed
 Just after a cut was mended, a backup committed, and the site that had taken a hold alone then stopped. The other site did not list the hold.
 `TestR26_AHoldReachesTheOtherSiteBeforeThatTakesPartInAChange` failed in 23 of 320 cases once a hold took a second longer. No removal could get through, since that needs the site that has the hold.
 
-## Cause and fix
-Each node dials the other site again within a second. The exchange of holds was tried once, and failed if the holding site had yet to do so. It is now repeated for 1.25 s while the twin answers.
-Trying again before the call answers changed nothing. Repeating it with a twin that is down stalled the backups of a cut-off node for 6.5 s.
+## Cause
+A node exchanged holds and revocations only if it had missed the twin and now believed it to be back, and it went on if the exchange failed. All three can be wrong.
+The exchange also needed the twin to call back, which that does not do for up to a second after a cut.
 
-A backup still goes on if the exchange fails for longer, or if its node still takes the twin for away. If the twin answers and cannot call back, each call of a backup can take 1.25 s longer.
+## Options
 
-## The hold's own wait
-The same stale knowledge let a site take a hold alone, with exit 9, just after both had started. A node that has yet to reach its twin now calls it for 1.25 s first.
+| Option | Result |
+| --- | --- |
+| Repeat the exchange for 1.25 s while the twin answers | It made the failure rare, and left it possible. |
+| Repeat it with a twin that is down too | The backups of a cut-off node stalled for 6.5 s. |
+| A lease, in which a site promises to take nothing alone | Not built. Each hold would wait for the lease's end, and safety would rest on clocks. |
+| The twin refuses commands until all has crossed | Chosen. |
+
+## The rule
+Each command for the twin's log carries a digest of its sender's revocations. The twin refuses it if its own digest differs, and its log does if it has an uncopied hold. A sender with an uncopied hold does not send.
+The sender then probes the twin, as it already did when the fence had moved. A probe now succeeds only once holds and revocations have crossed both ways, and every call of it goes from the sender to the twin.
+A backup's credential, or that of a change to a backup, is judged once more after that first contact, just before the intent is logged.
+
+It costs ten bytes and one lookup for each batch of commands, and no round trip.
+
+**What is left.** A request that began before a site had heard may still be carried out if it changes the map, a case or a keyed record, since those judge the credential only as they arrive. The revocation itself crosses with that change.
+
+**Tests.** Those in `away/reunite_test.go` refuse the calls by which a site could hand anything over, so they depend on no timing.

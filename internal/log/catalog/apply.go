@@ -129,6 +129,9 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	if c.Fence != nil && *c.Fence != Fence(m) {
 		return nil, vault.Errorf(vault.Stale, "the command may be from before its sender's cell restarted")
 	}
+	if c.Heard != nil && GetAloneTotals(m).UncopiedHolds > 0 {
+		return nil, vault.Errorf(vault.Stale, "the command's sender has yet to copy a hold that this site took alone")
+	}
 	switch op := c.Op.(type) {
 	case *Command_MoveFence:
 		m.moveFence(op.MoveFence)

@@ -30,6 +30,9 @@ type Command struct {
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// On what comes from the other site: it is refused unless this is the cell's fence.
 	Fence *uint64 `protobuf:"fixed64,34,opt,name=fence,proto3,oneof" json:"fence,omitempty"`
+	// On what comes from the other site: a digest of the sender's revocations. It is left out just after the sites have
+	// exchanged what each took alone. A log with an uncopied hold refuses a command that has it (R26).
+	Heard *uint64 `protobuf:"fixed64,680,opt,name=heard,proto3,oneof" json:"heard,omitempty"`
 	// On what a client asks for: it is refused unless this is valid (R18).
 	Ticket *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Types that are valid to be assigned to Op:
@@ -121,6 +124,13 @@ func (x *Command) GetId() []byte {
 func (x *Command) GetFence() uint64 {
 	if x != nil && x.Fence != nil {
 		return *x.Fence
+	}
+	return 0
+}
+
+func (x *Command) GetHeard() uint64 {
+	if x != nil && x.Heard != nil {
+		return *x.Heard
 	}
 	return 0
 }
@@ -3213,10 +3223,11 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xb3\x12\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xd9\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
-	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12.\n" +
+	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12\x1a\n" +
+	"\x05heard\x18\xa8\x05 \x01(\x06H\x02R\x05heard\x88\x01\x01\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
 	"\x05begin\x18\x03 \x01(\v2\x18.lockvault.catalog.BeginH\x00R\x05begin\x120\n" +
@@ -3271,7 +3282,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"mergeHolds\x126\n" +
 	"\arelease\x18F \x01(\v2\x1a.lockvault.catalog.ReleaseH\x00R\areleaseB\x04\n" +
 	"\x02opB\b\n" +
-	"\x06_fence\"?\n" +
+	"\x06_fenceB\b\n" +
+	"\x06_heard\"?\n" +
 	"\x05Batch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.lockvault.catalog.CommandR\bcommands\">\n" +
 	"\aResults\x123\n" +

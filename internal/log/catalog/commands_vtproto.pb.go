@@ -37,6 +37,10 @@ func (m *Command) CloneVT() *Command {
 		tmpVal := *rhs
 		r.Fence = &tmpVal
 	}
+	if rhs := m.Heard; rhs != nil {
+		tmpVal := *rhs
+		r.Heard = &tmpVal
+	}
 	if rhs := m.Ticket; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Ticket }); ok {
 			r.Ticket = vtpb.CloneVT()
@@ -1409,6 +1413,14 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Heard != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Heard))
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Ticket != nil {
 		if vtmsg, ok := interface{}(m.Ticket).(interface {
@@ -4890,6 +4902,9 @@ func (m *Command) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Heard != nil {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8116,6 +8131,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_MergeHolds{MergeHolds: v}
 			}
 			iNdEx = postIndex
+		case 680:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heard", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Heard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15093,6 +15119,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Command_MergeHolds{MergeHolds: v}
 			}
 			iNdEx = postIndex
+		case 680:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heard", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Heard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,7 +85,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if commit.Charge, err = g.Quotas.Charge(ctx, charged); err != nil {
 		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
-	commit.Ticket = ticket()
+	commit.Ticket, commit.Caller = ticket(), from
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
 	if err != nil {
 		return nil, err

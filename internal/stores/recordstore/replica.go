@@ -124,19 +124,34 @@ func (r *Replica) Pull(ctx context.Context, from wire.Caller) error {
 
 // takeFrom reads all the pages first, so that readers see a change whole and a silent source holds up no other.
 func (r *Replica) takeFrom(from source) error {
-	var pages []*records.Page
+	var pages []*record.Delta
 	err := transfer(r.Vector(), from, func(page *records.Page) error {
-		pages = append(pages, page)
+		pages = append(pages, page.Delta)
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		r.Take(pages...)
 	}
+	return err
+}
+
+// NewsFor returns the first page of what a replica with some vector lacks.
+func (r *Replica) NewsFor(theirs *record.Vector) *record.Delta {
+	page := pageOf(r.State(), record.Kind.OnNodes, &PullRequest{Since: theirs})
+	news := &record.Delta{Records: page.Records}
+	if len(page.Next) == 0 {
+		news.Since, news.UpTo = theirs, page.Vector
+	}
+	return news
+}
+
+// Take merges pages of another copy.
+func (r *Replica) Take(pages ...*record.Delta) {
 	r.taking.Lock()
 	defer r.taking.Unlock()
 	changed := false
 	for _, page := range pages {
-		changed = records.Merge(&r.store, page.Delta) || changed
+		changed = records.Merge(&r.store, page) || changed
 	}
 	if changed || r.unsaved {
 		r.save()
@@ -144,7 +159,6 @@ func (r *Replica) takeFrom(from source) error {
 	if changed {
 		r.publish()
 	}
-	return nil
 }
 
 func (r *Replica) publish() {

@@ -345,9 +345,11 @@ func (x *FetchReply) GetNode() uint32 {
 
 // Offer is a map for a node that has an older one, or word of records that it lacks.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Map           *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
-	Records       *record.Vector         `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Map     *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Records *record.Vector         `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
+	// The first page of those that the other node lacks, so that it seldom has to call back.
+	News          *record.Delta `protobuf:"bytes,680,opt,name=news,proto3" json:"news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (x *Offer) GetMap() *site.Map {
 func (x *Offer) GetRecords() *record.Vector {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *Offer) GetNews() *record.Delta {
+	if x != nil {
+		return x.News
 	}
 	return nil
 }
@@ -524,10 +533,11 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\x04life\x18\xb6\x01 \x01(\x06R\x04life\x12-\n" +
 	"\x06lodged\x18\xb7\x01 \x03(\v2\x14.lockvault.site.StepR\x06lodged\x123\n" +
 	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12\x13\n" +
-	"\x04node\x18\x8f\x02 \x01(\rR\x04nodeJ\x04\bn\x10o\"c\n" +
+	"\x04node\x18\x8f\x02 \x01(\rR\x04nodeJ\x04\bn\x10o\"\x91\x01\n" +
 	"\x05Offer\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x123\n" +
-	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\"\x8b\x01\n" +
+	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12,\n" +
+	"\x04news\x18\xa8\x05 \x01(\v2\x17.lockvault.record.DeltaR\x04news\"\x8b\x01\n" +
 	"\x06Notice\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\x123\n" +
@@ -560,6 +570,7 @@ var file_internal_stores_settings_settings_proto_goTypes = []any{
 	(*site.Lineage)(nil),     // 9: lockvault.site.Lineage
 	(*site.Step)(nil),        // 10: lockvault.site.Step
 	(*record.Vector)(nil),    // 11: lockvault.record.Vector
+	(*record.Delta)(nil),     // 12: lockvault.record.Delta
 }
 var file_internal_stores_settings_settings_proto_depIdxs = []int32{
 	7,  // 0: lockvault.settings.Command.map:type_name -> lockvault.site.Map
@@ -572,13 +583,14 @@ var file_internal_stores_settings_settings_proto_depIdxs = []int32{
 	11, // 7: lockvault.settings.FetchReply.records:type_name -> lockvault.record.Vector
 	7,  // 8: lockvault.settings.Offer.map:type_name -> lockvault.site.Map
 	11, // 9: lockvault.settings.Offer.records:type_name -> lockvault.record.Vector
-	9,  // 10: lockvault.settings.Notice.lineage:type_name -> lockvault.site.Lineage
-	11, // 11: lockvault.settings.Notice.records:type_name -> lockvault.record.Vector
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 10: lockvault.settings.Offer.news:type_name -> lockvault.record.Delta
+	9,  // 11: lockvault.settings.Notice.lineage:type_name -> lockvault.site.Lineage
+	11, // 12: lockvault.settings.Notice.records:type_name -> lockvault.record.Vector
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_settings_settings_proto_init() }

@@ -96,9 +96,15 @@ func (s *Service) misses(n *Notice) bool {
 // fetch leaves both nodes with the changes of both. One whose disk is old or empty
 // may know no node that still exists, and so cannot ask for itself.
 func (s *Service) fetch(ctx context.Context, from wire.Caller) error {
+	taking, _ := s.trade(ctx, from) // the next poll repeats the offer
+	return taking
+}
+
+// trade is fetch, with an error for each direction.
+func (s *Service) trade(ctx context.Context, from wire.Caller) (taking, giving error) {
 	reply, err := fetchMethod.Call(ctx, from, s.having())
 	if err != nil {
-		return err
+		return err, nil
 	}
 	err = s.take(reply.Map)
 	err = cmp.Or(err, s.pullRecords(ctx, vault.NodeID(reply.Node), reply.Records))
@@ -107,15 +113,17 @@ func (s *Service) fetch(ctx context.Context, from wire.Caller) error {
 		offer.Map = m
 	}
 	if offer.Map != nil || !reply.Records.Covers(offer.Records) {
-		_, _ = offerMethod.Call(ctx, from, offer) // the next poll repeats it
+		offer.News = s.config.Records.NewsFor(reply.Records)
+		_, giving = offerMethod.Call(ctx, from, offer)
 	}
-	return err
+	return err, giving
 }
 
 // serveOffer passes a map from another cell on to this one's leader, who would otherwise find it only at its next poll.
 func (s *Service) serveOffer(ctx context.Context, from *vault.Identity, offer *Offer) (*Noted, error) {
 	had := s.edition()
 	err := s.take(offer.Map)
+	s.config.Records.Take(offer.News)
 	err = cmp.Or(err, s.pullRecords(ctx, from.Node, offer.Records))
 	if leader, _ := s.config.Log.Leader(); s.edition() != had && leader != 0 && s.isOutsider(from.Node) {
 		ctx, cancel := context.WithTimeout(ctx, retryInterval)

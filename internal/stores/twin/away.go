@@ -4,12 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/pace"
-	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -57,59 +53,4 @@ func (s *Service) cellmatesCutOffToo(ctx context.Context) bool {
 func (s *Service) TodayAlone(ctx context.Context) (int64, error) {
 	here, err := s.probe(ctx, &ProbeRequest{})
 	return here.GetDate(), err
-}
-
-// reunitePatience is how long a change waits for what the twin took alone. One that needs the twin fails anyway if that is silent.
-const reunitePatience = site.ElectionPatience
-
-var (
-	reuniteCall   = wire.NewMethod[api.Empty, api.Empty]("twin.reunite", vault.RoleNode, wire.NeedsLeader)
-	reuniteLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
-)
-
-// Reunite comes before a client's change. If this node has been out of touch with the twin, and may be in touch again,
-// the two first exchange the holds and revocations that either took alone (R26). At other times it costs nothing.
-func (s *Service) Reunite(ctx context.Context) {
-	if !s.reunited() && !s.TwinAway(ctx) {
-		_, _ = s.reunions.Do(ctx, struct{}{}, 1) // the next change tries again
-	}
-}
-
-func (s *Service) reunited() bool { return s.missedTouches.Load() == s.reunitedAfter.Load() }
-
-func (s *Service) reunite(waiting []struct{}) ([]struct{}, error) {
-	missed := s.missedTouches.Load()
-	if missed == s.reunitedAfter.Load() {
-		return waiting, nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), reunitePatience)
-	defer cancel()
-	exchange := func() error {
-		return both(
-			func() error { _, err := s.serveReunite(ctx, nil, nil); return err },
-			func() error { _, err := reuniteCall.Call(ctx, s.twin(), new(api.Empty)); return err },
-		)
-	}
-	// A twin that answers may have yet to dial this cell again.
-	began, err := time.Now(), exchange()
-	for err != nil && !wire.Down(s.twin()) && time.Since(began) < returnPatience && pace.Sleep(ctx, returnPatience/20) {
-		err = exchange()
-	}
-	if err == nil {
-		s.reunitedAfter.Store(missed)
-	}
-	return waiting, err
-}
-
-// serveReunite sends this cell's holds, and fetches the twin's revocations.
-func (s *Service) serveReunite(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.Empty, error) {
-	return new(api.Empty), both(
-		func() error { return s.config.RefreshMap(ctx, s.twin()) },
-		func() error {
-			if err := s.config.Log.Barrier(ctx); err != nil || view(s, catalog.GetAloneTotals).UncopiedHolds == 0 {
-				return err
-			}
-			return s.copyLoneHolds(ctx)
-		},
-	)
 }

@@ -132,7 +132,12 @@ func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading
 }
 
 func (s *Service) serveProbe(ctx context.Context, _ *vault.Identity, request *ProbeRequest) (*Reading, error) {
-	return s.probe(ctx, request)
+	shared, err := s.probe(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	reading := shared.CloneVT()
+	return reading, s.tellTakenAlone(ctx, reading)
 }
 
 func (s *Service) probeTwin(ctx context.Context, request *ProbeRequest) (*Reading, error) {
@@ -143,12 +148,20 @@ func (s *Service) probeTwin(ctx context.Context, request *ProbeRequest) (*Readin
 	return reading, nil
 }
 
+// readThere succeeds only once each site has what the other took alone (R26).
 func (s *Service) readThere(ctx context.Context, request *ProbeRequest) (*Reading, error) {
-	reading, err := probeCall.Call(ctx, s.twin(), request)
-	if err == nil {
-		err = s.learnFence(ctx, reading.Fence)
+	for {
+		reading, err := probeCall.Call(ctx, s.twin(), request)
+		if err == nil {
+			err = s.learnFence(ctx, reading.Fence)
+		}
+		if err == nil {
+			err = s.exchange(ctx, reading)
+		}
+		if err != nil || len(reading.UncopiedHolds) < holdsPerCommand {
+			return reading, err
+		}
 	}
-	return reading, err
 }
 
 func (s *Service) probeBoth(ctx context.Context, request *ProbeRequest) (here, there *Reading, err error) {

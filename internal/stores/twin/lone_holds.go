@@ -45,7 +45,6 @@ func (s *Service) registerLoneHolds() {
 	api.HoldAlone.Handle(on, s.serveHoldAlone)
 	mergeHoldsCall.Handle(on, s.serveMergeHolds)
 	takeHoldCall.Handle(on, s.serveTakeHold)
-	reuniteCall.Handle(on, s.serveReunite)
 }
 
 func (s *Service) serveHoldAlone(ctx context.Context, from *vault.Identity, request *api.LoneHoldRequest) (*api.LoneHoldReply, error) {
@@ -207,6 +206,8 @@ func (r request) awaitsLoneHold(ctx context.Context, b *catalog.Backup) bool {
 	if r.Intent.Action != catalog.Action_RELEASE || slices.ContainsFunc(b.Holds, named) {
 		return false
 	}
-	r.Reunite(ctx)
-	return !r.reunited() || r.config.Log.Barrier(ctx) != nil || view(r.Service, catalog.GetHolds).HasLone(r.id, r.Intent.Hold.GetName())
+	if _, err := r.probeTwin(ctx, &ProbeRequest{Quorum: true}); err != nil {
+		return true
+	}
+	return r.config.Log.Barrier(ctx) != nil || view(r.Service, catalog.GetHolds).HasLone(r.id, r.Intent.Hold.GetName())
 }

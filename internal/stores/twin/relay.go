@@ -54,8 +54,12 @@ func (s *Service) relayBatch(commands []*catalog.Command) ([]*catalog.Result, er
 
 // PastFence has send take a command to the twin's log, and again if the twin's fence has moved.
 // So a command that a node of the twin holds back cannot land once this cell has restarted (R16).
+// Holds and revocations that one site took alone cross before the command does (R26).
 func (s *Service) PastFence(ctx context.Context, command *catalog.Command, send func(*catalog.Command) error) error {
-	err := send(&catalog.Command{Id: command.Id, Op: command.Op, Fence: new(s.fence.Load())})
+	err := errNotReunited
+	if !s.hasUncopiedHolds() {
+		err = send(&catalog.Command{Id: command.Id, Op: command.Op, Fence: new(s.fence.Load()), Heard: new(s.revocations())})
+	}
 	if vault.KindOf(err) != vault.Stale {
 		return err
 	}
@@ -73,7 +77,7 @@ func (s *Service) PastFence(ctx context.Context, command *catalog.Command, send 
 func twinFailed(err error) error { return fmt.Errorf("the other site does not answer: %w", err) }
 
 func (s *Service) serveRelay(ctx context.Context, _ *vault.Identity, commands *catalog.Command) (*catalog.Results, error) {
-	raw, err := s.propose(ctx, commands)
+	raw, err := s.ProposeRelayed(ctx, commands)
 	if err != nil {
 		return nil, err
 	}

@@ -50,6 +50,16 @@ type Keys interface {
 	Destroy(ctx context.Context, id vault.BackupID, wrap *catalog.Wrap) error
 }
 
+// Revocations is a node's own copy of them.
+type Revocations interface {
+	// Fresh returns once it has all that this site has acknowledged.
+	Fresh(context.Context) error
+	// RevocationsDigest is the same on two nodes only if they have the same ones.
+	RevocationsDigest() uint64
+	// Refresh leaves this node and another with those of both.
+	Refresh(context.Context, wire.Caller) error
+}
+
 // Config is what a Service needs.
 type Config struct {
 	Peers  site.Peers
@@ -86,8 +96,8 @@ type Config struct {
 	MarkCommit func(context.Context, vault.BackupID) error
 	// MarkAlone returns once this site's high-water marks cover the lone holds that this node has applied.
 	MarkAlone func(context.Context) error
-	// RefreshMap takes up another node's map and records.
-	RefreshMap func(context.Context, wire.Caller) error
+	// Revocations is nil only in tests.
+	Revocations Revocations
 	// FlagCopying, if set, changes the rows of the backups that this site has lost too many shards of.
 	FlagCopying func(ctx context.Context, state rsm.Reader, rows []*api.Backup)
 	// Credential is the node's own. It signs erasure receipts and the audit trail.
@@ -113,7 +123,6 @@ type Service struct {
 	allCutOff   atomic.Pointer[time.Time] // when no cellmate was last found to reach it
 	// The calls to the twin that have failed, and how many had before the last Reunite.
 	missedTouches, reunitedAfter atomic.Uint64
-	reunions                     *batch.Batcher[struct{}, struct{}]
 
 	separation separation
 	rolling    singleflight.Group
@@ -135,7 +144,6 @@ func New(config Config) (*Service, error) {
 		s.probes[kind] = probers{newProber(s.readHere), newProber(s.readThere)}
 	}
 	s.trailCopies = batch.New(trailLimits, s.copyTrailBatch)
-	s.reunions = batch.New(reuniteLimits, s.reunite)
 	s.calendar.refreshes = batch.New(refreshLimits, s.refreshCalendar)
 
 	on := config.Server

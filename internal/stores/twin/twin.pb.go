@@ -133,7 +133,10 @@ type Reading struct {
 	// What the other site's commands must carry (R16).
 	Fence uint64 `protobuf:"fixed64,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// What is left of the cell's pause in expiry, in nanoseconds.
-	ExpiryPause   int64 `protobuf:"varint,230,opt,name=expiry_pause,json=expiryPause,proto3" json:"expiry_pause,omitempty"`
+	ExpiryPause int64 `protobuf:"varint,230,opt,name=expiry_pause,json=expiryPause,proto3" json:"expiry_pause,omitempty"`
+	// Only in an answer to the twin (R26): a digest of the node's revocations, and the first holds that the twin may lack.
+	Revocations   uint64              `protobuf:"fixed64,680,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	UncopiedHolds []*catalog.LoneHold `protobuf:"bytes,681,rep,name=uncopied_holds,json=uncopiedHolds,proto3" json:"uncopied_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +204,20 @@ func (x *Reading) GetExpiryPause() int64 {
 		return x.ExpiryPause
 	}
 	return 0
+}
+
+func (x *Reading) GetRevocations() uint64 {
+	if x != nil {
+		return x.Revocations
+	}
+	return 0
+}
+
+func (x *Reading) GetUncopiedHolds() []*catalog.LoneHold {
+	if x != nil {
+		return x.UncopiedHolds
+	}
+	return nil
 }
 
 // Applied is a leader's log index once it had done what was asked.
@@ -495,13 +512,15 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\":\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06quorum\x18\x01 \x01(\bR\x06quorum\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\bR\x04tick\"\x98\x01\n" +
+	"\x04tick\x18\x02 \x01(\bR\x04tick\"\x80\x02\n" +
 	"\aReading\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x03R\areached\x12%\n" +
 	"\x0eholds_revision\x18\x03 \x01(\x04R\rholdsRevision\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x06R\x05fence\x12\"\n" +
-	"\fexpiry_pause\x18\xe6\x01 \x01(\x03R\vexpiryPause\"\x1f\n" +
+	"\fexpiry_pause\x18\xe6\x01 \x01(\x03R\vexpiryPause\x12!\n" +
+	"\vrevocations\x18\xa8\x05 \x01(\x06R\vrevocations\x12C\n" +
+	"\x0euncopied_holds\x18\xa9\x05 \x03(\v2\x1b.lockvault.catalog.LoneHoldR\runcopiedHolds\"\x1f\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x19\n" +
 	"\aSubject\x12\x0e\n" +
@@ -534,32 +553,34 @@ func file_internal_stores_twin_twin_proto_rawDescGZIP() []byte {
 
 var file_internal_stores_twin_twin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_stores_twin_twin_proto_goTypes = []any{
-	(*ClockReply)(nil),      // 0: lockvault.twin.ClockReply
-	(*ProbeRequest)(nil),    // 1: lockvault.twin.ProbeRequest
-	(*Reading)(nil),         // 2: lockvault.twin.Reading
-	(*Applied)(nil),         // 3: lockvault.twin.Applied
-	(*Subject)(nil),         // 4: lockvault.twin.Subject
-	(*Uploads)(nil),         // 5: lockvault.twin.Uploads
-	(*Behind)(nil),          // 6: lockvault.twin.Behind
-	(*Change)(nil),          // 7: lockvault.twin.Change
-	(*catalog.Intent)(nil),  // 8: lockvault.catalog.Intent
-	(*api.Span)(nil),        // 9: lockvault.api.Span
-	(*catalog.Refusal)(nil), // 10: lockvault.catalog.Refusal
-	(*api.Caller)(nil),      // 11: lockvault.api.Caller
-	(*api.Ticket)(nil),      // 12: lockvault.api.Ticket
+	(*ClockReply)(nil),       // 0: lockvault.twin.ClockReply
+	(*ProbeRequest)(nil),     // 1: lockvault.twin.ProbeRequest
+	(*Reading)(nil),          // 2: lockvault.twin.Reading
+	(*Applied)(nil),          // 3: lockvault.twin.Applied
+	(*Subject)(nil),          // 4: lockvault.twin.Subject
+	(*Uploads)(nil),          // 5: lockvault.twin.Uploads
+	(*Behind)(nil),           // 6: lockvault.twin.Behind
+	(*Change)(nil),           // 7: lockvault.twin.Change
+	(*catalog.LoneHold)(nil), // 8: lockvault.catalog.LoneHold
+	(*catalog.Intent)(nil),   // 9: lockvault.catalog.Intent
+	(*api.Span)(nil),         // 10: lockvault.api.Span
+	(*catalog.Refusal)(nil),  // 11: lockvault.catalog.Refusal
+	(*api.Caller)(nil),       // 12: lockvault.api.Caller
+	(*api.Ticket)(nil),       // 13: lockvault.api.Ticket
 }
 var file_internal_stores_twin_twin_proto_depIdxs = []int32{
-	8,  // 0: lockvault.twin.Change.intent:type_name -> lockvault.catalog.Intent
-	9,  // 1: lockvault.twin.Change.lock:type_name -> lockvault.api.Span
-	9,  // 2: lockvault.twin.Change.keep:type_name -> lockvault.api.Span
-	10, // 3: lockvault.twin.Change.refusal:type_name -> lockvault.catalog.Refusal
-	11, // 4: lockvault.twin.Change.caller:type_name -> lockvault.api.Caller
-	12, // 5: lockvault.twin.Change.ticket:type_name -> lockvault.api.Ticket
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	8,  // 0: lockvault.twin.Reading.uncopied_holds:type_name -> lockvault.catalog.LoneHold
+	9,  // 1: lockvault.twin.Change.intent:type_name -> lockvault.catalog.Intent
+	10, // 2: lockvault.twin.Change.lock:type_name -> lockvault.api.Span
+	10, // 3: lockvault.twin.Change.keep:type_name -> lockvault.api.Span
+	11, // 4: lockvault.twin.Change.refusal:type_name -> lockvault.catalog.Refusal
+	12, // 5: lockvault.twin.Change.caller:type_name -> lockvault.api.Caller
+	13, // 6: lockvault.twin.Change.ticket:type_name -> lockvault.api.Ticket
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_twin_twin_proto_init() }

@@ -67,6 +67,18 @@ func (m *Reading) CloneVT() *Reading {
 	r.HoldsRevision = m.HoldsRevision
 	r.Fence = m.Fence
 	r.ExpiryPause = m.ExpiryPause
+	r.Revocations = m.Revocations
+	if rhs := m.UncopiedHolds; rhs != nil {
+		tmpContainer := make([]*catalog.LoneHold, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *catalog.LoneHold }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*catalog.LoneHold)
+			}
+		}
+		r.UncopiedHolds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -346,6 +358,40 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UncopiedHolds) > 0 {
+		for iNdEx := len(m.UncopiedHolds) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.UncopiedHolds[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.UncopiedHolds[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x2a
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.Revocations != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Revocations))
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.ExpiryPause != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryPause))
@@ -784,6 +830,21 @@ func (m *Reading) SizeVT() (n int) {
 	if m.ExpiryPause != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryPause))
 	}
+	if m.Revocations != 0 {
+		n += 10
+	}
+	if len(m.UncopiedHolds) > 0 {
+		for _, e := range m.UncopiedHolds {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1197,6 +1258,58 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 680:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			m.Revocations = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revocations = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 681:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncopiedHolds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncopiedHolds = append(m.UncopiedHolds, &catalog.LoneHold{})
+			if unmarshal, ok := interface{}(m.UncopiedHolds[len(m.UncopiedHolds)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.UncopiedHolds[len(m.UncopiedHolds)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2223,6 +2336,58 @@ func (m *Reading) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 680:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			m.Revocations = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revocations = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 681:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncopiedHolds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncopiedHolds = append(m.UncopiedHolds, &catalog.LoneHold{})
+			if unmarshal, ok := interface{}(m.UncopiedHolds[len(m.UncopiedHolds)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.UncopiedHolds[len(m.UncopiedHolds)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
