@@ -39,6 +39,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N37 | [A disk's bitmap was applied to its clone's backup](N37-bitmap-of-a-clone.md) | Fixed before any release, with a limit |
 | N38 | [A full quota hides a clash under `--once`](N38-full-quota-hides-a-clash.md) | Open |
 | N39 | [A site took part in a backup before it had the other's hold](N39-change-before-the-hold-arrives.md) | Partly fixed |
+| N38 | [A full quota hides a clash under `--once`](N38-full-quota-hides-a-clash.md) | Open |
+| N39 | [A site took part in a backup before it had the other's hold](N39-change-before-the-hold-arrives.md) | Fixed |
+| N53 | [A hold was said to stand while its release was in doubt](N53-hold-repeated-beside-its-release.md) | Fixed |
 | N40 | [One site showed an object that the other then lacked](N40-object-shown-then-missing.md) | Fixed |
 | N34d | [Three gaps in snapshots and bitmaps passed with exit 0](N34d-gaps-in-snapshots-and-bitmaps.md) | Fixed |
 | N6 | [A case closed while backups of a snapshot held its file](N6-case-closes-over-snapshots.md) | Fixed |

@@ -131,7 +131,7 @@ func (h *LoneHold) Standing(r rsm.Reader) *api.Hold {
 	all := GetHolds(r)
 	holds := all.Holds
 	for id := range idsIn(h.Backup) {
-		holds = slices.Concat(changeable(r, id).GetHolds(), all.lone[id])
+		holds = slices.Concat(lastingHolds(r, id, changeable(r, id)), all.lone[id])
 	}
 	for _, hold := range holds {
 		if hold.Name == h.Hold.Name && hold.Sources == h.Hold.Sources {
@@ -245,7 +245,16 @@ func (h *LoneHold) Superseded(r rsm.Reader) bool {
 	case b.Gone != nil:
 		return b.Gone.HeldBack == nil && !InDoubt(r, id)
 	}
-	return b.holdNamed(h.Hold.Name) >= 0 || slices.Contains(b.Released, h.Digest())
+	named := func(hold *api.Hold) bool { return hold.Name == h.Hold.Name }
+	return slices.ContainsFunc(lastingHolds(r, id, b), named) || slices.Contains(b.Released, h.Digest())
+}
+
+// lastingHolds returns the holds in a record, which may be nil, but for one whose release the twin may have decided.
+func lastingHolds(r rsm.Reader, id vault.BackupID, b *Backup) []*api.Hold {
+	in := GetIntent(r, id)
+	return slices.DeleteFunc(slices.Clone(b.GetHolds()), func(hold *api.Hold) bool {
+		return in.GetAction() == Action_RELEASE && in.Hold.GetName() == hold.Name
+	})
 }
 
 // endSuperseded follows a change to a backup's holds.

@@ -32,6 +32,9 @@ func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (co
 	if in.Action.removes() && heldAlone(r, changeable(r, id)) { // the twin may not have that hold yet (R26)
 		decide.Cancel = true
 	}
+	if in.Action == Action_RELEASE && GetHolds(r).HasLone(id, in.Hold.GetName()) { // it has been placed again since
+		decide.Cancel = true
+	}
 	if in.Action == Action_COMMIT {
 		b := liveBackup(r, id)
 		decide.Backup = b.shared()

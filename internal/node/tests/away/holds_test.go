@@ -151,17 +151,7 @@ func TestR26_AHoldTellsOfARemovalThatWasUnderWay(t *testing.T) {
 	for _, decided := range []bool{false, true} {
 		t.Run(fmt.Sprint("decided ", decided), func(t *testing.T) {
 			eachHold(t, 1, func(t *testing.T, c twoSites, kind holdKind, at vault.Site, id client.BackupID) {
-				c.Steer(func(call *nodetest.HeldCall) error {
-					command, _ := call.Request.(*catalog.Command)
-					if !slices.ContainsFunc(command.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil }) {
-						return call.Send()
-					}
-					if decided {
-						_ = call.Send()
-					}
-					nodetest.Split(c.at(east), c.at(west))
-					return vault.Errorf(vault.Unknown, "the link has failed")
-				})
+				c.cutAtTheDecision(decided)
 				require.ErrorIs(t, c.erase(id), client.Unknown)
 				c.Steer(nil)
 
@@ -180,6 +170,44 @@ func TestR26_AHoldTellsOfARemovalThatWasUnderWay(t *testing.T) {
 				} else {
 					require.Equal(t, []string{"court"}, c.holdsOn("", id))
 				}
+			})
+		})
+	}
+}
+
+// cutAtTheDecision cuts the link just after the twin has decided the next change, or just before.
+func (c twoSites) cutAtTheDecision(decided bool) {
+	c.Steer(func(call *nodetest.HeldCall) error {
+		command, _ := call.Request.(*catalog.Command)
+		if !slices.ContainsFunc(command.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil }) {
+			return call.Send()
+		}
+		if decided {
+			_ = call.Send()
+		}
+		nodetest.Split(c.at(east), c.at(west))
+		return vault.Errorf(vault.Unknown, "the link has failed")
+	})
+}
+
+func TestR26_AHoldThatIsRepeatedAfterAReleaseInDoubtStands(t *testing.T) {
+	for _, when := range []struct {
+		at      string
+		decided bool
+	}{{"east", false}, {"east", true}, {"west", true}} {
+		t.Run(fmt.Sprint(when), func(t *testing.T) {
+			withSites(t, 1, func(t *testing.T, c twoSites) {
+				kind, id := holdKinds["backup"], c.Save("east", "records")
+				require.NoError(t, kind.place(c.ctx, c.Client(""), id))
+				c.cutAtTheDecision(when.decided)
+				require.ErrorIs(t, kind.release(c.ctx, c.Client("east"), id), client.Unknown)
+				c.Steer(nil)
+				c.cut()
+				require.ErrorIs(t, kind.place(c.ctx, c.Client(when.at), id), client.OneSite)
+				c.heal()
+				time.Sleep(nodetest.SettleTime)
+				require.Equal(t, []string{"court"}, c.holdsOn("", id))
+				require.ErrorIs(t, c.erase(id), client.Locked)
 			})
 		})
 	}
