@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 
 	"github.com/lockvault/lockvault/client"
@@ -22,6 +23,7 @@ type Cluster struct {
 	// Dev is nil unless the cluster runs on this machine.
 	Dev *dev.Cluster
 
+	admin   *client.Client // set if the cluster itself issues the credentials
 	profile *os.File
 }
 
@@ -35,13 +37,29 @@ func Local(cluster *dev.Cluster) (*Cluster, error) {
 
 // Remote returns any cluster, given a client with every role and its config.
 func Remote(admin *client.Client, loaded *config.Client) *Cluster {
-	return &Cluster{Config: loaded, Issue: func(ctx context.Context, source string) (*config.Client, error) {
+	return &Cluster{Config: loaded, admin: admin, Issue: func(ctx context.Context, source string) (*config.Client, error) {
 		issued, err := admin.Issue(ctx, []client.Grant{{Name: source, Roles: client.RoleSource}})
 		if err != nil {
 			return nil, err
 		}
 		return issued[0], nil
 	}}
+}
+
+// issueAll makes the configs of many sources, in order.
+func (c *Cluster) issueAll(ctx context.Context, sources []string) ([]*config.Client, error) {
+	if c.admin != nil {
+		grants := make([]client.Grant, len(sources))
+		for i, source := range sources {
+			grants[i] = client.Grant{Name: source, Roles: client.RoleSource}
+		}
+		return c.admin.Issue(ctx, grants)
+	}
+	configs := make([]*config.Client, len(sources))
+	return configs, Each(ctx, sources, runtime.GOMAXPROCS(0), func(ctx context.Context, i int, source string) (err error) {
+		configs[i], err = c.Issue(ctx, source)
+		return err
+	})
 }
 
 // Profile starts or stops the profiles of every node, and of this process as generator.prof.

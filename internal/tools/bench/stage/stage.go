@@ -38,17 +38,20 @@ type Stage struct {
 // New gives each machine its credential.
 func New(ctx context.Context, cluster *Cluster, machines *fleet.Fleet) (*Stage, error) {
 	count := len(machines.Machines)
-	s := &Stage{Cluster: cluster, Fleet: machines, configs: make([]*config.Client, count), caches: make([]memoryCache, count)}
+	s := &Stage{Cluster: cluster, Fleet: machines, caches: make([]memoryCache, count)}
 	for at := range s.Sites {
 		var err error
 		if s.Sites[at], err = client.New(s.Config, client.Options{Site: s.SiteName(at), Cache: cache.None{}}); err != nil {
 			return nil, err
 		}
 	}
-	return s, Each(ctx, machines.Machines, 256, func(ctx context.Context, _ int, m *fleet.Machine) (err error) {
-		s.configs[m.Number], err = cluster.Issue(ctx, m.Name)
-		return err
-	})
+	sources := make([]string, count)
+	for _, m := range machines.Machines {
+		sources[m.Number] = m.Name
+	}
+	var err error
+	s.configs, err = cluster.issueAll(ctx, sources)
+	return s, err
 }
 
 // Close ends the stage's own connections.
