@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +27,7 @@ A first "/" may also stand for the source's root. It shows no content, and the c
 			}
 			out := a.rows()
 			return out.end(c.Find(command.Context(), args[0], options, func(backup *client.Listing, e *client.Entry) error {
-				return out.add(matchRow{backup.ID, human.Name(backup.Source), backup.Created, newEntryRow(e)})
+				return out.add(matchRow{backup.ID, human.Name(backup.Source), human.Exact{Time: backup.Created}, newEntryRow(e)})
 			}))
 		},
 	}
@@ -42,7 +41,7 @@ A first "/" may also stand for the source's root. It shows no content, and the c
 type matchRow struct {
 	ID      client.BackupID `json:"id"`
 	Source  string          `json:"source"`
-	Created time.Time       `json:"created"`
+	Created human.Exact     `json:"created"`
 	entryRow
 }
 

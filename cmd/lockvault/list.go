@@ -22,7 +22,7 @@ type listingJSON struct {
 	LogicalBytes uint64          `json:"logical_bytes"`
 	LockedUntil  *time.Time      `json:"locked_until"`
 	KeepUntil    *time.Time      `json:"keep_until"`
-	Created      time.Time       `json:"created"`
+	Created      human.Exact     `json:"created"`
 	Files        uint64          `json:"files"`
 	Incomplete   bool            `json:"incomplete"`
 	Damaged      bool            `json:"damaged"`
@@ -76,7 +76,7 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 	}
 	out := &listingJSON{
 		ID: l.ID, Source: l.Source, Suspect: l.Suspect, State: stateOf(l), LogicalBytes: l.LogicalBytes,
-		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: l.Created,
+		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: human.Exact{Time: l.Created},
 		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Shrunk: l.ShrunkFrom > 0, Holds: []holdJSON{}, listing: l,
 		Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes,
 	}

@@ -177,7 +177,7 @@ func newEffectRow(e *client.PolicyEffect) fmt.Stringer {
 }
 
 func (r effectRow) String() string {
-	return fmt.Sprintf(effectColumns, r.ID, human.Time(r.Created), human.Time(r.effect.Expires), human.Time(r.effect.LockedUntil),
+	return fmt.Sprintf(effectColumns, r.ID, human.Time(r.Created.Time), human.Time(r.effect.Expires), human.Time(r.effect.LockedUntil),
 		human.Name(r.Source)+remarks(r.listing))
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
@@ -160,6 +161,9 @@ func (r *caseRedaction) all(ctx context.Context, found []*client.Finding) (left 
 		if err := group.Wait(); err != nil {
 			return nil, err
 		}
+		if err := r.markersAgain(ctx, found); err != nil {
+			return nil, err
+		}
 		// The backups may have shown other names of the files.
 		now, err := r.Case(ctx, r.of.Reference)
 		if err != nil {
@@ -175,6 +179,19 @@ func (r *caseRedaction) all(ctx context.Context, found []*client.Finding) (left 
 		}
 	}
 	return nil, vault.Errorf(vault.Failed, "other changes keep replacing the case's backups: run it again")
+}
+
+// markersAgain asks once more for what may be S3's delete markers, which are refused until the versions beneath them have gone.
+func (r *caseRedaction) markersAgain(ctx context.Context, found []*client.Finding) error {
+	for _, f := range found {
+		if b := f.Backup; r.done > 0 && r.refused[b.ID] && b.LogicalBytes == 0 && api.IsBucket(b.Source) {
+			delete(r.refused, b.ID)
+			if err := r.one(ctx, b.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // left returns those of the last round's findings that remain. A backup's lookalikes show only once the case's own

@@ -381,7 +381,7 @@ func (n *node) openGateway() error {
 	logHolds := cases.Register(cases.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), Credential: n.config.Credential, ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
-		Compared: n.rebuild.Compared,
+		Compared: n.rebuild.Compared, Covers: n.objects.Covers,
 	})
 	n.rebuild.UseHolds(logHolds)
 	details.Register(details.Config{

@@ -534,3 +534,6 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | X3 | [A machine can find another's short, predictable content by guessing](X3-guessing-content.md) | Partly fixed |
 | X4 | [What a site recorded while cut off is lost with it](X4-trail-of-cut-off-site.md) | Partly fixed |
 | N14 | [Revoked recovery credentials and spent tokens worked again on old images](N14-credentials-end-with-a-life.md) | Fixed |
+| N51 | [A listing of versions started again](N51-listing-of-versions-starts-again.md) | Fixed |
+| N52 | [A redaction uncovered a deleted object](N52-redaction-uncovers-a-deleted-object.md) | Fixed |
+| N70 | [A listed date named a later backup](N70-listed-date-names-a-later-backup.md) | Fixed |

@@ -148,6 +148,13 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	if len(places) == 0 {
 		return nil, errNoSuchPath
 	}
+	covers, err := s.Covers(ctx, original, manifest.Object)
+	if err != nil {
+		return nil, err
+	}
+	if covers {
+		return nil, vault.Errorf(vault.Locked, "backup %s is a delete marker, and stays as long as the versions that it hides", original.ID())
+	}
 	linked, err := linksUnder(reader, places)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -91,7 +92,12 @@ func (s *Service) servePage(ctx context.Context, _ *vault.Identity, request *api
 	if err != nil {
 		return nil, err
 	}
-	reply := v.page(request)
+	var resumeAt *entry
+	s.Log.View(func(state rsm.Reader) { resumeAt, err = v.versionAt(state, request) })
+	if err != nil {
+		return nil, err
+	}
+	reply := v.page(request, resumeAt)
 	settled, err := s.Twin.AwaitHome(ctx, v.commits, v.removals)
 	for _, o := range reply.Objects {
 		o.Backup.Unconfirmed = !settled && bytes.Contains(v.commits, o.Backup.Id)

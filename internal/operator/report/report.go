@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/protocol/health"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 const (
@@ -88,10 +89,10 @@ type Window struct {
 // Source is one source and its newest backup, if it has any. Under Damaged it is the newest
 // damaged one, and under Incomplete the newest of the window.
 type Source struct {
-	Name         string    `json:"source"`
-	Backup       string    `json:"backup,omitempty"`
-	Created      time.Time `json:"created,omitzero"`
-	LogicalBytes uint64    `json:"logical_bytes"`
+	Name         string      `json:"source"`
+	Backup       string      `json:"backup,omitempty"`
+	Created      human.Exact `json:"created,omitzero"`
+	LogicalBytes uint64      `json:"logical_bytes"`
 	// GrowthBytes compares its size with that of the last backup before the window.
 	GrowthBytes int64 `json:"growth_bytes"`
 	// CaughtUp means that it missed the window, and has backed up since.

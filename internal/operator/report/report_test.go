@@ -189,7 +189,7 @@ func TestAnIncompleteNightIsNotShownByALaterWholeBackup(t *testing.T) {
 	}}
 	r, err := Make(t.Context(), f, Night, time.UTC)
 	require.NoError(t, err)
-	require.Equal(t, night, r.Incomplete[0].Created)
+	require.Equal(t, night, r.Incomplete[0].Created.Time)
 }
 
 func TestTheWindowIsTheLastSetHoursToHaveEnded(t *testing.T) {

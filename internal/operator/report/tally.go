@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // lateSlack admits backups that commit while the report is made. One dated later than
@@ -202,7 +203,7 @@ func describe(name string, l *client.Listing) Source {
 	if l == nil {
 		return Source{Name: name}
 	}
-	return Source{Name: name, Backup: l.ID.String(), Created: l.Created, LogicalBytes: l.LogicalBytes}
+	return Source{Name: name, Backup: l.ID.String(), Created: human.Exact{Time: l.Created}, LogicalBytes: l.LogicalBytes}
 }
 
 func (t *tally) finish() *Report {
@@ -240,7 +241,7 @@ func (t *tally) finish() *Report {
 	}
 	// The longest without a backup comes first.
 	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Shrunk} {
-		slices.SortFunc(list, func(a, b Source) int { return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.Name, b.Name)) })
+		slices.SortFunc(list, func(a, b Source) int { return cmp.Or(a.Created.Compare(b.Created.Time), cmp.Compare(a.Name, b.Name)) })
 	}
 	slices.SortFunc(r.Growers, func(a, b Source) int {
 		return cmp.Or(cmp.Compare(b.GrowthBytes, a.GrowthBytes), cmp.Compare(a.Name, b.Name))

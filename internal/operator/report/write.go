@@ -59,7 +59,7 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 			if s.Backup == "" {
 				rows = append(rows, []string{s.Name, "none", "-", "-", "-"})
 			} else {
-				rows = append(rows, []string{s.Name, s.Backup, human.Time(s.Created), human.Bytes(s.LogicalBytes), s.Growth()})
+				rows = append(rows, []string{s.Name, s.Backup, human.Time(s.Created.Time), human.Bytes(s.LogicalBytes), s.Growth()})
 			}
 		}
 		section(w, finding.Title, []string{"SOURCE", "BACKUP", "CREATED", "SIZE", "GROWTH"}, rows)
@@ -146,7 +146,7 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	}
 	for _, finding := range r.Findings() {
 		for _, s := range finding.Sources {
-			rows = append(rows, []string{finding.Kind, cell(s.Name), stamp(s.Created), s.Backup, "", fmt.Sprint(s.LogicalBytes), fmt.Sprint(s.GrowthBytes)})
+			rows = append(rows, []string{finding.Kind, cell(s.Name), stamp(s.Created.Time), s.Backup, "", fmt.Sprint(s.LogicalBytes), fmt.Sprint(s.GrowthBytes)})
 		}
 	}
 	for _, day := range r.Days {

@@ -12,6 +12,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -59,6 +60,9 @@ func (r *request) list(l listing) (p page, _ error) {
 	p.lastKey = string(last)
 	if count := len(p.objects); count > 0 && bytes.Compare(p.objects[count-1].Object.Key, last) > 0 {
 		p.lastKey, p.lastVersion = string(p.objects[count-1].Object.Key), versionID(p.objects[count-1])
+		if r.bucket.Versioning != api.Bucket_NEVER { // "null" would lose its place if that version were deleted
+			p.lastVersion = vault.BackupID(p.objects[count-1].Backup.Id).String()
+		}
 	}
 	return p, nil
 }

@@ -245,7 +245,7 @@ type ListObjectsRequest struct {
 	Delimiter []byte `protobuf:"bytes,3,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	// The page starts after this name or, with after_version, after that version of it.
 	After []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
-	// A backup's ID, or "null". If the name has no such version, the page starts with the first that it has.
+	// A backup's ID, which may have been erased since, or "null". It is Invalid if its place among the name's versions is unknown.
 	AfterVersion []byte `protobuf:"bytes,5,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	// Of objects and prefixes together; MaxObjectPage at most.
 	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`

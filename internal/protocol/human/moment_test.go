@@ -1,6 +1,7 @@
 package human
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 	_ "time/tzdata"
@@ -45,4 +46,15 @@ func TestADayIsWholeWhereSummerTimeStartsAtMidnight(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, [2]string{m.First.In(santiago).Format("02 15:04"), m.Last.In(santiago).Format("02 15:04")})
 	}
+}
+
+func TestN70_ADateFromJSONNamesOneInstant(t *testing.T) {
+	onTheSecond := time.Date(2027, 1, 8, 18, 35, 3, 0, time.UTC)
+	encoded, err := json.Marshal(Exact{onTheSecond})
+	require.NoError(t, err)
+	var text string
+	require.NoError(t, json.Unmarshal(encoded, &text))
+	moment, err := ParseMoment(text, onTheSecond)
+	require.NoError(t, err)
+	require.Equal(t, Moment{onTheSecond, onTheSecond}, moment)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -68,5 +70,46 @@ func TestR25_ListingsAreOrderedAndOutliveTheirKeepers(t *testing.T) {
 		s.Halt(s.Machines)
 		s.BootAndSettle(s.Machines)
 		check()
+	})
+}
+
+func TestN51_AListingGoesOnFromAVersionThatHasBeenDeleted(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		s.change(api.BucketChange_SET_VERSIONING, &api.Bucket{Versioning: api.Bucket_ENABLED})
+		var ids [][]byte
+		for i, value := range []string{"1", "2", "3", "4"} {
+			ids = append(ids, s.mustPut(s.bucket(i%2), text("db", value)).Backup.Id)
+		}
+		_, err := s.Client("").Erase(t.Context(), vault.BackupID(ids[2]))
+		require.NoError(t, err)
+		for _, b := range []*objects.Bucket{s.east, s.west} {
+			request := &api.ListObjectsRequest{Prefix: nameOf(""), Versions: true, Limit: 9, After: nameOf("db"), AfterVersion: ids[2]}
+			page, err := b.List(t.Context(), request)
+			require.NoError(t, err)
+			require.Len(t, page.Objects, 2)
+			require.Equal(t, "2", page.Objects[0].Object.Etag)
+
+			request.AfterVersion = []byte(api.NullVersion)
+			_, err = b.List(t.Context(), request)
+			require.Equal(t, vault.Invalid, vault.KindOf(err), "a version that the key never had is no place to go on from")
+		}
+	})
+}
+
+func TestN52_ARedactionUncoversNoDeletedVersion(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		s.change(api.BucketChange_SET_VERSIONING, &api.Bucket{Versioning: api.Bucket_ENABLED})
+		version := s.mustPut(s.east, text("patients/41", "scan"))
+		marker, err := s.west.Delete(t.Context(), []byte("patients/41"), nil)
+		require.NoError(t, err)
+		redact := func(o *api.StoredObject) error {
+			_, _, err := s.Client("").RedactCase(t.Context(), vault.BackupID(o.Backup.Id), &client.Case{Paths: []string{"patients/41"}})
+			return err
+		}
+		require.ErrorIs(t, redact(marker), client.Locked)
+		require.Empty(t, s.pages(s.east, "", "", false))
+		require.NoError(t, redact(version))
+		require.NoError(t, redact(marker))
+		require.Empty(t, s.pages(s.east, "", "", true))
 	})
 }

@@ -1,0 +1,27 @@
+package objects
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// Covers reports whether an object is a delete marker with an older version beneath it, which would show again without it.
+func (s *Service) Covers(ctx context.Context, b *catalog.Backup, object *api.Object) (bool, error) {
+	if !object.GetDeleteMarker() {
+		return false, nil
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	beneath := func(other *catalog.Backup) bool {
+		return !other.Object.Hidden && bytes.Compare(other.Position(), b.Position()) == older
+	}
+	for v, err := range s.versions(ctx, state, b.Source, object.Name(), beneath) {
+		if err != nil || !v.Manifest.Object.DeleteMarker {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
