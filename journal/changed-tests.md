@@ -213,7 +213,7 @@ The verdicts come from reading. New cases, new signatures and new rows of the ro
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `TestR22_AFullQuotaChangesNoVerdict` | Its quotas are ten times as large, after it failed by chance. | **Loosened.** The failure was real: a full source whose other bytes pass a sixteenth of its quota is told that it is full, and not that the name is taken. Nothing is lost, but the test now avoids that case. It has since come back as the expected failure N38. |
-| `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` | It waits until the two forms' change times differ. | **Loosened,** as a cost of the new rule. Two copies made in one tick are now lookalikes. That errs on the safe side, and the manual says so. |
+| `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` | It waits until the two forms' change times differ. | **Loosened,** as a cost of the new rule. Two copies made in one tick are now lookalikes. That errs on the safe side. The case is back as the expected failure [N50](bugs/N50-form-copied-in-one-tick.md). |
 | `TestASnapshotKeepsACaseOpenWhateverItsName` | Its decoy is ruled out, and the row with changes has moved to a new test that has no decoy. | Another expectation: a namesake now needs a ruling. The decoy must still survive. |
 | The known bugs L5 and T41 | They are plain tests. L5's old backup now has the file's real times. | Stricter. |
 | The test of immutable files | It demands the saved flags, where it demanded a warning. | Stricter. |
@@ -225,7 +225,7 @@ The verdicts come from reading. New cases, new signatures and new rows of the ro
 | `TestR19_RoundsOutliveTheirCollectorAndFindLostDisks` (new) | After it failed, it lifts `stopCopying` before its reads. | Sound. That fault also cut east's cells from each other, and west is halted first, so nothing can be copied. |
 | Wide packs that do not fit | They are stored as 4+2, where they were refused. | Another rule. The old demand stands where not even 4+2 fits. |
 | The upgrade host by host | The old release is the linked one. | As strict, and a second case is stricter. |
-| The two tests of R14 with leaving nodes | Three nodes share a rack, which keeps packs at 4+2. | As strict. The same race in a cell with wide packs has no test. |
+| The two tests of R14 with leaving nodes | Three nodes share a rack, which keeps packs at 4+2. | As strict. `TestR14_NoNodeLeavesACellWithWidePacks...` has since added the race in a wide cell. Both of its cases fail if the log accepts barred nodes. A third, with a late wide pack, passed even then, and was not kept. |
 | `TestShardsMoveToAddedNodesThroughPowerCutsAndErasures` | Disks and backups are a third larger, after it failed. | Sound. The room that `status` asks for had grown by a third, so this is the first ratio again. |
 | The tests of restarts, of thrift and of a sleeping client | They follow the new shutdown notes, keep the leader busy for longer, and let time pass. | As strict or stricter. |
 | The simulation's model and watcher | A hold that exits 9 may act at any later time, but one site must have it on return. A parked backup's packs may reach the twin after its checkpoint. | Sound. Both apply only to the new answers, and all packs are still demanded once the twin lists the backup. |
@@ -248,3 +248,9 @@ The test was made to allow one such answer, which a second reader judged to be a
 
 `TestR18_AQuotaThatTheTwinDecidedAndLostNeverActs` failed in about 2% of runs, always with the quota in force at the home before the decision's disks had returned. The client had been told that the outcome was unknown.
 The home had presumably heard of the decision while the test read the twin's fence, before it cut the link. The test now reads that first, and loses other calls about records until the cut. Its assertions are the same.
+
+A second reader found this **as strict**. The client was told "unknown", so a home that has heard of the decision may rightly enact it. The old test had failed to deal its fault, and the new one only loses more answers.
+It passed 120 times of 120 on busy cores. One gap was left: an answer that came just before the cut could be passed on just after it. Such answers are now lost too.
+
+The same reader found `downTwinPatience` **sound**. It changes the product, and `TestR26_AHoldNeedsOneSite` again demands exit 3 at the first try. A refusal is still logged, well before the request's own limit of 14 s.
+It has a cost: with the link cut, `lock` took 10 s to exit 5 on the real programs.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -246,6 +247,33 @@ func TestTheSameFormInAnotherPatientsFolderIsNoLookalike(t *testing.T) {
 		o.Opened("DSR", c.at("srv/patients/4471"))
 		require.NoError(o, answer(o, "DSR"))
 	})
+}
+
+// A program that fills several folders from a template makes many copies in one tick of the file system's clock.
+func TestKnownBug_N50_AFormThatIsCopiedInTheSameTickMakesANeighbourALookalike(t *testing.T) {
+	var sameTick bool
+	var err error
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		forms := []string{"srv/patients/4471/form", "srv/patients/4472/form"}
+		c := newClinic(o, forms...)
+		for try := 0; try < 1000 && !sameTick; try++ {
+			for _, form := range forms {
+				require.NoError(o, os.Remove(c.at(form))) // Linux gives finer times to a file whose times were read
+			}
+			for _, form := range forms {
+				require.NoError(o, os.WriteFile(c.at(form), []byte("a blank form"), 0o600))
+				require.NoError(o, os.Chtimes(c.at(form), time.Unix(1e9, 0), time.Unix(1e9, 0)))
+			}
+			sameTick = changeTime(c, forms[0]) == changeTime(c, forms[1])
+		}
+		c.backUp("s", "srv")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		err = answer(o, "DSR")
+	})
+	if !sameTick {
+		t.Skip("this file system gives each file its own change time")
+	}
+	knowntest.Expect(t, err == nil, "the same form in another patient's folder is no lookalike")
 }
 
 func changeTime(c clinic, path string) unix.Timespec {

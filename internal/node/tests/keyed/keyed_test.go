@@ -91,9 +91,11 @@ func cutAfterDecision(s *nodetest.Steered) {
 		decides := ok && decide.Fence == fenceOf(s)
 		if decides {
 			deciding.Store(true)
-			defer deciding.Store(false)
 		}
 		err := h.Send()
+		if decides && err != nil {
+			deciding.Store(false)
+		}
 		if decides && err == nil {
 			nodetest.Split(s.Site(0), s.Site(1))
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/claim"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -25,20 +26,24 @@ import (
 func TestR14_ANodeDoesNotLeaveWithTheKeyOfACommitThatWaits(t *testing.T) {
 	for _, silent := range []bool{false, true} {
 		t.Run(fmt.Sprint("silent ", silent), func(t *testing.T) {
-			withSpareNodes(t, func(t *testing.T, s *nodetest.Steered) { removeDuringACommit(t, s, silent) })
+			withSpareNodes(t, func(t *testing.T, s *nodetest.Steered) { removeDuringACommit(t, s, silent, allHolders) })
 		})
 	}
 }
 
-// removeDuringACommit removes the holders of a key between its storing and its commit. If silent, they do not say what they hold.
-func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool) {
+// allHolders puts no limit on the nodes that a test removes.
+const allHolders = config.MaxCellNodes
+
+// removeDuringACommit removes the holders of a key, up to perSite at each site, between its storing and its commit.
+// If silent, they do not say what they hold.
+func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool, perSite int) {
 	var holders sync.Map
 	var gateway atomic.Uint32
 	mayCommit := make(chan struct{})
 	s.Steer(func(h *nodetest.HeldCall) error {
 		switch asking, _ := h.Request.(*claim.Request); {
 		case h.Method == "keys.store":
-			holders.Store(uint32(h.Node), true)
+			holders.Store(uint32(h.Node), h.From.Config.Self().Site)
 		case h.Method == "keys.leave" && silent:
 			return vault.Unavailable
 		case asking.GetPurpose() == claim.Purpose_CONFIRM:
@@ -57,8 +62,10 @@ func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool) {
 	s.Await("the commit", func() bool { return gateway.Load() != 0 })
 	time.Sleep(time.Second)
 	change := new(client.Reshaping)
-	holders.Range(func(node, _ any) bool {
-		if node != gateway.Load() {
+	leaving := map[any]int{}
+	holders.Range(func(node, at any) bool {
+		if node != gateway.Load() && leaving[at] < perSite {
+			leaving[at]++
 			change.Drain = append(change.Drain, node.(uint32))
 		}
 		return true
