@@ -11,8 +11,10 @@ type Level uint8
 const (
 	FirstLevel Level = 1
 	// WideLevel adds packs that are coded wider than 4+2.
-	WideLevel    Level = 2
-	highestLevel       = WideLevel
+	WideLevel Level = 2
+	// SplitLevel adds split chunks to trees.
+	SplitLevel   = WideLevel
+	highestLevel = WideLevel
 )
 
 // Protocol is what this release agrees on in a TLS handshake. Later releases keep it, and differ by level.

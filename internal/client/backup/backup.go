@@ -149,6 +149,7 @@ type run struct {
 	fail context.CancelCauseFunc
 
 	cutter     *chunk.Cutter
+	splits     bool // some files may hold split chunks
 	blockBytes int
 	upload     *upload
 	draft      *draft // nil unless the attempt is small
@@ -193,6 +194,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	if r.cutter, err = job.Codec.NewCutter(average); err != nil {
 		return nil, false, err
 	}
+	r.splits = r.cutter.Splits() && !job.independent() && job.Cluster.Map().Level() >= vault.SplitLevel
 	r.blockBytes = blockSize(average, job.BytesPerSecond)
 
 	begun, err := r.open(ctx)

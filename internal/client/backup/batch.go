@@ -25,6 +25,7 @@ type step struct {
 	// unfinished marks a batch's last step if its last chunk goes on in the next batch.
 	unfinished bool
 	last       bool // of its file
+	splittable bool // its file may hold split chunks
 	before     nearby
 
 	firstPiece, endPiece int
@@ -89,8 +90,9 @@ func (p *pipeline) read(b *batch) (wants []want) {
 		if !one.Ref.IsZero() {
 			continue
 		}
-		awaited, isNew := p.recent.adopt(&one.Pointer)
+		awaited, isNew := p.recent.adopt(&one.Pointer, one.hint)
 		if one.pending = awaited; isNew {
+			awaited.offset = one.offset
 			wants = append(wants, want{awaited, b.buffer.Bytes[one.at:one.end()]})
 		}
 	}

@@ -33,7 +33,9 @@ func (r *run) recordInOrder(n *source.Node) error {
 
 // recordLong records a file whose extents are in long.
 func (r *run) recordLong(n *source.Node, long *tree.ContentWriter) error {
-	if err := long.Close(); err != nil {
+	if long.Waiting() > 0 { // closing it now would take a flush of its own
+		r.deferred.weight += pieceWeight * long.Waiting()
+	} else if err := long.Close(); err != nil {
 		return err
 	}
 	return r.keep(deferredNode{n, long})
@@ -48,6 +50,13 @@ func (r *run) keep(n deferredNode) error {
 }
 
 func (r *run) recordDeferred() (err error) {
+	for _, n := range r.deferred.nodes {
+		if n.long != nil {
+			if err := n.long.Close(); err != nil {
+				return err
+			}
+		}
+	}
 	for _, n := range r.deferred.nodes {
 		if n.long != nil {
 			if n.Content, n.Size, err = n.long.Finish(); err != nil {

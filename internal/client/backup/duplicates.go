@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -11,13 +12,44 @@ import (
 // After a fault the cluster may hold a chunk twice. It then names the parent's refs that are the second copies. A backup
 // takes those chunks for new ones, so that it finds the first copies, and the second ones go with the older backups.
 
+// lists yields the Parts of a file of the parent. It first notes which of a list's split chunks have a duplicate fragment.
+func (p *parent) lists(ctx context.Context, old *tree.Entry) iter.Seq2[tree.Content, error] {
+	return func(yield func(tree.Content, error) bool) {
+		for part, err := range old.Content.Parts(ctx, p.fetch) {
+			if err == nil && len(p.duplicates) > 0 {
+				err = p.noteDuplicateFragments(ctx, part.Extents)
+			}
+			if !yield(part, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (p *parent) noteDuplicateFragments(ctx context.Context, extents []tree.Extent) error {
+	split := slices.DeleteFunc(slices.Clone(extents), func(x tree.Extent) bool { return !x.IsSplit() })
+	lists, err := tree.Fragments(ctx, p.chunks.Tree, split)
+	for i, list := range lists {
+		if slices.ContainsFunc(list.Extents, p.isDuplicate) {
+			p.overDuplicates.Store(split[i].Ref, true)
+		}
+	}
+	return err
+}
+
+// isDuplicate is for an extent of the parent's entry, or of a list that lists has yielded.
+func (p *parent) isDuplicate(x tree.Extent) bool {
+	_, over := p.overDuplicates.Load(x.Ref)
+	return over || p.duplicates.Has(x.Ref)
+}
+
 // hasDuplicates reports whether a file of the parent uses any.
 func (p *parent) hasDuplicates(ctx context.Context, old *tree.Entry) bool {
 	if len(p.duplicates) == 0 {
 		return false
 	}
-	for part, err := range old.Content.Parts(ctx, p.fetch) {
-		if err != nil || slices.ContainsFunc(part.Extents, func(e tree.Extent) bool { return p.duplicates.Has(e.Ref) }) {
+	for part, err := range p.lists(ctx, old) {
+		if err != nil || slices.ContainsFunc(part.Extents, p.isDuplicate) {
 			return true
 		}
 	}
@@ -31,8 +63,10 @@ func (p *parent) inheritable(extents []tree.Extent) []tree.Extent {
 	}
 	extents = slices.Clone(extents)
 	for i := range extents {
-		if p.duplicates.Has(extents[i].Ref) {
-			extents[i].Key = vault.ChunkKey{}
+		if x := &extents[i]; p.isDuplicate(*x) && x.IsSplit() {
+			x.Whole = new(vault.ChunkKey)
+		} else if p.isDuplicate(*x) {
+			x.Key = vault.ChunkKey{}
 		}
 	}
 	return extents

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -19,6 +20,7 @@ type chunkSet struct {
 	end     int64 // where in the file they end
 	once    sync.Once
 	index   map[uint64]int32 // by the key's first bytes
+	ends    []int64          // of each extent
 }
 
 // place is one of a set's extents, or none.
@@ -38,16 +40,24 @@ func (s *chunkSet) find(key *vault.ChunkKey) place {
 	if s == nil {
 		return place{}
 	}
-	s.once.Do(func() {
-		s.index = make(map[uint64]int32, len(s.extents))
-		for i := range s.extents {
-			s.index[binary.LittleEndian.Uint64(s.extents[i].Key[:])] = int32(i)
-		}
-	})
-	if i, ok := s.index[binary.LittleEndian.Uint64(key[:])]; ok && s.extents[i].Key == *key {
+	s.once.Do(s.prepare)
+	if i, ok := s.index[binary.LittleEndian.Uint64(key[:])]; ok && s.extents[i].ChunkKey() == *key {
 		return place{s, int(i)}
 	}
 	return place{}
+}
+
+func (s *chunkSet) prepare() {
+	s.index, s.ends = make(map[uint64]int32, len(s.extents)), make([]int64, len(s.extents))
+	for i := range s.extents {
+		key := s.extents[i].ChunkKey()
+		s.index[binary.LittleEndian.Uint64(key[:])] = int32(i)
+	}
+	end := s.end
+	for i := len(s.extents) - 1; i >= 0; i-- {
+		s.ends[i] = end
+		end -= s.extents[i].Length
+	}
 }
 
 // nearby is the earlier chunks before, at and after a place in a file. One that
@@ -61,6 +71,25 @@ func (n *nearby) find(key *vault.ChunkKey) place {
 		}
 	}
 	return place{}
+}
+
+// hintFor returns what the earlier version suggests about a new chunk at a place in the file.
+func (n *nearby) hintFor(offset, length int64) splitHint {
+	for _, set := range n {
+		if set == nil {
+			continue
+		}
+		set.once.Do(set.prepare)
+		i, _ := slices.BinarySearch(set.ends, offset+1)
+		for ; i < len(set.extents) && set.ends[i]-set.extents[i].Length < offset+length; i++ {
+			if old := &set.extents[i]; old.IsSplit() {
+				return overSplit
+			} else if !old.IsHole() && old.Length == length && set.ends[i] == offset+length {
+				return firstEdit
+			}
+		}
+	}
+	return unknownPast
 }
 
 // earlier follows a file's earlier version as the new one is read.
@@ -78,7 +107,7 @@ func (p *parent) earlier(ctx context.Context, old *tree.Entry) (e earlier) {
 		e.pages[1] = &chunkSet{extents: p.inheritable(old.Content.Extents), end: old.Size}
 	default:
 		e.of = p
-		e.next, e.stop = iter.Pull2(old.Content.Parts(ctx, p.fetch))
+		e.next, e.stop = iter.Pull2(p.lists(ctx, old))
 		e.pages[1] = e.page(0)
 		e.pages[2] = e.page(e.pages[1].end)
 	}

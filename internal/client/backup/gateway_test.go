@@ -44,6 +44,7 @@ type gateway struct {
 	wantCheckpoint bool
 	index          map[vault.ChunkID]vault.Ref
 	sealed         map[vault.Ref][]byte
+	keys           []vault.ChunkKey // of the chunks that were put
 	uploads        map[vault.BackupID]*openUpload
 	greeted        *greeting
 	backups        []*committed
@@ -271,6 +272,7 @@ func (g *gateway) store(_ context.Context, _ *vault.Identity, request *api.PutRe
 			return nil, vault.Rekind(vault.Invalid, err)
 		}
 		g.index[key.ID()], refs = ref, append(refs, ref)
+		g.keys = append(g.keys, key)
 	}
 	g.put += len(refs)
 	if len(refs)+len(request.Drafts) > api.MaxBatchChunks || request.StoredBytes() > api.MaxDraftBytes {

@@ -76,10 +76,13 @@ func (p *pipeline) image(manifest *api.Manifest) error {
 	if size := p.Image.Size(); size >= tree.MaxFileSize || size == 0 && !p.AllowEmpty {
 		return p.Image.failure(fmt.Errorf("its size is %d bytes", size))
 	}
+	p.start() // a lone batch would split no chunk
 	root := source.ImpliedFolder("")
 	p.add(step{node: &root})
 	s := &imageSaver{pipeline: p, next: step{node: p.streamNode(), file: &file{streamed: true, image: p.Image}}}
 	old, origin := p.parent.find(p.StreamName), p.Image.Origin()
+	s.before = p.parent.earlier(p.ctx, old)
+	defer s.before.close()
 	var err error
 	if p.mayUseBitmap(old, origin) {
 		round := source.NextRound(p.parent.image.RoundEnd, time.Since(p.parent.scanStarted))
@@ -87,8 +90,6 @@ func (p *pipeline) image(manifest *api.Manifest) error {
 		err = s.byBitmap(old, round)
 	} else {
 		manifest.Image = &api.Image{Chain: rand.Uint64()}
-		s.before = p.parent.earlier(p.ctx, old)
-		defer s.before.close()
 		err = disk.PlanWhole(p.Image, s)
 	}
 	manifest.Image.Origin = origin.Digests()
@@ -142,12 +143,16 @@ func (s *imageSaver) byBitmap(old *tree.Entry, round source.Round) error {
 	s.sampler = newSampler(s.run)
 	defer s.wait()
 	extents := func(yield func(tree.Extent, error) bool) {
-		for extent, err := range old.Content.All(s.ctx, s.parent.fetch) {
+		for part, err := range s.parent.lists(s.ctx, old) {
 			if err != nil {
 				s.fail(unreadableParent{fmt.Errorf("the last backup cannot be read: %v", err)})
-			}
-			if !yield(extent, s.ctx.Err()) {
+				yield(tree.Extent{}, s.ctx.Err())
 				return
+			}
+			for i := 0; part.Level == 0 && i < len(part.Extents); i++ {
+				if !yield(part.Extents[i], s.ctx.Err()) {
+					return
+				}
 			}
 		}
 	}
@@ -155,7 +160,7 @@ func (s *imageSaver) byBitmap(old *tree.Entry, round source.Round) error {
 }
 
 func (s *imageSaver) Hole(length int64)            { s.Keep(tree.Extent{Length: length}) }
-func (s *imageSaver) CanKeep(old tree.Extent) bool { return !s.parent.duplicates.Has(old.Ref) }
+func (s *imageSaver) CanKeep(old tree.Extent) bool { return !s.parent.isDuplicate(old) }
 
 func (s *imageSaver) Keep(old tree.Extent) {
 	s.next.kept, s.walked = append(s.next.kept, old), s.walked+uint64(old.Length)

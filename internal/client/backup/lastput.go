@@ -158,7 +158,9 @@ func (l *lastPut) noteStored(drafts [][]byte, refs []vault.Ref) error {
 		node := &l.known.Nodes[i]
 		*node = vault.Pointer{Ref: refs[i], Key: l.run.Codec.Key(plain), Size: uint32(len(plain))}
 		sealed := l.run.Codec.SealRoot(&node.Key, plain)
-		l.run.Cache.Put(node.Key.ID(), sealed)
+		if !tree.IsFragmentList(plain) {
+			l.run.Cache.Put(node.Key.ID(), sealed)
+		}
 		l.run.sender.count(len(plain), len(sealed))
 	}
 	return nil

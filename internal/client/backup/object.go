@@ -113,7 +113,7 @@ func (r *run) sendStretch(s *Stretch, asked *recent) (chunks []*pending) {
 	}
 	var fresh, stored []want
 	adopt := func(into *[]want, pointer vault.Pointer, plain []byte) {
-		p, isNew := asked.adopt(&vault.Pointer{Key: pointer.Key, Size: pointer.Size})
+		p, isNew := asked.adopt(&vault.Pointer{Key: pointer.Key, Size: pointer.Size}, neverSplit)
 		chunks = append(chunks, p)
 		if isNew {
 			*into = append(*into, want{p, plain})

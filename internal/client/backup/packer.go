@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/buf"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -32,14 +33,15 @@ type packer struct {
 	cached        bool
 	plain, sealed gatherer
 	queries       querier
+	splitter      splitter
 	puts          sync.WaitGroup
 }
 
 func (r *run) newPacker(budgetBytes int) *packer {
 	p := &packer{run: r, budget: newBudget(budgetBytes)}
 	p.budget.resize(-budgetBytes, firstSendBudget)
-	p.plain = gatherer{packer: p, size: func() int { return r.blockBytes }, gap: chunk.Overhead, next: p.queries.add}
-	p.queries.packer = p
+	p.plain = gatherer{packer: p, size: func() int { return r.blockBytes }, gaps: true, next: p.queries.add}
+	p.queries.packer, p.splitter.run = p, r
 	p.sealed = gatherer{packer: p, size: p.putSize, next: p.startPut}
 	return p
 }
@@ -90,9 +92,10 @@ func (p *packer) seal(lacking []want) {
 	scratch := buf.Take(p.run.cutter.Max() + chunk.Overhead)
 	for i, w := range lacking {
 		sealed := p.run.Codec.Seal(scratch.Bytes[:0], &w.Key, w.bytes)
-		if lacking[i].bytes = append(w.bytes[:0], sealed...); p.cached {
+		if p.cached && !tree.IsFragmentList(w.bytes) {
 			p.run.Cache.Put(w.Key.ID(), slices.Clone(sealed))
 		}
+		lacking[i].bytes = append(w.bytes[:0], sealed...)
 	}
 	p.run.release(scratch)
 }
@@ -123,7 +126,7 @@ type group struct {
 type gatherer struct {
 	*packer
 	size func() int // of the next group
-	gap  int        // after each chunk
+	gaps bool       // each chunk gets room to be sealed in place, whole or as fragments
 	next func(*group)
 
 	mu   sync.Mutex
@@ -135,7 +138,12 @@ func (g *gatherer) add(wants []want) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, w := range wants {
-		need := len(w.bytes) + g.gap
+		need := len(w.bytes)
+		if g.gaps && w.hint == neverSplit {
+			need += chunk.Overhead
+		} else if g.gaps {
+			need += chunk.Overhead * g.run.cutter.MostFragments(need)
+		}
 		if g.open != nil && (g.open.used+need > len(g.open.buffer.Bytes) || len(g.open.wants) == api.MaxBatchChunks) {
 			g.dispatch()
 		}

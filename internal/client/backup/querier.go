@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -64,24 +63,16 @@ func (q *querier) dispatch() {
 }
 
 func (q *querier) ask(groups []*group, turns []chan struct{}) {
-	var all []want
-	for _, g := range groups {
-		all = append(all, g.wants...)
-	}
-	failed := !q.run.sender.query(all)
+	q.splitter.query(groups)
 	for i, g := range groups {
 		q.running.Go(func() {
 			defer close(turns[i+1])
 			defer q.free(g)
-			var lacking []want
-			if !failed {
-				lacking = slices.DeleteFunc(g.wants, want.isStored)
-			}
-			q.seal(lacking)
+			q.seal(g.wants)
 			if turns[i] != nil {
 				<-turns[i]
 			}
-			q.sealed.add(lacking)
+			q.sealed.add(g.wants)
 		})
 	}
 }

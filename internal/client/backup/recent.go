@@ -20,13 +20,16 @@ type recent struct {
 }
 
 // adopt returns what will get the chunk its ref. If that is new, the caller must see it settled.
-func (r *recent) adopt(pointer *vault.Pointer) (p *pending, isNew bool) {
+func (r *recent) adopt(pointer *vault.Pointer, hint splitHint) (p *pending, isNew bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p = r.now[pointer.Key]; p == nil {
 		p = r.older[pointer.Key]
 	}
-	if p != nil {
+	if p != nil && hint == neverSplit {
+		p.form.CompareAndSwap(undecided, storedWhole)
+	}
+	if p != nil && (hint != neverSplit || p.form.Load() == storedWhole) {
 		return p, false
 	}
 	if r.now == nil || len(r.now) >= recentChunks {
@@ -37,6 +40,10 @@ func (r *recent) adopt(pointer *vault.Pointer) (p *pending, isNew bool) {
 	}
 	p, r.spare = &r.spare[0], r.spare[1:]
 	p.Pointer, r.now[pointer.Key] = *pointer, p
+	if hint != neverSplit {
+		p.hint = hint
+		p.form.Store(undecided)
+	}
 	p.settled.Add(1)
 	return p, true
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -33,13 +34,7 @@ func (p *pipeline) recordStep(s *step, pieces []piece) (err error) {
 		}
 	}
 	for i := s.firstPiece; i < s.endPiece; i++ {
-		x := tree.Extent{Pointer: pieces[i].Pointer, Length: int64(pieces[i].Size)}
-		if pieces[i].pending != nil {
-			if x.Pointer, err = pieces[i].pending.wait(p.ctx); err != nil {
-				return err
-			}
-		}
-		if err := p.content.Add(x); err != nil {
+		if err := p.recordPiece(&pieces[i]); err != nil {
 			return err
 		}
 	}
@@ -49,6 +44,28 @@ func (p *pipeline) recordStep(s *step, pieces []piece) (err error) {
 	err = p.recordFile(s.node, s.file)
 	p.content.Reset()
 	return err
+}
+
+func (p *pipeline) recordPiece(one *piece) (err error) {
+	if one.split != nil {
+		return p.content.Add(*one.split)
+	}
+	x := tree.Extent{Pointer: one.Pointer, Length: int64(one.Size)}
+	if one.pending != nil {
+		if x.Pointer, err = one.pending.wait(p.ctx); err != nil {
+			return err
+		}
+	}
+	if one.pending == nil || one.pending.fragments == nil {
+		return p.content.Add(x)
+	}
+	fragments := make([]vault.Pointer, len(one.pending.fragments))
+	for i, fragment := range one.pending.fragments {
+		if fragments[i], err = fragment.wait(p.ctx); err != nil {
+			return err
+		}
+	}
+	return p.content.AddSplit(one.Key, fragments)
 }
 
 // A file that changes is read this many times in all; a large one, only twice.

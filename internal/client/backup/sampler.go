@@ -67,7 +67,7 @@ func (s *sampler) checkChunks(offset, length int64, chunks []tree.Extent) error 
 		return s.of.Image.failure(err)
 	}
 	for _, old := range chunks {
-		if s.of.Codec.Key(data[:old.Length]) != old.Key {
+		if s.of.Codec.Key(data[:old.Length]) != old.ChunkKey() {
 			return missedWrite{s.of.parent.image.Chain, offset}
 		}
 		data, offset = data[old.Length:], offset+old.Length

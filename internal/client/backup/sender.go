@@ -30,12 +30,18 @@ const (
 // pending is a chunk that the cluster is yet to give a ref for.
 type pending struct {
 	vault.Pointer
-	// settled is done once it has its ref, or the run has failed.
+	// settled is done once it has its ref or its fragments, or the run has failed.
 	settled sync.WaitGroup
+
+	// These are for a chunk that may be split.
+	hint      splitHint
+	form      atomic.Int32
+	offset    int64 // in its file
+	fragments []*pending
 }
 
 func (p *pending) wait(ctx context.Context) (vault.Pointer, error) {
-	if p.settled.Wait(); p.Ref.IsZero() {
+	if p.settled.Wait(); p.Ref.IsZero() && p.fragments == nil {
 		return p.Pointer, context.Cause(ctx)
 	}
 	return p.Pointer, nil

@@ -42,7 +42,7 @@ func (t *treeStore) addComplete(plain []byte, into *vault.Pointer) error {
 		t.packer = t.run.newPacker(treeBudget)
 		t.packer.cached = true
 	}
-	p, isNew := t.recent.adopt(into)
+	p, isNew := t.recent.adopt(into, neverSplit)
 	if t.awaited = append(t.awaited, awaited{p, into}); isNew {
 		t.packer.budget.awaitRoom()
 		t.packer.add([]want{{p, plain}})

@@ -21,9 +21,9 @@ type side struct {
 // alike unless holes lie differently, or a dirty bitmap has kept older cuts. So only then does it read data,
 // and only where the chunks differ.
 func sameBytes(from, to *Snapshot, a, b tree.Content) (bool, error) {
-	nextX, stopX := iter.Pull2(from.Extents(from.ctx, a))
+	nextX, stopX := iter.Pull2(a.Chunks(from.ctx, from.chunks.Tree))
 	defer stopX()
-	nextY, stopY := iter.Pull2(to.Extents(to.ctx, b))
+	nextY, stopY := iter.Pull2(b.Chunks(to.ctx, to.chunks.Tree))
 	defer stopY()
 	x, y := &side{snapshot: from, next: nextX}, &side{snapshot: to, next: nextY}
 	for recut := from.Manifest.GetImage().GetByBitmap() || to.Manifest.GetImage().GetByBitmap(); ; {
@@ -34,7 +34,7 @@ func sameBytes(from, to *Snapshot, a, b tree.Content) (bool, error) {
 		aligned := x.at.Length == y.at.Length && x.left == y.left
 		switch {
 		case x.at.IsHole() && y.at.IsHole():
-		case aligned && !x.at.IsHole() && !y.at.IsHole() && x.at.Key == y.at.Key:
+		case aligned && !x.at.IsHole() && !y.at.IsHole() && x.at.ChunkKey() == y.at.ChunkKey():
 		default:
 			var err error
 			if !recut {
@@ -54,7 +54,7 @@ func sameBytes(from, to *Snapshot, a, b tree.Content) (bool, error) {
 }
 
 func hasHole(s *Snapshot, content tree.Content) (bool, error) {
-	for extent, err := range s.Extents(s.ctx, content) {
+	for extent, err := range content.Chunks(s.ctx, s.chunks.Tree) {
 		if err != nil || extent.IsHole() {
 			return err == nil, err
 		}
@@ -72,8 +72,15 @@ func (s *side) fill() (err error) {
 }
 
 func (s *side) read() (err error) {
-	if s.plain == nil && !s.at.IsHole() {
-		s.plain, err = s.snapshot.Chunk(s.snapshot.ctx, nil, &s.at.Pointer)
+	if s.plain != nil || s.at.IsHole() {
+		return nil
+	}
+	stored := tree.Content{Extents: []tree.Extent{s.at}}
+	if s.at.IsSplit() {
+		stored, err = stored.Below(s.snapshot.ctx, s.snapshot.chunks.Tree, s.at)
+	}
+	for i := 0; i < len(stored.Extents) && err == nil; i++ {
+		s.plain, err = s.snapshot.Chunk(s.snapshot.ctx, s.plain, &stored.Extents[i].Pointer)
 	}
 	return err
 }

@@ -102,6 +102,9 @@ func (b *Builder) check(e *Entry) error {
 	if err != nil || size != e.Size || e.Kind != File && size > 0 || len(e.Content.Extents) > maxInlineExtents || e.Content.Level > maxLevel {
 		return errContent
 	}
+	if slices.ContainsFunc(e.Content.Extents, isSplit) {
+		return errContent
+	}
 	return e.checkAttributes()
 }
 
@@ -156,21 +159,28 @@ type ContentWriter struct {
 	node  writer
 	cuts  boundaries
 	nodes []*Extent // the last is the open one
+
+	fragments writer
+	// waiting is the extents from the first new split chunk on. They are added once their lists have refs.
+	waiting []*Extent
 }
 
 // NewContentWriter returns a writer for an empty file.
 func NewContentWriter(store Store) *ContentWriter { return &ContentWriter{store: store} }
 
 // Reset starts a new file, and ends the use of the last Content.
-func (w *ContentWriter) Reset() { w.inline, w.nodes, w.size = w.inline[:0], nil, 0 }
+func (w *ContentWriter) Reset() { w.inline, w.nodes, w.waiting, w.size = w.inline[:0], nil, nil, 0 }
 
-// Add appends a chunk or a hole.
+// Add appends a hole or a chunk, which may be a split one of another tree.
 func (w *ContentWriter) Add(x Extent) error {
+	if w.waiting != nil {
+		return w.wait(new(x))
+	}
 	w.size += x.Length
 	if w.nodes != nil {
 		return w.write(&x)
 	}
-	if w.inline = append(w.inline, x); len(w.inline) <= maxInlineExtents {
+	if w.inline = append(w.inline, x); len(w.inline) <= maxInlineExtents && !x.IsSplit() {
 		return nil
 	}
 	w.open()
@@ -193,25 +203,28 @@ func (w *ContentWriter) close() error {
 }
 
 func (w *ContentWriter) write(x *Extent) error {
-	if !x.IsHole() && w.cuts.before(binary.BigEndian.Uint32(x.Key[:]), pointerWeight) || w.cuts.weight >= maxWeight {
+	key := x.ChunkKey()
+	if !x.IsHole() && w.cuts.before(binary.BigEndian.Uint32(key[:]), pointerWeight) || w.cuts.weight >= maxWeight {
 		if err := w.close(); err != nil {
 			return err
 		}
 		w.open()
 	}
 	w.cuts.weight += pointerWeight
-	w.node.records++
-	w.node.extent(x, w.level)
+	w.node.listed(x, w.level)
 	w.nodes[len(w.nodes)-1].Length += x.Length
 	return nil
 }
 
 // IsLong reports whether the file's extents need nodes of their own.
-func (w *ContentWriter) IsLong() bool { return w.nodes != nil }
+func (w *ContentWriter) IsLong() bool { return w.nodes != nil || w.waiting != nil }
 
 // Close gives the store a long file's last node. Only Finish or Reset may follow, at any
-// time: if the store has been flushed meanwhile, Finish need not wait for it.
+// time: if the store has been flushed meanwhile, Finish need not wait for it. It may flush the store if any extents are Waiting.
 func (w *ContentWriter) Close() error {
+	if err := w.addWaiting(); err != nil {
+		return err
+	}
 	if w.node.records == 0 {
 		return nil
 	}
@@ -222,7 +235,7 @@ func (w *ContentWriter) Close() error {
 
 // Finish returns the file's content and size. For a long file it flushes the store, unless it has all its refs.
 func (w *ContentWriter) Finish() (Content, int64, error) {
-	if w.nodes == nil {
+	if !w.IsLong() {
 		return Content{Level: w.level, Extents: w.inline}, w.size, nil
 	}
 	if err := w.Close(); err != nil {

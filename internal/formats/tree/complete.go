@@ -28,16 +28,15 @@ type Completion struct {
 func (c *Completion) Complete(draft []byte) ([]byte, error) {
 	w, complete := writer{raw: make([]byte, 0, len(draft)+len(draft)/8)}, true
 	fill := func(p *vault.Pointer) { complete = c.fill(p) && complete }
-	if len(draft) > 1 && draft[1] == extentNode {
-		list, err := parseExtents(draft)
+	if len(draft) > 1 && (draft[1] == extentNode || draft[1] == fragmentNode) {
+		list, err := parseExtents(draft, draft[1])
 		if err != nil {
 			return nil, err
 		}
-		w.start(extentNode, list.Level)
+		w.start(draft[1], list.Level)
 		for i := range list.Extents {
 			fill(&list.Extents[i].Pointer)
-			w.records++
-			w.extent(&list.Extents[i], list.Level)
+			w.listed(&list.Extents[i], list.Level)
 		}
 	} else {
 		n, err := parseNode(draft)

@@ -143,6 +143,9 @@ func FuzzComplete(f *testing.F) {
 	f.Add(raw)
 	f.Add(rootOf(f, manyFiles(f, newStore(), 3000)))
 	f.Add([]byte{1, 'X', 0, 0, 1, 0, 9})
+	pointer := slices.Concat([]byte{2}, refs[0].Pack[:], make([]byte, 1+32), []byte{9})
+	f.Add(slices.Concat([]byte{2, 'F', 0, 0, 1}, pointer))
+	f.Add(slices.Concat([]byte{2, 'X', 0, 0, 1, 0, 0}, make([]byte, 32), pointer, []byte{9}))
 	known := tree.Completion{Chunks: refs, Nodes: []vault.Pointer{{Ref: refs[0], Size: 9}}}
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if whole, err := known.Complete(raw); err == nil {

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -13,10 +14,13 @@ import (
 // bytes, how many records follow.
 const (
 	formatVersion = 1
-	headerSize    = 5
+	// splitVersion is that of a list of fragments, and of a node of extents that has a split chunk.
+	splitVersion = 2
+	headerSize   = 5
 
-	entryNode  = 'E' // entries at level 0, children above
-	extentNode = 'X'
+	entryNode    = 'E' // entries at level 0, children above
+	extentNode   = 'X'
+	fragmentNode = 'F'
 )
 
 // Limits of one node.
@@ -51,6 +55,9 @@ type writer struct {
 
 func (w *writer) start(nodeType byte, level int) {
 	*w = writer{raw: append(w.raw[:0], formatVersion, nodeType, byte(level), 0, 0), packs: w.packs[:0]}
+	if nodeType == fragmentNode {
+		w.raw[0] = splitVersion
+	}
 }
 
 // finish returns the node, which is valid until the next start.
@@ -103,10 +110,26 @@ func (w *writer) extent(x *Extent, level int) {
 	}
 }
 
+// splitMark comes before a split chunk. It would otherwise be a hole of no length.
+var splitMark = []byte{refNone, 0}
+
+// listed adds a record to a node of extents or of fragments.
+func (w *writer) listed(x *Extent, level int) {
+	w.records++
+	if x.IsSplit() {
+		w.raw[0] = splitVersion
+		w.raw = append(append(w.raw, splitMark...), x.Whole[:]...)
+		level++ // it points to a node
+	}
+	w.extent(x, level)
+}
+
 // parser decodes one node. After its first error it returns only zeros.
 type parser struct {
-	raw       []byte
-	err       error
+	raw []byte
+	err error
+	// splits says that it may hold split chunks.
+	splits    bool
 	level     int
 	records   int
 	path      []byte
@@ -116,7 +139,7 @@ type parser struct {
 }
 
 func newParser(raw []byte, nodeType byte) (*parser, error) {
-	if len(raw) > 0 && raw[0] != formatVersion {
+	if len(raw) > 0 && raw[0] != formatVersion && (raw[0] != splitVersion || nodeType == entryNode) {
 		return nil, vault.Errorf(vault.Failed, "read tree: format %d is not known to this release: use a newer one", raw[0])
 	}
 	if len(raw) < headerSize || len(raw) > maxNodeBytes || raw[1] != nodeType {
@@ -126,6 +149,10 @@ func newParser(raw []byte, nodeType byte) (*parser, error) {
 	if p.level > maxLevel || p.records == 0 || p.records > min(maxRecords, len(p.raw)) {
 		return nil, damaged(errEncoding)
 	}
+	if nodeType == fragmentNode && (raw[0] != splitVersion || p.records > maxFragments) {
+		return nil, damaged(errEncoding)
+	}
+	p.splits = raw[0] == splitVersion && nodeType == extentNode && p.level == 0
 	return p, nil
 }
 
@@ -217,8 +244,13 @@ func (p *parser) extents(list []Extent, count, level int) []Extent {
 	for ; count > 0 && p.err == nil; count-- {
 		list = append(list, Extent{})
 		x := &list[len(list)-1]
+		if p.splits && bytes.HasPrefix(p.raw, splitMark) {
+			p.take(len(splitMark))
+			x.Whole = new(vault.ChunkKey)
+			copy(x.Whole[:], p.take(len(x.Whole)))
+		}
 		p.pointer(&x.Pointer)
-		if x.Length = int64(x.Size); x.IsHole() || level > 0 {
+		if x.Length = int64(x.Size); x.IsHole() || x.IsSplit() || level > 0 {
 			x.Length = int64(p.uint(MaxFileSize))
 		}
 	}

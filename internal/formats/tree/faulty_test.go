@@ -75,7 +75,7 @@ func (h *handmade) files(leaves, each, level int, extent func(n int) Extent) chi
 // Each of these trees compresses to little.
 func TestR2_ASurveyTakesLittleMemoryWhateverATreeSays(t *testing.T) {
 	madeUp := func(n int) Extent {
-		x := Extent{vault.Pointer{Ref: vault.Ref{Slot: vault.MaxSlots - 1}, Size: 1}, 1}
+		x := Extent{Pointer: vault.Pointer{Ref: vault.Ref{Slot: vault.MaxSlots - 1}, Size: 1}, Length: 1}
 		binary.BigEndian.PutUint32(x.Ref.Pack[:], uint32(n))
 		return x
 	}
@@ -121,7 +121,7 @@ func TestR2_ASurveyTakesLittleMemoryWhateverATreeSays(t *testing.T) {
 		"made-up packs": {vault.Denied, func(h *handmade, _ child) child { return h.files(100, 1, 0, madeUp) }},
 		"made-up lists": {vault.Denied, func(h *handmade, _ child) child { return h.files(200, 1, 1, madeUp) }},
 		"one list of many lengths": {vault.Damaged, func(h *handmade, first child) child {
-			return h.files(200, 1, 1, func(n int) Extent { return Extent{first.pointer, int64(n)} })
+			return h.files(200, 1, 1, func(n int) Extent { return Extent{Pointer: first.pointer, Length: int64(n)} })
 		}},
 		"a leaf of too many holes": {vault.Damaged, func(h *handmade, _ child) child {
 			return h.files(1, 100, 0, func(int) Extent { return Extent{Length: 1} })

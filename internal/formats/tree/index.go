@@ -13,6 +13,9 @@ import (
 // indexNodes is how many parsed nodes an Index keeps of each kind: of entries, and of extents.
 const indexNodes = 256
 
+// An Index reads the fragments of runExtents neighbouring extents together.
+const runExtents = 128
+
 // Index reads a tree in any order, where a Reader goes through it once. It keeps the nodes
 // that it has used last. It is safe for concurrent use. Nothing that it returns may be changed.
 type Index struct {
@@ -22,6 +25,7 @@ type Index struct {
 
 	nodes   *lru.Cache[*child, *node] // by their record in their parent; the root's is nil
 	extents *lru.Cache[extentsKey, Content]
+	runs    *lru.Cache[*Extent, []Extent] // expanded, by their first extent
 }
 
 // extentsKey is all that a node of extents is checked against.
@@ -35,6 +39,7 @@ func NewIndex(ctx context.Context, root vault.Pointer, fetch Fetch) *Index {
 	x := &Index{ctx: ctx, fetch: fetch, root: root}
 	x.nodes, _ = lru.New[*child, *node](indexNodes) // only a size below 1 is an error
 	x.extents, _ = lru.New[extentsKey, Content](indexNodes)
+	x.runs, _ = lru.New[*Extent, []Extent](indexNodes)
 	return x
 }
 
@@ -94,7 +99,7 @@ func (x *Index) load(c *child, parentLevel int) (n *node, err error) {
 	return n, nil
 }
 
-// ExtentsAt returns the chunk or hole that holds a file's byte at offset, and some that follow it.
+// ExtentsAt returns the chunk, fragment or hole that holds a file's byte at offset, and some that follow it.
 // start is where the first begins. Past the end it returns none.
 func (x *Index) ExtentsAt(c Content, offset int64) (extents []Extent, start int64, err error) {
 	for {
@@ -106,8 +111,18 @@ func (x *Index) ExtentsAt(c Content, offset int64) (extents []Extent, start int6
 			return nil, start, nil
 		}
 		start -= c.Extents[at].Length
-		if c.Level == 0 {
+		if c.Level == 0 && !slices.ContainsFunc(c.Extents[at:], isSplit) {
 			return c.Extents[at:], start, nil
+		}
+		if c.Level == 0 {
+			first := at - at%runExtents
+			for _, passed := range c.Extents[first:at] {
+				start -= passed.Length
+			}
+			if c.Extents, err = x.expandRun(c.Extents[first:min(first+runExtents, len(c.Extents))]); err != nil {
+				return nil, 0, err
+			}
+			continue
 		}
 		key := extentsKey{c.Extents[at], c.Level}
 		below, ok := x.extents.Get(key)
@@ -119,4 +134,15 @@ func (x *Index) ExtentsAt(c Content, offset int64) (extents []Extent, start int6
 		}
 		c = below
 	}
+}
+
+func (x *Index) expandRun(run []Extent) ([]Extent, error) {
+	if stored, ok := x.runs.Get(&run[0]); ok {
+		return stored, nil
+	}
+	stored, err := expand(x.ctx, x.fetch, run)
+	if err == nil {
+		x.runs.Add(&run[0], stored)
+	}
+	return stored, err
 }

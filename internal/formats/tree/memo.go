@@ -145,10 +145,15 @@ func (d *digest) follow(next *digest) error {
 // content adds all that c reaches to refs.
 func (r *recount) content(ctx context.Context, c Content, refs refset.Set) error {
 	if c.Level == 0 {
-		if addRefs(refs, c.Extents); r.visit == nil {
-			return nil
+		addRefs(refs, c.Extents)
+		stored, err := expand(ctx, r.fetch, c.Extents)
+		if slices.ContainsFunc(c.Extents, isSplit) {
+			addRefs(refs, stored)
 		}
-		return r.visit(c.Extents)
+		if err != nil || r.visit == nil {
+			return err
+		}
+		return r.visit(stored)
 	}
 	keys := make([]subtree, len(c.Extents))
 	for i, e := range c.Extents {
@@ -157,7 +162,7 @@ func (r *recount) content(ctx context.Context, c Content, refs refset.Set) error
 	return r.each(keys, func(unread []subtree) ([]*digest, error) {
 		list := make([]Extent, len(unread))
 		for i, key := range unread {
-			list[i] = Extent{key.pointer, key.length}
+			list[i] = Extent{Pointer: key.pointer, Length: key.length}
 		}
 		parts, err := loadExtents(ctx, r.fetch, list, c.Level)
 		digests := make([]*digest, len(parts))

@@ -127,7 +127,7 @@ func (r *Reader) FirstChunk(e *Entry) (key vault.ChunkKey, err error) {
 			break
 		}
 		if content.Level == 0 {
-			return content.Extents[at].Key, nil
+			return content.Extents[at].ChunkKey(), nil
 		}
 		content, err = content.Below(r.ctx, r.fetch, content.Extents[at])
 	}

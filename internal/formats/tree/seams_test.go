@@ -55,7 +55,7 @@ func TestLeavesThatAreGoodAloneMustAlsoFitTogether(t *testing.T) {
 	list.records++
 	list.extent(&Extent{Length: 5}, 0)
 	long := func(length int64) child {
-		content := Content{Level: 1, Extents: []Extent{{h.add(&list), length}}}
+		content := Content{Level: 1, Extents: []Extent{{Pointer: h.add(&list), Length: length}}}
 		return h.leaf(root, Entry{Path: "long", Kind: File, Content: content})
 	}
 	aboveFirst := h.inner(1, first)

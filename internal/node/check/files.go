@@ -45,7 +45,7 @@ func (s faultSearch) content(ctx context.Context, c tree.Content) (bool, error) 
 		if s.lost.Has(x.Ref) {
 			return true, nil
 		}
-		if c.Level == 0 && !s.disputed.Has(x.Ref) {
+		if c.Level == 0 && (x.IsSplit() || !s.disputed.Has(x.Ref)) {
 			continue
 		}
 		hit, known := s.hit[listedAt{x, c.Level}]
@@ -60,7 +60,27 @@ func (s faultSearch) content(ctx context.Context, c tree.Content) (bool, error) 
 			return true, nil
 		}
 	}
-	return false, nil
+	return s.fragments(ctx, c)
+}
+
+// fragments is content for the fragments of c's split chunks.
+func (s faultSearch) fragments(ctx context.Context, c tree.Content) (hit bool, err error) {
+	lists, err := tree.Fragments(ctx, s.fetch, c.Extents)
+	if err != nil {
+		return unreadable(ctx, err)
+	}
+	for i := 0; i < len(lists) && !hit && err == nil; i++ {
+		hit, err = s.content(ctx, lists[i])
+	}
+	return hit, err
+}
+
+// unreadable judges a read that has failed.
+func unreadable(ctx context.Context, err error) (hit bool, _ error) {
+	if vault.Transient(err) {
+		return false, err
+	}
+	return true, ctx.Err()
 }
 
 func (s faultSearch) read(ctx context.Context, in tree.Content, x tree.Extent) (hit bool, err error) {
@@ -70,11 +90,8 @@ func (s faultSearch) read(ctx context.Context, in tree.Content, x tree.Extent) (
 	} else {
 		below, err = in.Below(ctx, s.fetch, x)
 	}
-	switch {
-	case vault.Transient(err):
-		return false, err
-	case err != nil:
-		return true, ctx.Err()
+	if err != nil {
+		return unreadable(ctx, err)
 	}
 	return s.content(ctx, below)
 }

@@ -134,11 +134,12 @@ func (f *Finder) Fingerprint(ctx context.Context, manifest *api.Manifest) ([]byt
 		return nil, err
 	}
 	digest := sha256.New()
-	for x, err := range file.Content.All(ctx, f.chunks) {
+	for x, err := range file.Content.Chunks(ctx, f.chunks) {
 		if err != nil {
 			return nil, err
 		}
-		digest.Write(binary.BigEndian.AppendUint64(x.Key[:], uint64(x.Length)))
+		key := x.ChunkKey()
+		digest.Write(binary.BigEndian.AppendUint64(key[:], uint64(x.Length)))
 	}
 	return digest.Sum(nil), nil
 }

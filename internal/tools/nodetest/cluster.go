@@ -78,6 +78,7 @@ type Process struct {
 type Shape struct {
 	SpareNodes      int // at each site
 	ClientBytes     int64
+	ChunkSize       uint64
 	UploadTimeout   time.Duration
 	CleanupInterval time.Duration
 	Deadline        time.Duration // of compaction
@@ -93,7 +94,7 @@ func NewClusterOf(t *testing.T, shape Shape) *Cluster {
 	if shape.Mount == nil {
 		shape.Mount = func(disk vfs.FS) vfs.FS { return disk }
 	}
-	chosen := config.Settings{ChunkSize: 4 << 10, UploadTimeout: cmp.Or(shape.UploadTimeout, 10*time.Second), CleanupInterval: shape.CleanupInterval, CompactionDeadline: shape.Deadline}
+	chosen := config.Settings{ChunkSize: cmp.Or(shape.ChunkSize, 4<<10), UploadTimeout: cmp.Or(shape.UploadTimeout, 10*time.Second), CleanupInterval: shape.CleanupInterval, CompactionDeadline: shape.Deadline}
 	m := &site.Map{Version: 1, Cells: []*site.Cell{{}}, Settings: chosen.Over(site.DefaultSettings())}
 	for s, name := range SiteNames {
 		m.Sites = append(m.Sites, &site.SiteInfo{Name: name})
