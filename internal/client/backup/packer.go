@@ -22,6 +22,8 @@ const (
 	// each other, since more puts would then only queue, at the link or at a node, in front of other backups' calls.
 	firstSendBudget = 24 << 20
 	slowPut         = 500 * time.Millisecond
+	// maxFragmentSealers bounds the memory of their compressors.
+	maxFragmentSealers = 6
 )
 
 // packer gathers chunks from many batches, first into full queries and then into full puts.
@@ -30,15 +32,16 @@ type packer struct {
 	run    *run
 	budget *budget
 	// cached marks chunks of the tree, which the next backup will read.
-	cached        bool
-	plain, sealed gatherer
-	queries       querier
-	splitter      splitter
-	puts          sync.WaitGroup
+	cached          bool
+	plain, sealed   gatherer
+	queries         querier
+	splitter        splitter
+	puts            sync.WaitGroup
+	fragmentSealers chan struct{}
 }
 
 func (r *run) newPacker(budgetBytes int) *packer {
-	p := &packer{run: r, budget: newBudget(budgetBytes)}
+	p := &packer{run: r, budget: newBudget(budgetBytes), fragmentSealers: make(chan struct{}, maxFragmentSealers)}
 	p.budget.resize(-budgetBytes, firstSendBudget)
 	p.plain = gatherer{packer: p, size: func() int { return r.blockBytes }, gaps: true, next: p.queries.add}
 	p.queries.packer, p.splitter.run = p, r
@@ -89,9 +92,17 @@ func (p *packer) seal(lacking []want) {
 	if len(lacking) == 0 {
 		return
 	}
+	if slices.ContainsFunc(lacking, func(w want) bool { return w.isFragment }) {
+		p.fragmentSealers <- struct{}{}
+		defer func() { <-p.fragmentSealers }()
+	}
 	scratch := buf.Take(p.run.cutter.Max() + chunk.Overhead)
 	for i, w := range lacking {
-		sealed := p.run.Codec.Seal(scratch.Bytes[:0], &w.Key, w.bytes)
+		seal := p.run.Codec.Seal
+		if w.isFragment {
+			seal = p.run.Codec.SealFragment
+		}
+		sealed := seal(scratch.Bytes[:0], &w.Key, w.bytes)
 		if p.cached && !tree.IsFragmentList(w.bytes) {
 			p.run.Cache.Put(w.Key.ID(), slices.Clone(sealed))
 		}

@@ -38,6 +38,8 @@ type pending struct {
 	form      atomic.Int32
 	offset    int64 // in its file
 	fragments []*pending
+	// isFragment marks one of those.
+	isFragment bool
 }
 
 func (p *pending) wait(ctx context.Context) (vault.Pointer, error) {

@@ -171,6 +171,7 @@ func (s *splitter) split(c candidate) (toSend []want) {
 		if isNew && fragment.isStored() {
 			adopted.settled.Done()
 		} else if isNew {
+			adopted.isFragment = true
 			at := len(room) - len(fragment.bytes) - chunk.Overhead
 			toSend = append(toSend, want{adopted, append(room[at:at:len(room)], fragment.bytes...)})
 			room = room[:at]

@@ -70,9 +70,18 @@ func (c *Codec) Key(plain []byte) vault.ChunkKey {
 // Seal compresses and encrypts plain, whose key is key, and appends the result to
 // dst. It adds at most len(plain)+Overhead bytes. plain must not overlap dst's spare room.
 func (c *Codec) Seal(dst []byte, key *vault.ChunkKey, plain []byte) []byte {
+	return c.sealWith(&compressors, dst, key, plain)
+}
+
+// SealFragment is Seal, but compresses harder. Each call that is under way holds about 2 MB.
+func (c *Codec) SealFragment(dst []byte, key *vault.ChunkKey, plain []byte) []byte {
+	return c.sealWith(&fragmentCompressors, dst, key, plain)
+}
+
+func (c *Codec) sealWith(pool *sync.Pool, dst []byte, key *vault.ChunkKey, plain []byte) []byte {
 	if worthCompressing(plain) {
-		z := compressors.Get().(*compressor)
-		defer compressors.Put(z)
+		z := pool.Get().(*compressor)
+		defer pool.Put(z)
 		if packed := z.compress(plain); len(packed) < len(plain) {
 			return encrypt(dst, key, formatZstd, packed)
 		}

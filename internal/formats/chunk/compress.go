@@ -64,16 +64,22 @@ type compressor struct {
 	packed  []byte
 }
 
-var compressors = sync.Pool{New: madeApart(func() any {
+var (
+	compressors = sync.Pool{New: madeApart(func() any { return newCompressor(zstd.SpeedFastest) })}
+	// Fragments are few, and zstd's next level takes a quarter off the pages of a database's index.
+	fragmentCompressors = sync.Pool{New: madeApart(func() any { return newCompressor(zstd.SpeedDefault) })}
+)
+
+func newCompressor(level zstd.EncoderLevel) *compressor {
 	encoder, err := zstd.NewWriter(nil,
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize),
+		zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize),
 		zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true),
 		zstd.WithAllLitEntropyCompression(true))
 	if err != nil {
 		panic(err) // the options are constant
 	}
 	return &compressor{encoder: encoder, packed: encoder.EncodeAll([]byte{0}, nil)} // its first use makes its channel
-})}
+}
 
 // compress returns a frame that is valid until the next call.
 func (z *compressor) compress(plain []byte) []byte {

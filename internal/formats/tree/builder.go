@@ -27,6 +27,8 @@ const (
 
 	entryWeight   = 32
 	pointerWeight = 36
+	// A split chunk is likely to change again, so it weighs more than its bytes, which keeps its node small.
+	splitWeight = 8 * pointerWeight
 	// Even the longest paths leave an inner node this many children.
 	minChildren = 8
 )
@@ -203,14 +205,17 @@ func (w *ContentWriter) close() error {
 }
 
 func (w *ContentWriter) write(x *Extent) error {
-	key := x.ChunkKey()
-	if !x.IsHole() && w.cuts.before(binary.BigEndian.Uint32(key[:]), pointerWeight) || w.cuts.weight >= maxWeight {
+	key, weight := x.ChunkKey(), pointerWeight
+	if x.IsSplit() {
+		weight = splitWeight
+	}
+	if !x.IsHole() && w.cuts.before(binary.BigEndian.Uint32(key[:]), weight) || w.cuts.weight >= maxWeight {
 		if err := w.close(); err != nil {
 			return err
 		}
 		w.open()
 	}
-	w.cuts.weight += pointerWeight
+	w.cuts.weight += weight
 	w.node.listed(x, w.level)
 	w.nodes[len(w.nodes)-1].Length += x.Length
 	return nil

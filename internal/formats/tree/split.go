@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -76,6 +77,35 @@ func expand(ctx context.Context, fetch Fetch, extents []Extent) ([]Extent, error
 		}
 	}
 	return stored, nil
+}
+
+// expandAll is expand for a whole file. From each split chunk on, it gathers enough of them for one call of Fetch.
+func expandAll(ctx context.Context, fetch Fetch, chunks iter.Seq2[Extent, error]) iter.Seq2[Extent, error] {
+	return func(yield func(Extent, error) bool) {
+		var gathered []Extent
+		flush := func() (more bool) {
+			stored, err := expand(ctx, fetch, gathered)
+			gathered = gathered[:0]
+			if err != nil {
+				yield(Extent{}, err)
+				return false
+			}
+			return !slices.ContainsFunc(stored, func(x Extent) bool { return !yield(x, nil) })
+		}
+		for x, err := range chunks {
+			if err != nil {
+				if flush() {
+					yield(Extent{}, err)
+				}
+				return
+			}
+			gathered = append(gathered, x)
+			if (!gathered[0].IsSplit() || len(gathered) == maxFetchLists) && !flush() {
+				return
+			}
+		}
+		flush()
+	}
 }
 
 // AddSplit appends a chunk with this key, which is stored as the fragments.

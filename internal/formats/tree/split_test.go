@@ -74,7 +74,7 @@ func TestR2_EverySurveyReachesTheFragmentsAndTheirLists(t *testing.T) {
 	summary, err = tree.Vet(nil).Resurvey(t.Context(), root, earlier, stored(t, summary), s.Fetch)
 	require.NoError(t, err)
 	_, end := s.Counts()
-	require.Less(t, end-start, 2000, "lists that both trees have are not read")
+	require.Less(t, end-start, chunks/25, "lists that both trees have are not read")
 
 	want, err := tree.Survey(t.Context(), root, s.Fetch)
 	require.NoError(t, err)
