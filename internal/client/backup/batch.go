@@ -92,7 +92,7 @@ func (p *pipeline) read(b *batch) (wants []want) {
 		}
 		awaited, isNew := p.recent.adopt(&one.Pointer, one.hint)
 		if one.pending = awaited; isNew {
-			awaited.offset, awaited.under = one.offset, one.under
+			awaited.offset = one.offset
 			wants = append(wants, want{awaited, b.buffer.Bytes[one.at:one.end()]})
 		}
 	}

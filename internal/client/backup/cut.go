@@ -15,7 +15,6 @@ type piece struct {
 	hint    splitHint
 	offset  int64 // in its file, if it has a hint
 	pending *pending
-	under   []tree.Extent
 	split   *tree.Extent // the parent's, if that is split
 }
 
@@ -51,9 +50,6 @@ func (p *pipeline) cut(b *batch, s *step, from, to int) {
 		if one := &b.pieces[i]; one.Ref.IsZero() && int(one.Size) > p.cutter.Min() {
 			one.offset = bufferOffset + int64(one.at)
 			one.hint = c.before.hintFor(one.offset, int64(one.Size))
-			if tree.TrialDeltas {
-				one.under = c.before.under(one.offset, int64(one.Size))
-			}
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (p *pipeline) recordPiece(one *piece) (err error) {
 			return err
 		}
 	}
-	return p.content.AddSplit(one.Key, fragments, x.Length)
+	return p.content.AddSplit(one.Key, fragments)
 }
 
 // A file that changes is read this many times in all; a large one, only twice.

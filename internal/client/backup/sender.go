@@ -13,7 +13,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -41,7 +40,6 @@ type pending struct {
 	fragments []*pending
 	// isFragment marks one of those.
 	isFragment bool
-	under      []tree.Extent
 }
 
 func (p *pending) wait(ctx context.Context) (vault.Pointer, error) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -80,10 +79,6 @@ func (s *splitter) query(groups []*group) {
 	found := slices.ContainsFunc(asked, want.isStored)
 	s.finding.Store(found)
 	lacking := slices.DeleteFunc(all, want.isStored)
-	split := map[*pending][]want{}
-	if tree.TrialDeltas {
-		split, lacking = s.deltas(lacking), nil
-	}
 	if found || len(probes) == 0 {
 		for _, c := range s.lookForFragments(lacking, 1, unknownPast) {
 			if c.partlyStored() {
@@ -91,6 +86,7 @@ func (s *splitter) query(groups []*group) {
 			}
 		}
 	}
+	split := map[*pending][]want{}
 	for _, c := range s.lookForFragments(lacking, chunk.MaxFragments, overSplit, firstEdit) {
 		if c.hint == firstEdit || c.partlyStored() {
 			split[c.pending] = s.split(c)

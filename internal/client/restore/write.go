@@ -119,9 +119,6 @@ func (s *supply) skipStaged() {
 // open appends the plain bytes of the extent at an index. It hashes a local one again: its file may have changed.
 func (s *supply) open(dst []byte, i int, offset int64) ([]byte, error) {
 	n, pointer := s.part.Item, &s.part.Extents[i].Pointer
-	if x := &s.part.Extents[i]; x.Delta != nil {
-		return s.openDelta(dst, x)
-	}
 	if !s.part.IsLocal(i) {
 		return s.fetched.Open(s.ctx, dst, pointer)
 	}

@@ -177,11 +177,7 @@ func (b *Batcher[T]) endGroup() {
 			part := &batch.Parts[i]
 			g.records += 1 + len(part.Extents)
 			for j := range part.Extents {
-				if extent := &part.Extents[j]; extent.Delta != nil {
-					for _, x := range extent.Delta.Extents {
-						wants = append(wants, fetch.Want{Ref: x.Ref, Size: x.Size})
-					}
-				} else if !extent.IsHole() && !part.IsLocal(j) {
+				if extent := &part.Extents[j]; !extent.IsHole() && !part.IsLocal(j) {
 					wants = append(wants, fetch.Want{Ref: extent.Ref, Size: extent.Size})
 				}
 			}

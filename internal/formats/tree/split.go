@@ -83,10 +83,6 @@ func expand(ctx context.Context, fetch Fetch, extents []Extent) ([]Extent, error
 func expandAll(ctx context.Context, fetch Fetch, chunks iter.Seq2[Extent, error]) iter.Seq2[Extent, error] {
 	return func(yield func(Extent, error) bool) {
 		var gathered []Extent
-		expand := expand
-		if TrialDeltas {
-			expand = attachDeltas
-		}
 		flush := func() (more bool) {
 			stored, err := expand(ctx, fetch, gathered)
 			gathered = gathered[:0]
@@ -113,15 +109,12 @@ func expandAll(ctx context.Context, fetch Fetch, chunks iter.Seq2[Extent, error]
 }
 
 // AddSplit appends a chunk with this key, which is stored as the fragments.
-func (w *ContentWriter) AddSplit(key vault.ChunkKey, fragments []vault.Pointer, deltaLength ...int64) error {
+func (w *ContentWriter) AddSplit(key vault.ChunkKey, fragments []vault.Pointer) error {
 	x, list := &Extent{Whole: &key}, &w.fragments
 	list.start(fragmentNode, 0)
 	for _, fragment := range fragments {
 		list.listed(&Extent{Pointer: fragment}, 0)
 		x.Length += int64(fragment.Size)
-	}
-	if TrialDeltas {
-		x.Length = deltaLength[0]
 	}
 	if err := w.store.Add(list.finish(), &x.Pointer); err != nil {
 		return err
