@@ -15,8 +15,11 @@ Its backup took every clean range from the first clone, and exited 0 unless a sa
 | Compare all the files that the server has open | A scratch file, a log or a PID file is new each night. |
 | **Compare the files that store bitmaps** | Chosen. A bitmap lives in a qcow2 file, whose header says so, or else only in a running server. |
 
-**Fix.** A backup records digests of the server's address, its process and its open qcow2 files. The next one uses a bitmap only if every open file that stores bitmaps is among them.
-If it sees no such file, the process or the address must be. Otherwise it reads everything, and says why.
+**Fix.** A backup records digests of the server's address, its process and its open qcow2 files. The next one uses a bitmap only [if those match](../../docs/images.md#clones).
+Otherwise it reads everything, and says why.
+
+**A wrong guess (N55).** The first fix compared only the files that store bitmaps. But QEMU stores a new bitmap only when it stops. So two running overlays on one template, which had
+an old bitmap of its own, passed for one disk. A new process must now have no qcow2 file open that the last backup did not see, and the recipe's scratch file is raw.
 
 **Cost.** A disk is read whole once after it is moved, renamed or migrated. A remote server must keep its address.
 
@@ -25,7 +28,7 @@ If it sees no such file, the process or the address must be. Otherwise it reads 
 ## What cannot be told
 
 Let A be the disk, and B a clone that differs from A's last backup in one range which both bitmaps call clean. Give them the same size, bitmap and zero ranges.
-Serve B from a remote server at A's address, or copy it over A's file, which keeps the path, the inode and the birth time. Then every answer that the client can get is the same for both,
+Serve B from a remote server at A's address, or from a process that has both open, or copy it over A's file, which keeps the path, the inode and the birth time. Then every answer that the client can get is the same for both,
 but for the bytes of that range. The range may be any clean one. So a client that is right for every such B must read all the clean ranges of A, and the bitmap would save nothing.
 
 This is the case of a write that the bitmap has missed, and it is handled alike: the samples reach the range within 30 backups, and the backups in between are flagged.

@@ -20,28 +20,37 @@ const maxServerImages = 1024
 // See journal/bugs/N37-bitmap-of-a-clone.md.
 type Origin struct {
 	// All are digests, which cover the export's name too.
-	server  []uint64 // of its address and its process
-	images  []uint64 // of the qcow2 files that it has open
-	keepers []uint64 // of those among them that store bitmaps
+	address, process uint64   // of the server; 0 if not known
+	images           []uint64 // of the qcow2 files that it has open
+	keepers          []uint64 // of those among them that store bitmaps, and are of the export's size
 }
 
 // Digests returns what a backup records of its origin.
 func (o Origin) Digests() []uint64 {
-	return slices.Concat(o.server, o.images[:min(len(o.images), maxServerImages)])
+	if o.address == 0 {
+		return nil
+	}
+	return append([]uint64{o.address, o.process}, o.images[:min(len(o.images), maxServerImages)]...)
 }
 
 // Matches reports whether the bitmap comes from where a backup with these digests was read.
 func (o Origin) Matches(earlier []uint64) bool {
-	known := func(digest uint64) bool { return slices.Contains(earlier, digest) }
-	if len(o.keepers) == 0 {
-		return slices.ContainsFunc(o.server, known)
+	allKnown := func(digests ...uint64) bool {
+		return !slices.ContainsFunc(digests, func(digest uint64) bool { return digest == 0 || !slices.Contains(earlier, digest) })
 	}
-	return !slices.ContainsFunc(o.keepers, func(digest uint64) bool { return !known(digest) })
+	switch {
+	case allKnown(o.process): // it may have opened a scratch file since
+		return allKnown(o.keepers...)
+	case len(o.images) > 0: // a new bitmap is not yet stored, and may belong to any of them
+		return len(o.keepers) > 0 && allKnown(o.images...)
+	}
+	return allKnown(o.address)
 }
 
 // serverImage is a qcow2 file that a server has open.
 type serverImage struct {
 	identity      string
+	size          int64 // of the disk in it
 	storesBitmaps bool
 }
 
@@ -55,17 +64,17 @@ func (e export) Origin() (o Origin) {
 	if theirs, overTCP := conn.RemoteAddr().(*net.TCPAddr); !overTCP {
 		address, _ = filepath.Abs(address) // without a working folder it is "", and the process still tells
 	} else if !theirs.IP.IsLoopback() && !theirs.IP.Equal(conn.LocalAddr().(*net.TCPAddr).IP) {
-		return Origin{server: []uint64{digest(address)}}
+		return Origin{address: digest(address)}
 	}
 	machine, _ = os.Hostname() // "" serves as well
-	o.server = []uint64{digest(address)}
+	o.address = digest(address)
 	process, images := describeServer(conn)
 	if process != "" {
-		o.server = append(o.server, digest(process))
+		o.process = digest(process)
 	}
 	for _, image := range images {
 		o.images = append(o.images, digest(image.identity))
-		if image.storesBitmaps {
+		if image.storesBitmaps && image.size == e.Size() {
 			o.keepers = append(o.keepers, digest(image.identity))
 		}
 	}

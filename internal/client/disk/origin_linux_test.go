@@ -10,20 +10,29 @@ import (
 
 func TestAnExportIsKnownByTheFilesThatStoreItsBitmaps(t *testing.T) {
 	const address, process, base, disk, scratch, other = 1, 2, 3, 4, 5, 6
-	earlier := Origin{server: []uint64{address, process}, images: []uint64{base, disk, scratch}}.Digests()
-	require.True(t, Origin{server: []uint64{other}, keepers: []uint64{base, disk}}.Matches(earlier))
-	require.False(t, Origin{server: []uint64{address, process}, keepers: []uint64{base, other}}.Matches(earlier))
-	require.True(t, Origin{server: []uint64{other, process}}.Matches(earlier))
-	require.True(t, Origin{server: []uint64{address}}.Matches(earlier))
-	require.False(t, Origin{server: []uint64{other}}.Matches(earlier))
-	require.False(t, Origin{server: []uint64{address}}.Matches(nil))
+	earlier := Origin{address, process, []uint64{base, disk, scratch}, nil}.Digests()
+	for name, c := range map[string]struct {
+		Origin
+		matches bool
+	}{
+		"the same files":                    {Origin{other, other, []uint64{base, disk}, []uint64{disk}}, true},
+		"the same process, a new scratch":   {Origin{other, process, []uint64{base, disk, other}, nil}, true},
+		"the same remote address":           {Origin{address: address}, true},
+		"another remote address":            {Origin{address: other}, false},
+		"a clone in the same process":       {Origin{address, process, []uint64{base, other}, []uint64{other}}, false},
+		"another overlay on the same base":  {Origin{address, other, []uint64{base, other}, []uint64{base}}, false},
+		"a new process, and nothing stored": {Origin{address, other, []uint64{base, disk}, nil}, false},
+	} {
+		require.Equal(t, c.matches, c.Matches(earlier), name)
+	}
+	require.False(t, Origin{address: other}.Matches(Origin{address: address}.Digests()))
 }
 
 func TestTheImagesOfAServerOnALocalPortAreFound(t *testing.T) {
 	image, err := os.Create(t.TempDir() + "/disk.qcow2")
 	require.NoError(t, err)
 	defer image.Close()
-	header := [96]byte{'Q', 'F', 'I', 0xfb, 7: 3, 95: 1}
+	header := [96]byte{'Q', 'F', 'I', 0xfb, 7: 3, 30: 2, 95: 1}
 	_, err = image.Write(header[:])
 	require.NoError(t, err)
 
@@ -41,5 +50,6 @@ func TestTheImagesOfAServerOnALocalPortAreFound(t *testing.T) {
 	require.NotEmpty(t, process)
 	require.Len(t, images, 1)
 	require.Contains(t, images[0].identity, "/disk.qcow2")
+	require.EqualValues(t, 512, images[0].size)
 	require.True(t, images[0].storesBitmaps)
 }

@@ -88,15 +88,17 @@ func imageAt(link string) (image serverImage, found bool) {
 	const qcow2Magic, bitmapsFeature = 0x514649fb, 1
 	var header struct {
 		Magic, Version    uint32
-		_                 [80]byte
+		_                 [16]byte
+		Size              int64
+		_                 [56]byte
 		AutoclearFeatures uint64
 	}
-	if binary.Read(file, binary.BigEndian, &header) != nil || header.Magic != qcow2Magic || header.Version < 3 {
+	if binary.Read(file, binary.BigEndian, &header) != nil || header.Magic != qcow2Magic {
 		return image, false
 	}
 	var stat unix.Statx_t
 	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat) // the path still tells
 	path, _ := os.Readlink(link)
 	identity := fmt.Sprintf("%d %d.%d %s", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec, path)
-	return serverImage{identity, header.AutoclearFeatures&bitmapsFeature != 0}, true
+	return serverImage{identity, header.Size, header.Version >= 3 && header.AutoclearFeatures&bitmapsFeature != 0}, true
 }
