@@ -7,4 +7,6 @@ The marker could carry the version's place, but versitygw's suite and some clien
 page goes on from there. A null version is named by its backup's ID in a bucket that has had versioning. If the place is unknown, as at a site that copied
 only the tombstone, the answer is `InvalidArgument` and never a repeat. Uploads are listed by the same code.
 
+The first fix called the first version of each later page the latest. It filtered a slice in the same statement that read its first element, and Go made the call first. versitygw's suite caught that.
+
 The test is `TestN51_AListingGoesOnFromAVersionThatHasBeenDeleted`.

@@ -47,7 +47,8 @@ func (v *view) page(request *api.ListObjectsRequest, resumeAt *entry) *api.Objec
 	for from, searching := after, true; searching; {
 		searching = false
 		v.names(prefix, from, func(versions []*entry) bool {
-			newest, wanted := versions[0], p.wanted(versions)
+			newest := versions[0]
+			wanted := p.wanted(versions)
 			if len(wanted) == 0 {
 				return true
 			}

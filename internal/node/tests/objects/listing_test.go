@@ -88,6 +88,7 @@ func TestN51_AListingGoesOnFromAVersionThatHasBeenDeleted(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, page.Objects, 2)
 			require.Equal(t, "2", page.Objects[0].Object.Etag)
+			require.False(t, page.Objects[0].Latest)
 
 			request.AfterVersion = []byte(api.NullVersion)
 			_, err = b.List(t.Context(), request)
