@@ -31,7 +31,10 @@ type Grant struct {
 	Name  string
 	Roles Roles
 	// Source is the source that RoleSource acts for, or the start of several followed by "*". It defaults to Name.
+	// Without that role, it limits RoleRestore to those sources.
 	Source string
+	// MaxLock, if not 0, is the longest lock that RoleSource may ask for. A nanosecond allows none.
+	MaxLock time.Duration
 	// Recovery, if not 0, makes a credential that can only restore Source, for so long by the issuing site's
 	// run time. It needs only one site. All the grants of a call must have the same.
 	Recovery time.Duration
@@ -39,7 +42,7 @@ type Grant struct {
 
 // Identity returns what a new credential for the grant says.
 func (g Grant) Identity() vault.Identity {
-	id := vault.Identity{Name: g.Name, Serial: pki.NewSerial(), Roles: g.Roles, Source: g.Source}
+	id := vault.Identity{Name: g.Name, Serial: pki.NewSerial(), Roles: g.Roles, Source: g.Source, MaxLock: g.MaxLock}
 	if id.Has(RoleSource) {
 		id.Source = cmp.Or(g.Source, g.Name)
 	}
@@ -119,6 +122,7 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 			keys[i] = pki.NewKey()
 			request.Credentials = append(request.Credentials, &api.Credential{
 				Serial: id.Serial, Name: id.Name, Roles: uint32(id.Roles), Source: id.Source, PublicKey: pki.PublicKey(keys[i]),
+				MaxLock: int64(id.MaxLock),
 			})
 		}
 		// A repeat has the same serials.

@@ -32,6 +32,7 @@ func (a *app) commands() []commandGroup {
 			a.receiptCommand(),
 			a.verifyReceiptCommand(),
 			a.policyCommand(),
+			a.approvalCommand(),
 			a.auditCommand(),
 		}},
 		{"Running a cluster:", []*cobra.Command{

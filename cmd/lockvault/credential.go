@@ -35,7 +35,7 @@ func (a *app) credentialCommand() *cobra.Command {
 		Long: `Invites machines and people, and lists or revokes their credentials. The roles are:
 
   source      adds and restores its own backups
-  restore     lists and restores any backup
+  restore     lists and restores any backup, or those of --source
   compliance  locks, holds and erases
   auditor     reads listings, reports and the audit trail
   admin       runs the cluster, its policies and its credentials`,
@@ -52,11 +52,13 @@ type grantFlags struct {
 	source   string
 	recovery bool
 	validFor human.Duration
+	maxLock  string
 }
 
 func (g *grantFlags) addTo(command *cobra.Command) {
 	command.Flags().StringSliceVar(&g.roles, "role", []string{"source"}, "a `ROLE`: source, restore, compliance, auditor or admin; may be repeated")
-	command.Flags().StringVar(&g.source, "source", "", "the source `NAME` to act for, or the start of several followed by *, or * for all (default: the credential's name)")
+	command.Flags().StringVar(&g.source, "source", "", "the source `NAME` to act for or to restore, or the start of several followed by *, or * for all (default: the credential's name, or all for the restore role)")
+	command.Flags().StringVar(&g.maxLock, "max-lock", "", "the longest lock `DUR` that the machine may ask for, or 0s for none (default: the cluster's limit)")
 	// Gains a credential while a site is down (not measured). Off, since it is short-lived and only restores. Turn it on when a machine must
 	// be restored during an outage. See journal/outage-day.md.
 	command.Flags().BoolVar(&g.recovery, "recovery", false, "only to restore one source, for a short time; this works while a site is down")
@@ -83,6 +85,13 @@ func (g *grantFlags) grant(name string) (client.Grant, error) {
 		return client.Grant{}, vault.Errorf(vault.Invalid, "%q stands for several sources: give it with --source, and a plain name", name)
 	}
 	grant := client.Grant{Name: name, Roles: roles, Source: g.source}
+	if g.maxLock != "" {
+		span, err := human.ParseSpan(g.maxLock)
+		if err != nil {
+			return client.Grant{}, vault.Errorf(vault.Invalid, "--max-lock %q: %v", g.maxLock, err)
+		}
+		grant.MaxLock = max(span.Length(), time.Nanosecond)
+	}
 	if g.recovery {
 		grant.Recovery = cmp.Or(time.Duration(g.validFor), defaultRecoveryLife)
 	}

@@ -122,6 +122,7 @@ func (d *devApp) up() *cobra.Command {
 	flags.Var((*human.Duration)(&settings.CompactionDeadline), "compaction-deadline", "reclaimed bytes leave the disks within this time (default 7d)")
 	flags.Var((*human.Duration)(&settings.CleanupInterval), "cleanup-interval", "how often cleanup starts by itself (default 10m)")
 	flags.Var((*human.Duration)(&settings.PolicyDelay), "policy-delay", "how long a policy change can be undone (default 3d)")
+	flags.Uint16Var(&settings.ErasuresPerDay, "erasures-per-day", 0, "erasures beyond this `NUMBER` in a day need a second officer (default 100)")
 	flags.Var(&capacity, "capacity", "the `SIZE` of each node's disk (default: all that is free)")
 	flags.Var(&rtt, "wan-rtt", "add this to the round trip between the sites")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -134,6 +135,7 @@ func (d *devApp) up() *cobra.Command {
 			"max-skew": int64(settings.MaxSkew), "upload-timeout": int64(settings.UploadTimeout), "max-lock": int64(settings.MaxLock),
 			"compaction-deadline": int64(settings.CompactionDeadline), "cleanup-interval": int64(settings.CleanupInterval),
 			"policy-delay": int64(settings.PolicyDelay), "catalog-cells": int64(settings.CatalogCells),
+			"erasures-per-day": int64(settings.ErasuresPerDay),
 		} {
 			if value == 0 && flags.Changed(name) {
 				return vault.Errorf(vault.Invalid, "--%s cannot be zero", name)

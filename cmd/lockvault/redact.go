@@ -152,6 +152,9 @@ func (r *caseRedaction) after(failure error) error {
 // all returns the backups that it had to leave. A round goes on after a failure, and the first is returned.
 func (r *caseRedaction) all(ctx context.Context, found []*client.Finding) (left []*client.Finding, err error) {
 	for range maxRedactionRounds {
+		if err := r.plan(ctx, found); err != nil {
+			return nil, err
+		}
 		var group errgroup.Group
 		group.SetLimit(redactionsAtOnce)
 		r.missed = false
@@ -192,6 +195,17 @@ func (r *caseRedaction) markersAgain(ctx context.Context, found []*client.Findin
 		}
 	}
 	return nil
+}
+
+// plan has one approval cover all that is due, if that passes the day's limit.
+func (r *caseRedaction) plan(ctx context.Context, found []*client.Finding) error {
+	var due []client.BackupID
+	for _, f := range found {
+		if findingStatus(f) == "due" {
+			due = append(due, f.Backup.ID)
+		}
+	}
+	return r.PlanErasures(ctx, due, r.of.Reference)
 }
 
 // left returns those of the last round's findings that remain. A backup's lookalikes show only once the case's own

@@ -37,6 +37,7 @@ var whoMayCall = map[string]string{
 	"case.open": "c", "case.export": "c", "case.change": "c", "case.search": "c", "case.list": "cua",
 	"backup.find": "src", "backup.cases": "sr", "case.closings": "s", "source.hold": "c", "source.holds": "cua",
 	"buckets.change": "s", "buckets.read": "s", "objects.change": "s", "objects.find": "sr", "objects.finish": "s", "objects.list": "sr",
+	"approval.erasures": "c", "approval.grant": "c", "approval.list": "cua",
 	"s3keys.change": "a", "s3keys.list": "ua",
 	"policy.change": "a", "policy.preview": "cua", "quota.list": "srcua", "quota.set": "a", "quota.usage": "sua",
 	"image.flag": "s", "image.flagged": "sr",

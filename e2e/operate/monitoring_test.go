@@ -87,7 +87,7 @@ func TestMonitoring(t *testing.T) {
 		admin.OK(append([]string{"credential", "issue", name, "--role", role, "--out", u.Config}, flags...)...)
 		return u
 	}
-	auditor, officer, scheduler := issue("ann", "auditor"), issue("olga", "compliance"), issue("cron", "source", "--source", "*")
+	auditor, scheduler, officer := issue("ann", "auditor"), issue("cron", "source", "--source", "*"), issue("olga", "compliance")
 	issue("silent", "source").Fails(8, "report")
 	admin.Fails(8, "dashboard", "--listen", "127.0.0.1:0")
 	auditor.Fails(2, "report", "--csv", "--json")

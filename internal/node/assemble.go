@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/approvals"
 	"github.com/lockvault/lockvault/internal/node/buckets"
 	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/node/check"
@@ -72,6 +73,7 @@ type services struct {
 	objects   *objects.Service
 	cleaner   *cleanup.Service
 	enrol     *enrol.Service
+	guard     api.Guard
 	status    *status.Service
 }
 
@@ -80,7 +82,7 @@ func (n *node) assemble() error {
 	for _, step := range []func() error{
 		n.stampDataFolder, n.openCell, n.tagDataFolder, // the log says whose an untagged folder is
 		n.keepMountNote, n.placeKeys, n.openState,
-		n.openReplica, n.openSettings, n.openRebuild, n.openRecords,
+		n.openReplica, n.openSettings, n.openRebuild, n.openRecords, n.openApprovals,
 		n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway,
 	} {
 		if err := step(); err != nil {
@@ -178,6 +180,17 @@ func (n *node) openRecords() error {
 	quotas.Register(twinChecked{n})
 	images.Flags{Store: n.records}.Register(twinChecked{n})
 	n.moveOutOfMap(quotas.Move())
+	return nil
+}
+
+func (n *node) openApprovals() error {
+	n.guard = approvals.New(approvals.Config{
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Store: n.records, People: new(enrol.People),
+		Date: trailOf{n}.OwnDate, Admit: n.revocations().Admit,
+		Withdraw: func(ctx context.Context, t *api.Ticket) (*api.Withdrawal, error) {
+			return n.twin.WithdrawRequest(ctx, t)
+		},
+	}).Guard
 	return nil
 }
 
@@ -287,6 +300,7 @@ func (n *node) openCatalog() (err error) {
 		HideOlder:   func(ctx context.Context, b *catalog.Backup) error { return n.objects.HideOlder(ctx, b) },
 		QuotaOf:     n.quotas().Of,
 		Admit:       n.revocations().Admit,
+		Guard:       n.guard,
 	}); err != nil {
 		return err
 	}
@@ -294,6 +308,7 @@ func (n *node) openCatalog() (err error) {
 	n.server.OnDenied(n.twin.AuditDenial)
 	keeper = retention.New(retention.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, ConfirmMap: n.settings.Confirm, UpdateMap: n.settings.Update,
+		Guard: n.guard,
 	})
 	cleaner, err := cleanup.New(cleanup.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Retention: keeper, Packs: n.repair,
@@ -333,9 +348,11 @@ func (n *node) openEnrolment() error {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
 		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
+		Guard: n.guard,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
+		n.reporters = append(n.reporters, n.enrol.Report)
 		n.moveOutOfMap(n.enrol.Move())
 	}
 	return err
@@ -359,7 +376,7 @@ func (n *node) openGateway() error {
 	n.start(n.objects.Run)
 	buckets.Register(buckets.Config{
 		Server: twinChecked{n}, Store: n.records, Map: n.peers.Map, Date: n.twin.OwnDate, CheckLock: n.twin.CheckLockOf,
-		Secret: n.config.Derive(s3Keys),
+		Secret: n.config.Derive(s3Keys), Guard: n.guard,
 	})
 	door, err := gateway.New(gateway.Config{
 		Objects: n.objects,
@@ -381,7 +398,7 @@ func (n *node) openGateway() error {
 	logHolds := cases.Register(cases.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), Credential: n.config.Credential, ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
-		Compared: n.rebuild.Compared, Covers: n.objects.Covers,
+		Compared: n.rebuild.Compared, Covers: n.objects.Covers, Guard: n.guard,
 	})
 	n.rebuild.UseHolds(logHolds)
 	details.Register(details.Config{

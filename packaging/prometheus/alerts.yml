@@ -73,6 +73,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: '{{ $labels.site }} has the only copy of {{ $value }} parked backups. Run lockvault status.'}
+      - alert: LockvaultSecretsFileUsed
+        expr: max(lockvault_cell_credentials_from_secrets) > 0
+        labels: {severity: critical}
+        annotations: {summary: 'A credential was made from secrets.json, with no approval. Run lockvault status, and find out who did it.'}
       - alert: LockvaultCleanupStalled
         # An idle site runs no cycles, so an old one is no fault by itself.
         expr: max by (site) (lockvault_cell_cleanup_age_seconds) > 3600 and max by (site) (lockvault_cell_cleanup_held_up) == 1

@@ -26,6 +26,7 @@ tests:
       - {series: lockvault_cell_lost_packs, values: 0+0x70}
       - {series: lockvault_cell_held_back_backups, values: 0+0x70}
       - {series: lockvault_cell_parked_backups, values: 0+0x70}
+      - {series: lockvault_cell_credentials_from_secrets, values: 0+0x70}
       - {series: lockvault_cell_cleanup_age_seconds, values: 90000+60x70}
       - {series: lockvault_cell_cleanup_held_up, values: 0+0x70}
       - {series: lockvault_cell_oldest_dead_byte_age_seconds, values: 99+0x70}
@@ -62,6 +63,7 @@ tests:
       - {series: lockvault_cell_lost_packs, values: 1+0x70}
       - {series: lockvault_cell_held_back_backups, values: 1+0x70}
       - {series: lockvault_cell_parked_backups, values: 1+0x70}
+      - {series: lockvault_cell_credentials_from_secrets, values: 1+0x70}
       - {series: lockvault_cell_cleanup_age_seconds, values: 23000+60x70}
       - {series: lockvault_cell_cleanup_held_up, values: 1+0x70}
       - {series: lockvault_cell_oldest_dead_byte_age_seconds, values: 101+0x70}
@@ -93,6 +95,7 @@ tests:
           - {labels: '{alertname="LockvaultDataLost"}', value: 1}
           - {labels: '{alertname="LockvaultBackupHeldBack"}', value: 1}
           - {labels: '{alertname="LockvaultBackupsParked"}', value: 1}
+          - {labels: '{alertname="LockvaultSecretsFileUsed"}', value: 1}
           - {labels: '{alertname="LockvaultCleanupStalled"}', value: 1}
           - {labels: '{alertname="LockvaultErasedBytesOverdue"}', value: 1}
           - {labels: '{alertname="LockvaultWrongClock"}', value: 1}

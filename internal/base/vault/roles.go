@@ -3,6 +3,7 @@ package vault
 import (
 	"slices"
 	"strings"
+	"time"
 )
 
 // Roles is a set of the roles that a credential holds.
@@ -30,7 +31,10 @@ type Identity struct {
 	Name   string // for receipts and the audit trail
 	Serial string // names the credential, for revocation
 	Roles  Roles
-	Source string // with RoleSource: the source it acts for, or the start of several followed by *
+	// Source is a name, or the start of several followed by *. RoleSource acts for those. Without that role, it limits RoleRestore to them.
+	Source string
+	// MaxLock, unless it is 0, is the longest lock that RoleSource may ask for.
+	MaxLock time.Duration
 	// Expires is the cluster's date, in Unix seconds, at which the certificate ends; 0 is never.
 	Expires int64
 	// Made orders the credential among the revocations of its name. It is Unix milliseconds by the node that first issued it.
@@ -49,7 +53,23 @@ func (id *Identity) Has(roles Roles) bool { return id.Roles&roles != 0 }
 
 // MayBeCritical reports whether the caller may put a restore ahead of others. Any laptop is a source, and may
 // be in the wrong hands. A recovery credential is one that an administrator has given out for this outage.
-func (id *Identity) MayBeCritical() bool { return id.Has(RoleRestore) || id.Recovery }
+func (id *Identity) MayBeCritical() bool { return id.RestoresAll() || id.Recovery }
+
+// RestoresAll reports whether the caller has the restore role, and no limit on its sources.
+func (id *Identity) RestoresAll() bool {
+	return id.Has(RoleRestore) && (id.Has(RoleSource) || id.Source == "" || id.Source == AnySource)
+}
+
+// MayRead reports whether the caller may restore a source's backups.
+func (id *Identity) MayRead(source string) bool {
+	return id.RestoresAll() || id.Has(RoleSource|RoleRestore) && SourceMatches(id.Source, source)
+}
+
+// ActsAlone reports whether the caller needs no second person (R29). Only a development cluster's own credential is such:
+// it has every role, and neither a date nor an end, which all have that a cluster or "credential issue" makes.
+func (id *Identity) ActsAlone() bool {
+	return id.Roles == AnyUser && id.Source == AnySource && id.Made == 0 && id.Expires == 0
+}
 
 // Owns reports whether the caller may act as the source.
 func (id *Identity) Owns(source string) bool {

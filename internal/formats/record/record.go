@@ -32,6 +32,10 @@ const (
 	S3Key Kind = 4
 	// FlaggedImages has a source as its key, and an api.FlaggedChains as its value.
 	FlaggedImages Kind = 30
+	// Approval has a slot's number (4, big-endian) as its key, and an api.Approval as its value.
+	Approval Kind = 40
+	// ErasurePass has such a key, and an api.ErasurePass as its value.
+	ErasurePass Kind = 41
 )
 
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.

@@ -33,6 +33,7 @@ type Config struct {
 	Store  *recordstore.Store
 	Map    func() *site.Map
 	Date   func() int64
+	Guard  api.Guard
 	// CheckLock refuses a lock that a credential may not set.
 	CheckLock func(*vault.Identity, *api.Span) error
 	// Secret seals the S3 keys.

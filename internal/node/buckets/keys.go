@@ -84,11 +84,27 @@ func (s *service) issue(ctx context.Context, from *vault.Identity, request *requ
 		if len(s.named(tx, key.Name)) > 0 || tx.Get(record.S3Key, []byte(key.AccessKey)).Exists() {
 			return vault.Errorf(vault.Failed, "there is already an S3 key named %q: revoke it, or choose another name", key.Name)
 		}
+		if err := s.guardKey(ctx, from, request, tx, key); err != nil {
+			return err
+		}
 		tx.Put(record.S3Key, []byte(key.AccessKey), keys.Seal(&s.Secret, vault.BackupID{}, plain))
 		detail := fmt.Sprintf("%q, as %s, for the buckets %q", key.Name, key.AccessKey, key.Buckets)
 		request.Events = []*catalog.Event{{Action: "s3-key issue", By: from.Name, Detail: detail}}
 		return nil
 	})
+}
+
+// guardKey asks for a second person if a key opens a bucket that exists (R29).
+func (s *service) guardKey(ctx context.Context, from *vault.Identity, request *requests.Request, tx *records.Tx, key *api.S3Key) error {
+	for r := range tx.List(record.Bucket) {
+		if r.Exists() && vault.SourceMatches(key.Buckets, string(r.Key)) {
+			return s.Guard.Check(ctx, &api.GuardedAct{
+				By: api.CallerOf(from), FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest,
+				Text: fmt.Sprintf("issue the S3 key %q, which reads and deletes in the existing buckets %q", key.Name, key.Buckets),
+			})
+		}
+	}
+	return nil
 }
 
 func (s *service) revoke(ctx context.Context, from *vault.Identity, request *requests.Request, name string) error {

@@ -76,7 +76,7 @@ func (s *service) swap(
 		}
 	})
 	erasure := &twin.Change{
-		Id: request.Backup, Ticket: ticket(), Caller: request.Caller,
+		Id: request.Backup, Ticket: ticket(), Caller: request.Caller, ByOfficer: true,
 		Intent: &catalog.Intent{Action: catalog.Action_ERASE, Request: request.Ticket.Request, By: request.Caller.GetName(), Redacts: true},
 	}
 	if original == nil {

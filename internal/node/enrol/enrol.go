@@ -53,6 +53,7 @@ type Config struct {
 	// Records keeps the revocations, and Revocations reads this node's copy.
 	Records     *recordstore.Store
 	Revocations Revocations
+	Guard       api.Guard
 	// Spread returns once this node's records are in force in every catalog cell.
 	Spread func(context.Context) error
 	// UpdateMap changes the map, which has the cluster's date, at both sites.
@@ -68,6 +69,7 @@ type Config struct {
 
 // Service answers the credential calls. Its Admit must screen every call to the node.
 type Service struct {
+	people People
 	config Config
 	date   dateTimer
 	leases leases
@@ -144,6 +146,9 @@ func (s *Service) findHere(ctx context.Context, _ *vault.Identity, request *api.
 		return nil, err
 	}
 	found.Life, found.RunTime = s.config.Life(), catalog.Now(state).RunTime
+	if request.CountOfficers {
+		found.Officers = uint32(len(s.people.Officers(state)))
+	}
 	for _, record := range found.Credentials {
 		if s.outlived(record) {
 			record.Recovery.Used = record.Recovery.Life

@@ -38,7 +38,11 @@ type Command struct {
 	// Only in logs of 0.5.0: the records are from a node's own copy, made at this count of changes. With seen, it has given them all.
 	Kept uint64 `protobuf:"varint,171,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The one record spends a token. The request has only its events, which are recorded unless it was spent before.
-	Spends        bool `protobuf:"varint,172,opt,name=spends,proto3" json:"spends,omitempty"`
+	Spends bool `protobuf:"varint,172,opt,name=spends,proto3" json:"spends,omitempty"`
+	// The records make an officer whom nobody has approved. That is refused if there has been another (R29).
+	FirstOfficer bool `protobuf:"varint,700,opt,name=first_officer,json=firstOfficer,proto3" json:"first_officer,omitempty"`
+	// The one record is of a credential from the secrets file. The request has only its events, which are recorded if the record is new.
+	Meets         bool `protobuf:"varint,701,opt,name=meets,proto3" json:"meets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +126,20 @@ func (x *Command) GetSpends() bool {
 	return false
 }
 
+func (x *Command) GetFirstOfficer() bool {
+	if x != nil {
+		return x.FirstOfficer
+	}
+	return false
+}
+
+func (x *Command) GetMeets() bool {
+	if x != nil {
+		return x.Meets
+	}
+	return false
+}
+
 // Dates has the `made` of each record of a command, as it is stored.
 type Dates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -180,7 +198,7 @@ var File_internal_node_enrol_enrol_proto protoreflect.FileDescriptor
 
 const file_internal_node_enrol_enrol_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xf6\x01\n" +
+	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xb3\x02\n" +
 	"\aCommand\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x125\n" +
 	"\arequest\x18\x03 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x16\n" +
@@ -188,7 +206,9 @@ const file_internal_node_enrol_enrol_proto_rawDesc = "" +
 	"\x04seen\x18\x05 \x01(\x04R\x04seen\x12\x17\n" +
 	"\x06issues\x18\xaa\x01 \x01(\bR\x06issues\x12\x13\n" +
 	"\x04kept\x18\xab\x01 \x01(\x04R\x04kept\x12\x17\n" +
-	"\x06spends\x18\xac\x01 \x01(\bR\x06spendsJ\x04\b\x02\x10\x03\"0\n" +
+	"\x06spends\x18\xac\x01 \x01(\bR\x06spends\x12$\n" +
+	"\rfirst_officer\x18\xbc\x05 \x01(\bR\ffirstOfficer\x12\x15\n" +
+	"\x05meets\x18\xbd\x05 \x01(\bR\x05meetsJ\x04\b\x02\x10\x03\"0\n" +
 	"\x05Dates\x12\x12\n" +
 	"\x04made\x18\x01 \x03(\x03R\x04made\x12\x13\n" +
 	"\x04life\x18\x8e\x02 \x01(\x06R\x04lifeB4Z2github.com/lockvault/lockvault/internal/node/enrolb\x06proto3"

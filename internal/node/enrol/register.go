@@ -3,9 +3,12 @@ package enrol
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -15,6 +18,9 @@ const (
 	maxRemembered = 4096
 	// recordGap spaces the tries at recording a credential while a site is down.
 	recordGap = time.Minute
+	// alertFor is how long the first use of such a credential is reported, and maxAlerts for how many.
+	alertFor  = 24 * time.Hour
+	maxAlerts = 20
 )
 
 func (s *Service) register(ctx context.Context, from *vault.Identity, _ *api.Empty) (*api.Empty, error) {
@@ -37,12 +43,47 @@ func (s *Service) recordSoon(id *vault.Identity) {
 }
 
 func (s *Service) record(ctx context.Context, id *vault.Identity) error {
-	return cmp.Or(s.recordAt(ctx, s.site(), id), s.recordAt(ctx, s.site().Other(), id))
+	if err := s.recordAt(ctx, s.site(), id); err != nil {
+		return err
+	}
+	return s.recordAt(ctx, s.site().Other(), id)
 }
 
 func (s *Service) recordAt(ctx context.Context, at vault.Site, id *vault.Identity) error {
 	if record, err := s.lookUp(ctx, at, id.Serial); err != nil || record != nil && record.Expires >= id.Expires {
 		return err
 	}
-	return s.log(ctx, nil, []vault.Site{at}, recordOf(id))
+	record := recordOf(id)
+	command := &Command{Credentials: []*api.Credential{record}}
+	if s.fromSecrets(id) {
+		record.Met = s.config.Trail.OwnDate()
+		if at == s.site() {
+			event := &catalog.Event{Action: "credential-from-secrets", By: id.Name, Detail: describe(record)}
+			command.Request, command.Meets = requests.Own(event), true
+		}
+	}
+	_, err := s.logAt(ctx, at, command)
+	return err
+}
+
+// fromSecrets reports whether "init" or "credential issue --secrets" has made a credential. They give it an end, and no date of its own.
+func (s *Service) fromSecrets(id *vault.Identity) bool {
+	return id.Expires != 0 && id.Has(vault.AnyUser) && (id.Made == 0 || id.Made == s.config.Revocations.leastMade(id.Name))
+}
+
+// Report names the credentials from the secrets file that the cluster has lately met, but for its first administrator's.
+func (s *Service) Report(report *api.NodeReport) {
+	if report.Cell == nil || s.config.Peers.Self().CellID() != registryCell {
+		return
+	}
+	state, release := s.config.Log.Snapshot()
+	defer release()
+	met := slices.DeleteFunc(watchedIn(state), func(r *api.Credential) bool { return r.Met == 0 })
+	slices.SortFunc(met, func(a, b *api.Credential) int { return cmp.Compare(a.Met, b.Met) })
+	founder := slices.IndexFunc(met, func(r *api.Credential) bool { return r.Name == "admin" && vault.Roles(r.Roles) == vault.RoleAdmin })
+	for i, record := range slices.Backward(met) {
+		if i != founder && record.Met > s.config.Trail.OwnDate()-alertFor.Milliseconds() && len(report.Cell.FromSecrets) < maxAlerts {
+			report.Cell.FromSecrets = append(report.Cell.FromSecrets, record.Name)
+		}
+	}
 }

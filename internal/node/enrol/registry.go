@@ -15,7 +15,9 @@ import (
 // The first byte of a record, and of a command. Releases up to 0.4.0 logged commands with formatVersion.
 const (
 	formatVersion  = 1
-	commandVersion = 3
+	commandVersion = 4
+	// watchingVersion is the first whose commands list the watched records.
+	watchingVersion = 4
 )
 
 func recordKey(serial string) []byte { return append([]byte{byte(rsm.Enrol)}, serial...) }
@@ -61,11 +63,20 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 	} else if used && slices.ContainsFunc(list.Credentials, (*api.Credential).GetRevoked) {
 		return nil, nil
 	}
+	if list.FirstOfficer {
+		if err := checkFirstOfficer(store, list.Credentials); err != nil {
+			return nil, err
+		}
+	}
 	var dates Dates
 	restores := list.Kept > countIn(store.Get(countKey))
 	values, running, counted := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials)), make([]bool, len(list.Credentials))
+	var watched []string
 	for i, update := range list.Credentials {
 		stored := store.Get(recordKey(update.Serial))
+		if list.Meets && stored != nil {
+			list.Request = nil
+		}
 		if list.Issues && stored != nil {
 			update.Made = 0 // a later date would take it past a revocation that is under way
 		}
@@ -86,6 +97,9 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		counted[i] = command[0] > formatVersion && issuedAt(merged, entry.Site)
 		if counted[i] && stored == nil && (list.Request == nil || list.Spends) && !restores {
 			merged.Recovery.Used = merged.Recovery.Life // the site has forgotten it, and so perhaps its end
+		}
+		if command[0] >= watchingVersion && isWatched(merged) {
+			watched = append(watched, merged.Serial)
 		}
 		running[i] = !merged.Revoked && merged.Recovery.Left() > 0
 		if values[i], err = encode(merged); err != nil {
@@ -111,6 +125,9 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		} else if store.Get(runningKey(update.Serial)) != nil {
 			store.Delete(runningKey(update.Serial))
 		}
+	}
+	for _, serial := range watched {
+		store.Set(watchedKey(serial), []byte{formatVersion})
 	}
 	return dates.MarshalVT()
 }

@@ -60,7 +60,7 @@ func (f Flags) flag(ctx context.Context, from *vault.Identity, asked *api.ChainF
 }
 
 func (f Flags) flagged(ctx context.Context, from *vault.Identity, asked *api.FlaggedChainsRequest) (flagged *api.FlaggedChains, err error) {
-	if !from.Has(vault.RoleRestore) && !from.Owns(asked.Source) {
+	if !from.MayRead(asked.Source) {
 		return nil, vault.Errorf(vault.Denied, "this credential may not read the backups of %q", asked.Source)
 	}
 	err = f.Store.Read(ctx, func(state rsm.Reader) error {

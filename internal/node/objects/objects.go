@@ -88,7 +88,7 @@ func (s *Service) begin() error {
 }
 
 func checkReader(from *vault.Identity, source string) error {
-	if !from.Has(vault.RoleRestore) && !from.Owns(source) {
+	if !from.MayRead(source) {
 		return vault.Errorf(vault.Denied, "this credential may not read the objects of source %q", source)
 	}
 	if !api.IsBucket(source) {

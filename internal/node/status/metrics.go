@@ -125,6 +125,7 @@ func (s scrape) cell(r *api.CellReport, settings *site.Settings) {
 	s.gauge("cell_held_back_backups", "Backups that only this site keeps, until they are reinstated.", float64(r.HeldBack))
 	s.gauge("cell_parked_backups", "Backups that are parked at this site, and not saved yet.", float64(r.Parked))
 	s.gauge("cell_parked_awaiting_officer", "Those of them that an officer must admit or erase.", float64(r.AwaitingOfficer))
+	s.gauge("cell_credentials_from_secrets", "Credentials from the secrets file that were first used in the last day. Only cell 0 knows.", float64(len(r.FromSecrets)))
 	s.gauge("cell_worst_missing_shards", "The most shards that any pack or key lacks. Two can be spared.", float64(r.WorstMissingShards))
 	s.gauge("cell_live_voters", "Voters that the leader hears from.", float64(r.LiveVoters))
 	s.gauge("cell_cleanup_age_seconds", "Time since the last cleanup cycle, or since the leader started. An idle site runs none.", seconds(r.CycleAge))

@@ -76,7 +76,8 @@ func (p *parser) parse(raw []byte) (*Plan, error) {
 		"port":                readPort(&p.port),
 		"metrics-port":        readPort(&p.metricsPort),
 		"chunk-size":          p.readChunkSize,
-		"catalog-cells":       p.readCatalogCells,
+		"catalog-cells":       readCount(&p.settings.CatalogCells, "catalog-cells is a number of cells, from 1 up"),
+		"erasures-per-day":    readCount(&p.settings.ErasuresPerDay, "erasures-per-day is a number from 1 to 65535"),
 		"max-skew":            p.readDuration(&p.settings.MaxSkew),
 		"upload-timeout":      p.readDuration(&p.settings.UploadTimeout),
 		"max-lock":            p.readSpan(&p.settings.MaxLock),
@@ -254,12 +255,15 @@ func (p *parser) readChunkSize(n *yaml.Node) error {
 	return nil
 }
 
-func (p *parser) readCatalogCells(n *yaml.Node) error {
-	count, err := strconv.ParseUint(n.Value, 10, 16)
-	if p.settings.CatalogCells = uint16(count); err != nil || count == 0 {
-		return planfile.Wrong(n, "catalog-cells is a number of cells, from 1 up, not %q", n.Value)
+func readCount(into *uint16, rule string) func(*yaml.Node) error {
+	return func(n *yaml.Node) error {
+		count, err := strconv.ParseUint(n.Value, 10, 16)
+		if err != nil || count == 0 {
+			return planfile.Wrong(n, "%s, not %q", rule, n.Value)
+		}
+		*into = uint16(count)
+		return nil
 	}
-	return nil
 }
 
 // readSpan is for the times of locks and policies, where "m" could mean months.

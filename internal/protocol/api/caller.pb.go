@@ -28,6 +28,7 @@ type Caller struct {
 	Serial        string                 `protobuf:"bytes,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	Made          int64                  `protobuf:"varint,3,opt,name=made,proto3" json:"made,omitempty"`
 	Expires       int64                  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	ActsAlone     bool                   `protobuf:"varint,700,opt,name=acts_alone,json=actsAlone,proto3" json:"acts_alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,16 +91,25 @@ func (x *Caller) GetExpires() int64 {
 	return 0
 }
 
+func (x *Caller) GetActsAlone() bool {
+	if x != nil {
+		return x.ActsAlone
+	}
+	return false
+}
+
 var File_internal_protocol_api_caller_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_caller_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/caller.proto\x12\rlockvault.api\"b\n" +
+	"\"internal/protocol/api/caller.proto\x12\rlockvault.api\"\x82\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04made\x18\x03 \x01(\x03R\x04made\x12\x18\n" +
-	"\aexpires\x18\x04 \x01(\x03R\aexpiresB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x1e\n" +
+	"\n" +
+	"acts_alone\x18\xbc\x05 \x01(\bR\tactsAloneB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_caller_proto_rawDescOnce sync.Once

@@ -50,7 +50,13 @@ type Credential struct {
 	// By site, the run time of cell 0 at which an ordinary token ends, whatever the clocks say.
 	TokenRunEnds []int64 `protobuf:"varint,271,rep,packed,name=token_run_ends,json=tokenRunEnds,proto3" json:"token_run_ends,omitempty"`
 	// Only in a listing: it is a person's, and one site has revoked it alone.
-	Suspended     bool `protobuf:"varint,460,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,460,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// For an administrator or an officer whom no officer approved: who issued it, who issued theirs, and so on.
+	Makers []string `protobuf:"bytes,700,rep,name=makers,proto3" json:"makers,omitempty"`
+	// For one that was made from the secrets file: when the cluster first met it, in Unix milliseconds.
+	Met int64 `protobuf:"varint,701,opt,name=met,proto3" json:"met,omitempty"`
+	// See vault.Identity. In nanoseconds.
+	MaxLock       int64 `protobuf:"varint,702,opt,name=max_lock,json=maxLock,proto3" json:"max_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +196,27 @@ func (x *Credential) GetSuspended() bool {
 	return false
 }
 
+func (x *Credential) GetMakers() []string {
+	if x != nil {
+		return x.Makers
+	}
+	return nil
+}
+
+func (x *Credential) GetMet() int64 {
+	if x != nil {
+		return x.Met
+	}
+	return 0
+}
+
+func (x *Credential) GetMaxLock() int64 {
+	if x != nil {
+		return x.MaxLock
+	}
+	return 0
+}
+
 // Recovery is the life of a credential that one site has issued alone.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -260,7 +287,9 @@ type CredentialList struct {
 	// The present life of the cell that answers.
 	Life uint64 `protobuf:"fixed64,270,opt,name=life,proto3" json:"life,omitempty"`
 	// Its logged run time. That lags by up to half a minute, unless the request has tick.
-	RunTime       int64 `protobuf:"varint,271,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
+	RunTime int64 `protobuf:"varint,271,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
+	// If asked for: how many names have ever had the compliance role.
+	Officers      uint32 `protobuf:"varint,700,opt,name=officers,proto3" json:"officers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +348,13 @@ func (x *CredentialList) GetLife() uint64 {
 func (x *CredentialList) GetRunTime() int64 {
 	if x != nil {
 		return x.RunTime
+	}
+	return 0
+}
+
+func (x *CredentialList) GetOfficers() uint32 {
+	if x != nil {
+		return x.Officers
 	}
 	return 0
 }
@@ -551,6 +587,7 @@ type ListCredentialsRequest struct {
 	OnlySerial bool `protobuf:"varint,9,opt,name=only_serial,json=onlySerial,proto3" json:"only_serial,omitempty"`
 	// Brings the run time up to date first.
 	Tick          bool `protobuf:"varint,270,opt,name=tick,proto3" json:"tick,omitempty"`
+	CountOfficers bool `protobuf:"varint,700,opt,name=count_officers,json=countOfficers,proto3" json:"count_officers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +646,13 @@ func (x *ListCredentialsRequest) GetOnlySerial() bool {
 func (x *ListCredentialsRequest) GetTick() bool {
 	if x != nil {
 		return x.Tick
+	}
+	return false
+}
+
+func (x *ListCredentialsRequest) GetCountOfficers() bool {
+	if x != nil {
+		return x.CountOfficers
 	}
 	return false
 }
@@ -786,7 +830,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xba\x03\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\x82\x04\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -805,16 +849,20 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\aexpired\x18\x97\x01 \x01(\bR\aexpired\x12\x15\n" +
 	"\x05lives\x18\x8e\x02 \x03(\x06R\x05lives\x12%\n" +
 	"\x0etoken_run_ends\x18\x8f\x02 \x03(\x03R\ftokenRunEnds\x12\x1d\n" +
-	"\tsuspended\x18\xcc\x03 \x01(\bR\tsuspended\"F\n" +
+	"\tsuspended\x18\xcc\x03 \x01(\bR\tsuspended\x12\x17\n" +
+	"\x06makers\x18\xbc\x05 \x03(\tR\x06makers\x12\x11\n" +
+	"\x03met\x18\xbd\x05 \x01(\x03R\x03met\x12\x1a\n" +
+	"\bmax_lock\x18\xbe\x05 \x01(\x03R\amaxLock\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +
-	"\x04used\x18\x03 \x01(\x03R\x04used\"\x92\x01\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\"\xaf\x01\n" +
 	"\x0eCredentialList\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x13\n" +
 	"\x04life\x18\x8e\x02 \x01(\x06R\x04life\x12\x1a\n" +
-	"\brun_time\x18\x8f\x02 \x01(\x03R\arunTime\"\xcb\x01\n" +
+	"\brun_time\x18\x8f\x02 \x01(\x03R\arunTime\x12\x1b\n" +
+	"\bofficers\x18\xbc\x05 \x01(\rR\bofficers\"\xcb\x01\n" +
 	"\fIssueRequest\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12#\n" +
 	"\rtoken_seconds\x18\x02 \x01(\x03R\ftokenSeconds\x12)\n" +
@@ -829,13 +877,14 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\fCertifyReply\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12!\n" +
 	"\fdedup_secret\x18\x02 \x01(\fR\vdedupSecret\x12%\n" +
-	"\x03map\x18\x03 \x01(\v2\x13.lockvault.site.MapR\x03map\"z\n" +
+	"\x03map\x18\x03 \x01(\v2\x13.lockvault.site.MapR\x03map\"\xa2\x01\n" +
 	"\x16ListCredentialsRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1f\n" +
 	"\vonly_serial\x18\t \x01(\bR\n" +
 	"onlySerial\x12\x13\n" +
-	"\x04tick\x18\x8e\x02 \x01(\bR\x04tick\"\xa7\x01\n" +
+	"\x04tick\x18\x8e\x02 \x01(\bR\x04tick\x12&\n" +
+	"\x0ecount_officers\x18\xbc\x05 \x01(\bR\rcountOfficers\"\xa7\x01\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\bR\brecovery\x12.\n" +

@@ -39,6 +39,8 @@ func (m *Credential) CloneVT() *Credential {
 	r.Expires = m.Expires
 	r.Expired = m.Expired
 	r.Suspended = m.Suspended
+	r.Met = m.Met
+	r.MaxLock = m.MaxLock
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -53,6 +55,11 @@ func (m *Credential) CloneVT() *Credential {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TokenRunEnds = tmpContainer
+	}
+	if rhs := m.Makers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Makers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -92,6 +99,7 @@ func (m *CredentialList) CloneVT() *CredentialList {
 	r.Next = m.Next
 	r.Life = m.Life
 	r.RunTime = m.RunTime
+	r.Officers = m.Officers
 	if rhs := m.Credentials; rhs != nil {
 		tmpContainer := make([]*Credential, len(rhs))
 		for k, v := range rhs {
@@ -224,6 +232,7 @@ func (m *ListCredentialsRequest) CloneVT() *ListCredentialsRequest {
 	r.After = m.After
 	r.OnlySerial = m.OnlySerial
 	r.Tick = m.Tick
+	r.CountOfficers = m.CountOfficers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -319,6 +328,31 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxLock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLock))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.Met != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Met))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Makers) > 0 {
+		for iNdEx := len(m.Makers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Makers[iNdEx])
+			copy(dAtA[i:], m.Makers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Makers[iNdEx])))
+			i--
+			dAtA[i] = 0x2b
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.Suspended {
 		i--
@@ -533,6 +567,13 @@ func (m *CredentialList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Officers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Officers))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RunTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunTime))
@@ -819,6 +860,18 @@ func (m *ListCredentialsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountOfficers {
+		i--
+		if m.CountOfficers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Tick {
 		i--
 		if m.Tick {
@@ -1082,6 +1135,18 @@ func (m *Credential) SizeVT() (n int) {
 	if m.Suspended {
 		n += 3
 	}
+	if len(m.Makers) > 0 {
+		for _, s := range m.Makers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Met != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Met))
+	}
+	if m.MaxLock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxLock))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1126,6 +1191,9 @@ func (m *CredentialList) SizeVT() (n int) {
 	}
 	if m.RunTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunTime))
+	}
+	if m.Officers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Officers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1233,6 +1301,9 @@ func (m *ListCredentialsRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Tick {
+		n += 3
+	}
+	if m.CountOfficers {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1771,6 +1842,76 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Suspended = bool(v != 0)
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Makers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Makers = append(m.Makers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Met", wireType)
+			}
+			m.Met = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Met |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 702:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLock", wireType)
+			}
+			m.MaxLock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2021,6 +2162,25 @@ func (m *CredentialList) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RunTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Officers", wireType)
+			}
+			m.Officers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Officers |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2670,6 +2830,26 @@ func (m *ListCredentialsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Tick = bool(v != 0)
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountOfficers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountOfficers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3511,6 +3691,80 @@ func (m *Credential) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Suspended = bool(v != 0)
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Makers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Makers = append(m.Makers, stringValue)
+			iNdEx = postIndex
+		case 701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Met", wireType)
+			}
+			m.Met = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Met |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 702:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLock", wireType)
+			}
+			m.MaxLock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3765,6 +4019,25 @@ func (m *CredentialList) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RunTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Officers", wireType)
+			}
+			m.Officers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Officers |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4412,6 +4685,26 @@ func (m *ListCredentialsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Tick = bool(v != 0)
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountOfficers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountOfficers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -330,7 +330,9 @@ type CellReport struct {
 	AwaitingOfficer uint64 `protobuf:"varint,461,opt,name=awaiting_officer,json=awaitingOfficer,proto3" json:"awaiting_officer,omitempty"`
 	OldestParked    int64  `protobuf:"varint,462,opt,name=oldest_parked,json=oldestParked,proto3" json:"oldest_parked,omitempty"`
 	// The holds that it took alone, and that its twin may lack.
-	LoneHolds     uint64 `protobuf:"varint,463,opt,name=lone_holds,json=loneHolds,proto3" json:"lone_holds,omitempty"`
+	LoneHolds uint64 `protobuf:"varint,463,opt,name=lone_holds,json=loneHolds,proto3" json:"lone_holds,omitempty"`
+	// Only from cell 0: the names of the credentials from the secrets file that it first met in the last day.
+	FromSecrets   []string `protobuf:"bytes,700,rep,name=from_secrets,json=fromSecrets,proto3" json:"from_secrets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +556,13 @@ func (x *CellReport) GetLoneHolds() uint64 {
 	return 0
 }
 
+func (x *CellReport) GetFromSecrets() []string {
+	if x != nil {
+		return x.FromSecrets
+	}
+	return nil
+}
+
 var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
@@ -596,7 +605,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\arelease\x18\xc0\x02 \x01(\tR\arelease\x12 \n" +
 	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
 	"knownLevel\x12(\n" +
-	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\xb3\a\n" +
+	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\xd7\a\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -631,7 +640,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\x10awaiting_officer\x18\xcd\x03 \x01(\x04R\x0fawaitingOfficer\x12$\n" +
 	"\roldest_parked\x18\xce\x03 \x01(\x03R\foldestParked\x12\x1e\n" +
 	"\n" +
-	"lone_holds\x18\xcf\x03 \x01(\x04R\tloneHoldsB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"lone_holds\x18\xcf\x03 \x01(\x04R\tloneHolds\x12\"\n" +
+	"\ffrom_secrets\x18\xbc\x05 \x03(\tR\vfromSecretsB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_status_proto_rawDescOnce sync.Once

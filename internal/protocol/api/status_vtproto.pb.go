@@ -111,6 +111,11 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.AwaitingOfficer = m.AwaitingOfficer
 	r.OldestParked = m.OldestParked
 	r.LoneHolds = m.LoneHolds
+	if rhs := m.FromSecrets; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FromSecrets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -407,6 +412,17 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FromSecrets) > 0 {
+		for iNdEx := len(m.FromSecrets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FromSecrets[iNdEx])
+			copy(dAtA[i:], m.FromSecrets[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FromSecrets[iNdEx])))
+			i--
+			dAtA[i] = 0x2b
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.WidePacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WidePacks))
@@ -778,6 +794,12 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.WidePacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WidePacks))
+	}
+	if len(m.FromSecrets) > 0 {
+		for _, s := range m.FromSecrets {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2040,6 +2062,38 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromSecrets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromSecrets = append(m.FromSecrets, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3335,6 +3389,42 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromSecrets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FromSecrets = append(m.FromSecrets, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

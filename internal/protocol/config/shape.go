@@ -31,6 +31,7 @@ func CellsFor(nodes int) int {
 type Settings struct {
 	ChunkSize          uint64
 	CatalogCells       uint16
+	ErasuresPerDay     uint16
 	MaxSkew            time.Duration
 	UploadTimeout      time.Duration
 	MaxLock            time.Duration
@@ -79,6 +80,7 @@ func (s *Settings) Over(base *site.Settings) *site.Settings {
 	result := base.CloneVT()
 	result.ChunkSize = cmp.Or(uint32(s.ChunkSize), base.ChunkSize)
 	result.CatalogCells = cmp.Or(uint32(s.CatalogCells), base.CatalogCells)
+	result.ErasuresPerDay = cmp.Or(uint32(s.ErasuresPerDay), base.ErasuresPerDay)
 	for _, d := range s.durations(result) {
 		*d.field = cmp.Or(int64(d.chosen), *d.field)
 	}
@@ -92,6 +94,9 @@ func (s *Settings) Differs(other *site.Settings) string {
 	}
 	if s.CatalogCells != 0 && uint32(s.CatalogCells) != other.CatalogCells {
 		return "catalog-cells"
+	}
+	if s.ErasuresPerDay != 0 && uint32(s.ErasuresPerDay) != other.ErasuresPerDay {
+		return "erasures-per-day"
 	}
 	for _, d := range s.durations(other) {
 		if d.chosen != 0 && int64(d.chosen) != *d.field {

@@ -159,6 +159,7 @@ func (v *view) judge() *Cluster {
 	j.Warnings = append(j.Warnings, roomWarnings(reply)...)
 	j.Warnings = append(j.Warnings, nodeWarnings(reply)...)
 	j.Warnings = append(j.Warnings, quotaWarnings(reply)...)
+	j.Warnings = append(j.Warnings, secretsWarnings(reply)...)
 	j.Healthy = len(j.Problems) == 0
 	j.conclude()
 	j.FormatLevel, j.Nodes = int(reply.FormatLevel), releases(reply)

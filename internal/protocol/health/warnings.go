@@ -45,3 +45,15 @@ func quotaWarnings(reply *api.StatusReply) (warnings []string) {
 	}
 	return warnings
 }
+
+// secretsWarnings names the credentials that were made from the secrets file, which needs nobody's approval.
+func secretsWarnings(reply *api.StatusReply) (warnings []string) {
+	for report := range reply.Reports() {
+		for _, name := range report.Cell.GetFromSecrets() {
+			warnings = append(warnings, fmt.Sprintf(
+				"A credential for %q was made from secrets.json, and first used in the last day. See lockvault audit list.", name))
+		}
+	}
+	slices.Sort(warnings)
+	return slices.Compact(warnings)
+}

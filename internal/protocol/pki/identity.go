@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -24,6 +25,9 @@ func identityURL(id *vault.Identity) *url.URL {
 	}
 	if id.Made > 0 {
 		fields.Set("made", strconv.FormatInt(id.Made, 10))
+	}
+	if id.MaxLock > 0 {
+		fields.Set("max-lock", strconv.FormatInt(int64(id.MaxLock), 10))
 	}
 	if id.Recovery {
 		fields.Set("recovery", "1")
@@ -56,7 +60,8 @@ func Identify(cert *x509.Certificate) (*vault.Identity, error) {
 	id := &vault.Identity{
 		Name: fields.Get("name"), Serial: cert.Subject.SerialNumber, Source: fields.Get("source"),
 		Roles: vault.Roles(number("roles", 8)), Made: int64(number("made", 63)), Recovery: number("recovery", 1) == 1,
-		Node: vault.NodeID(number("node", 32)), Site: vault.Site(number("site", 1)), Incarnation: uint32(number("incarnation", 32)),
+		MaxLock: time.Duration(number("max-lock", 63)),
+		Node:    vault.NodeID(number("node", 32)), Site: vault.Site(number("site", 1)), Incarnation: uint32(number("incarnation", 32)),
 	}
 	if err != nil {
 		return nil, vault.Errorf(vault.Denied, "the certificate's identity is malformed")
@@ -76,17 +81,19 @@ func packIdentity(id *vault.Identity) [][]byte {
 	if numbers = binary.BigEndian.AppendUint64(numbers, uint64(id.Made)); id.Recovery {
 		numbers[2] = 1
 	}
+	numbers = binary.BigEndian.AppendUint64(numbers, uint64(id.MaxLock))
 	return [][]byte{numbers, []byte(id.Name), []byte(id.Serial), []byte(id.Source)}
 }
 
 func unpackIdentity(fields [][]byte) *vault.Identity {
-	if len(fields) != 4 || len(fields[0]) != 19 {
+	if len(fields) != 4 || len(fields[0]) != 27 {
 		return nil
 	}
 	numbers := fields[0]
 	return &vault.Identity{
 		Roles: vault.Roles(numbers[0]), Site: vault.Site(numbers[1]), Recovery: numbers[2] == 1,
 		Expires: int64(binary.BigEndian.Uint64(numbers[3:])), Made: int64(binary.BigEndian.Uint64(numbers[11:])),
-		Name: string(fields[1]), Serial: string(fields[2]), Source: string(fields[3]),
+		MaxLock: time.Duration(binary.BigEndian.Uint64(numbers[19:])),
+		Name:    string(fields[1]), Serial: string(fields[2]), Source: string(fields[3]),
 	}
 }

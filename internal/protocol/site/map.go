@@ -3,6 +3,7 @@
 package site
 
 import (
+	"cmp"
 	"net"
 	"time"
 
@@ -28,6 +29,13 @@ func DefaultSettings() *Settings {
 		s.FormatLevel = uint32(vault.KnownLevel)
 	}
 	return s
+}
+
+const defaultErasuresPerDay = 100
+
+// ErasuresPerDay returns how many backups officers may erase or redact in a day without a second person (R29).
+func (m *Map) ErasuresPerDay() int {
+	return int(cmp.Or(m.Settings.GetErasuresPerDay(), defaultErasuresPerDay))
 }
 
 // Level returns the cluster's format level.

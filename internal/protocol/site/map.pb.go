@@ -585,9 +585,11 @@ type Settings struct {
 	// The least number of catalog cells, if the cluster has as many cells.
 	CatalogCells uint32 `protobuf:"varint,16,opt,name=catalog_cells,json=catalogCells,proto3" json:"catalog_cells,omitempty"`
 	// The format level at which nodes write. It can only be raised, and 0 stands for the first.
-	FormatLevel   uint32 `protobuf:"varint,320,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormatLevel uint32 `protobuf:"varint,320,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
+	// How many backups officers may erase or redact in a day without a second person. 0 stands for the default.
+	ErasuresPerDay uint32 `protobuf:"varint,700,opt,name=erasures_per_day,json=erasuresPerDay,proto3" json:"erasures_per_day,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -686,6 +688,13 @@ func (x *Settings) GetCatalogCells() uint32 {
 func (x *Settings) GetFormatLevel() uint32 {
 	if x != nil {
 		return x.FormatLevel
+	}
+	return 0
+}
+
+func (x *Settings) GetErasuresPerDay() uint32 {
+	if x != nil {
+		return x.ErasuresPerDay
 	}
 	return 0
 }
@@ -921,7 +930,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
-	"\x04disk\x18\b \x01(\fR\x04disk\"\xf6\x02\n" +
+	"\x04disk\x18\b \x01(\fR\x04disk\"\xa1\x03\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +
@@ -933,7 +942,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x0fmax_source_lock\x18\x0f \x01(\x03R\rmaxSourceLock\x12!\n" +
 	"\fpolicy_delay\x18\x0e \x01(\x03R\vpolicyDelay\x12#\n" +
 	"\rcatalog_cells\x18\x10 \x01(\rR\fcatalogCells\x12\"\n" +
-	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\"W\n" +
+	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\x12)\n" +
+	"\x10erasures_per_day\x18\xbc\x05 \x01(\rR\x0eerasuresPerDay\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"\xdb\x01\n" +

@@ -238,6 +238,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.PolicyDelay = m.PolicyDelay
 	r.CatalogCells = m.CatalogCells
 	r.FormatLevel = m.FormatLevel
+	r.ErasuresPerDay = m.ErasuresPerDay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -863,6 +864,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ErasuresPerDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasuresPerDay))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.FormatLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatLevel))
 		i--
@@ -1329,6 +1337,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.FormatLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatLevel))
+	}
+	if m.ErasuresPerDay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasuresPerDay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2899,6 +2910,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasuresPerDay", wireType)
+			}
+			m.ErasuresPerDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasuresPerDay |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4858,6 +4888,25 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasuresPerDay", wireType)
+			}
+			m.ErasuresPerDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasuresPerDay |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -88,8 +88,22 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 		if m.Policies.EditedSince(change.Revision, change.LastEdit) {
 			return vault.Errorf(vault.Failed, "the policies have changed meanwhile: look at them, and try again")
 		}
+		if !change.Undo && m.Policies.KeepsLess(change.Name, change.Rules) {
+			if err := s.config.Guard.Check(ctx, keepingLess(from, request, m.Policies.Named(change.Name), change)); err != nil {
+				return err
+			}
+		}
 		m.Policies.LastEdit = rand.Uint64()
 		return m.Policies.Propose(change.Name, pending)
 	})
 	return changed.GetPolicies(), err
+}
+
+func keepingLess(from *vault.Identity, request *requests.Request, old *policy.Policy, change *api.PolicyChange) *api.GuardedAct {
+	text := fmt.Sprintf("keep less, by changing policy %q from [%s] to [%s]",
+		change.Name, old.GetRules().Summary(human.SpanText), change.Rules.Summary(human.SpanText))
+	return &api.GuardedAct{
+		By: api.CallerOf(from), Text: text, FromOfficers: 2, ByOfficer: from.Has(vault.RoleCompliance),
+		Ticket: request.Ticket, Digest: request.Digest,
+	}
 }

@@ -48,6 +48,7 @@ type Config struct {
 	Log     rsm.Log
 	Logger  *slog.Logger
 	Catalog Catalog
+	Guard   api.Guard
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
 	// UpdateMap changes the map, which holds the policies, at both sites.

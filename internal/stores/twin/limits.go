@@ -65,6 +65,9 @@ func (s *Service) CheckLockOf(from *vault.Identity, lock *api.Span) error {
 	if limit := time.Duration(s.settings().MaxSourceLock); err == nil && length > limit && !from.Has(vault.RoleCompliance) {
 		err = vault.Errorf(vault.Denied, "a lock longer than %s needs the compliance role", spanText(limit))
 	}
+	if err == nil && from.MaxLock != 0 && length > from.MaxLock {
+		err = vault.Errorf(vault.Denied, "this credential may not ask for a lock longer than %s", spanText(from.MaxLock.Truncate(time.Millisecond)))
+	}
 	return err
 }
 

@@ -78,6 +78,7 @@ type Config struct {
 	QuotaOf func(source string) uint64
 	// Admit refuses a credential that is revoked or expired, by all that ConfirmMap has brought.
 	Admit func(*vault.Identity) error
+	Guard api.Guard
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
 	// LockOwed sets the locks that the policies owe this home's backups of a source, or with no source of all.

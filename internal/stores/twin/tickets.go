@@ -68,6 +68,11 @@ func (s *Service) passWithdrawal(ctx context.Context, from *vault.Identity, t *a
 	if !from.Has(vault.RoleCompliance|vault.RoleAdmin) && !api.Serves(from, from.Source) { // it makes no change that it could withdraw
 		return nil, vault.Errorf(vault.Denied, "a source that is no S3 endpoint may not call %s", api.Withdraw.Name)
 	}
+	return s.WithdrawRequest(ctx, t)
+}
+
+// WithdrawRequest keeps every copy of a request from acting, unless one has already.
+func (s *Service) WithdrawRequest(ctx context.Context, t *api.Ticket) (*api.Withdrawal, error) {
 	judge, err := s.judgeOf(t)
 	if err != nil {
 		return nil, err

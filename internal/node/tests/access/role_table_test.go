@@ -21,6 +21,9 @@ import (
 
 // mayCall names who gets past the door of each call. Every other call is for nodes alone.
 var mayCall = map[string]string{
+	"approval.erasures":     "compliance",
+	"approval.grant":        "compliance",
+	"approval.list":         "compliance auditor admin",
 	"audit.read":            "compliance auditor",
 	"backup.cases":          "source restore recovery",
 	"backup.erase":          "compliance",

@@ -1,0 +1,131 @@
+// Package approvals keeps any one person from destroying or reading everything (R29).
+//
+// A service asks Guard just before a guarded act. The act's record, which both sites keep, has three states:
+//
+//	admin:   credential issue bob --role restore   waiting: the request is denied, and nothing is queued
+//	officer: approval grant 3f9c2a71b0             granted
+//	admin:   credential issue bob --role restore   used, by this request, which then goes ahead
+//
+// The approval is used before the act, so a crash between the two cannot let it serve twice. If the act then fails,
+// the next request takes the approval over, once the first one's judge has logged that it will never act (R18).
+package approvals
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/audit"
+	"github.com/lockvault/lockvault/internal/log/records"
+	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
+)
+
+// People is what cell 0's registry of credentials knows of who is who.
+type People interface {
+	// Officers returns the names that have ever had the compliance role.
+	Officers(rsm.Reader) []string
+	// Makers returns those who made a credential, directly or through others, with nobody's approval.
+	Makers(state rsm.Reader, serial string) []string
+}
+
+// Config is what a Service needs.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Log    rsm.Log
+	Store  *recordstore.Store
+	People People
+	// Date is the cell's, in Unix milliseconds.
+	Date func() int64
+	// Admit refuses a credential that is revoked, suspended or expired.
+	Admit func(*vault.Identity) error
+	// Withdraw keeps a request from acting, unless it has already.
+	Withdraw func(context.Context, *api.Ticket) (*api.Withdrawal, error)
+}
+
+// Service is one node's part in approvals.
+type Service struct {
+	Config
+	turn *semaphore.Weighted // this node's changes would only give way to each other
+}
+
+// New registers the service's calls.
+func New(config Config) *Service {
+	s := &Service{Config: config, turn: semaphore.NewWeighted(1)}
+	api.ListApprovals.Handle(s.Server, s.list)
+	api.GrantApproval.Handle(s.Server, s.grant)
+	api.PlanErasures.Handle(s.Server, s.planErasures)
+	judgeCall.Handle(s.Server, s.judge)
+	return s
+}
+
+func (s *Service) read(ctx context.Context) (all []*api.Approval, err error) {
+	err = s.Store.Read(ctx, func(state rsm.Reader) error {
+		all = slices.Collect(s.open(records.Begin(state)).approvals.all())
+		return nil
+	})
+	return all, err
+}
+
+func (s *Service) list(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.ApprovalList, error) {
+	all, err := s.read(ctx)
+	all = slices.DeleteFunc(all, (*api.Approval).GetUsed)
+	slices.SortFunc(all, func(a, b *api.Approval) int { return cmp.Compare(a.Asked, b.Asked) })
+	return &api.ApprovalList{Approvals: all}, err
+}
+
+func (s *Service) grant(ctx context.Context, from *vault.Identity, asked *api.GrantApprovalRequest) (*api.Approval, error) {
+	request, err := requests.For(from, asked)
+	if err != nil {
+		return nil, err
+	}
+	id := strings.ToLower(strings.TrimSpace(asked.Id))
+	named := func(a *api.Approval) bool { return a.Id == id }
+	err = s.Store.Change(ctx, request, func(tx *records.Tx) error {
+		l := s.open(tx)
+		a := l.approvals.find(named)
+		if a == nil || a.Used {
+			return vault.Errorf(vault.NotFound, "no request %.40q is waiting: see lockvault approval list", id)
+		}
+		if err := s.checkSecondPerson(from, a.By); err != nil {
+			return err
+		}
+		a.GrantedBy, a.Granted = api.CallerOf(from), l.now
+		l.approvals.save(a)
+		detail := fmt.Sprintf("%s: %q may %s", a.Id, a.By.GetName(), a.Text)
+		request.Events = []*audit.Event{{Action: "approval-grant", By: from.Name, Detail: detail}}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	all, _ := s.read(ctx) // it is granted, whether or not it can be shown
+	if at := slices.IndexFunc(all, named); at >= 0 {
+		return all[at], nil
+	}
+	return &api.Approval{Id: id, GrantedBy: api.CallerOf(from), Granted: s.Date()}, nil
+}
+
+// checkSecondPerson refuses an officer who is the requester, or who could have kept the requester's credential.
+func (s *Service) checkSecondPerson(officer *vault.Identity, requester *api.Caller) error {
+	if officer.Name == requester.GetName() {
+		return vault.Errorf(vault.Denied, "%q made this request, so another officer must approve it", officer.Name)
+	}
+	var makers []string
+	s.Log.View(func(state rsm.Reader) { makers = s.People.Makers(state, requester.GetSerial()) })
+	if slices.Contains(makers, officer.Name) {
+		return vault.Errorf(vault.Denied,
+			"the credential of %q comes from %q, so another officer must approve its requests", requester.GetName(), officer.Name)
+	}
+	return nil
+}

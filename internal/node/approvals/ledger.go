@@ -1,0 +1,125 @@
+package approvals
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/audit"
+	"github.com/lockvault/lockvault/internal/formats/record"
+	"github.com/lockvault/lockvault/internal/log/records"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+const (
+	// One reply holds all the approvals, with their texts.
+	maxApprovals = 256
+	maxTextBytes = 32 << 10
+
+	idBytes = 5
+)
+
+// ledger decides on an act within one change to the records. Whatever it writes has an audit event.
+type ledger struct {
+	tx        *records.Tx
+	now       int64
+	approvals *table[api.Approval, *api.Approval]
+	events    []*audit.Event
+}
+
+// openLedger takes an approval back if its officer's credential has ended since: it may have been stolen.
+func openLedger(tx *records.Tx, now int64, admit func(*vault.Identity) error) *ledger {
+	approvals := load(tx, record.Approval, func(a *api.Approval) bool { return a.Ends() > now })
+	for a := range approvals.all() {
+		if a.GrantedBy != nil && admit(a.GrantedBy.Identity()) != nil {
+			a.GrantedBy = nil
+		}
+	}
+	return &ledger{tx: tx, now: now, approvals: approvals}
+}
+
+func (l *ledger) note(action string, act *api.GuardedAct, detail string) {
+	l.events = append(l.events, &audit.Event{Action: action, By: act.By.GetName(), Detail: detail})
+}
+
+// allow uses the act's approval, or has the act wait for one.
+func (l *ledger) allow(act *api.GuardedAct, withdraw func(*api.Ticket) (*api.Withdrawal, error)) error {
+	a := l.approvals.find(func(a *api.Approval) bool { return a.By.GetSerial() == act.By.GetSerial() && a.Text == act.Text })
+	switch {
+	case a == nil || a.Used && a.GrantedBy == nil:
+		return l.refuse(act, a)
+	case a.GrantedBy == nil:
+		return errWaiting(a)
+	case !a.Used:
+		l.use(a, act)
+		return nil
+	case bytes.Equal(a.Ticket.GetRequest(), act.Ticket.GetRequest()) && bytes.Equal(a.Digest, act.Digest):
+		return nil // another try of the same request, or an act that cannot happen twice
+	case a.Ticket == nil:
+		return l.refuse(act, a)
+	}
+	earlier, err := withdraw(a.Ticket)
+	if err != nil {
+		return vault.NoEffect(err)
+	}
+	if !earlier.Final {
+		return l.refuse(act, a)
+	}
+	l.use(a, act)
+	return nil
+}
+
+func (l *ledger) use(a *api.Approval, act *api.GuardedAct) {
+	a.Used, a.Ticket, a.Digest = true, act.Ticket, act.Digest
+	l.approvals.save(a)
+	l.note("approval-use", act, fmt.Sprintf("%s, which %q approved", a.Id, a.GrantedBy.Name))
+}
+
+func (l *ledger) refuse(act *api.GuardedAct, spent *api.Approval) error {
+	a, err := l.ask(act, spent)
+	if err != nil {
+		return err
+	}
+	return errWaiting(a)
+}
+
+// ask records a request under a new ID. It takes the place of the act's spent approval, if that is not nil.
+func (l *ledger) ask(act *api.GuardedAct, spent *api.Approval) (*api.Approval, error) {
+	if len(act.Text) > maxTextBytes {
+		return nil, vault.Errorf(vault.Invalid, "this needs an officer's approval, and is too long to read: ask for less at once")
+	}
+	a := cmp.Or(spent, l.vacancy())
+	if a == nil {
+		return nil, vault.Errorf(vault.Full, "%d approvals are in force, which is the limit: use them, or let them lapse", maxApprovals)
+	}
+	id := make([]byte, idBytes)
+	rand.Read(id)
+	a.Reset()
+	a.Id, a.By, a.Text, a.Asked = hex.EncodeToString(id), act.By, act.Text, l.now
+	l.approvals.save(a)
+	l.note("approval-request", act, a.Id+": "+a.Text)
+	return a, nil
+}
+
+// vacancy returns a new record while there is room. Otherwise it is the oldest that is used or still waits, or nil.
+func (l *ledger) vacancy() *api.Approval {
+	all := slices.Collect(l.approvals.all())
+	if len(all) < maxApprovals {
+		return new(api.Approval)
+	}
+	all = slices.DeleteFunc(all, func(a *api.Approval) bool { return a.GrantedBy != nil && !a.Used })
+	if len(all) == 0 {
+		return nil
+	}
+	return slices.MinFunc(all, func(a, b *api.Approval) int { return cmp.Compare(a.Asked, b.Asked) })
+}
+
+func errWaiting(a *api.Approval) error {
+	return vault.Errorf(vault.Denied,
+		`it takes a second person to %.300s. Nothing was changed. Have another officer run "lockvault approval grant %s", then repeat this`,
+		a.Text, a.Id)
+}

@@ -1,0 +1,108 @@
+package approvals
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/record"
+	"github.com/lockvault/lockvault/internal/log/records"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// desk keeps the records of one log in memory.
+type desk struct {
+	state   rsm.Mem
+	now     int64
+	changes uint64
+}
+
+func (d *desk) change(edit func(*ledger) error) error {
+	l := openLedger(records.Begin(&d.state), d.now, func(*vault.Identity) error { return nil })
+	verdict := edit(l)
+	d.changes++
+	for _, w := range l.tx.Change().Writes {
+		next := record.Replace(records.Get(&d.state, record.Kind(w.Kind), w.Key), w.Key, &record.Dot{Kind: w.Kind, Writer: 1, Count: d.changes}, w.Value)
+		records.Merge(&d.state, &record.Delta{Records: []*record.Record{next}})
+	}
+	return verdict
+}
+
+func (d *desk) grantAll() {
+	_ = d.change(func(l *ledger) error {
+		for a := range l.approvals.all() {
+			a.GrantedBy, a.Granted = &api.Caller{Name: "alice"}, l.now
+			l.approvals.save(a)
+		}
+		return nil
+	})
+}
+
+func (d *desk) try(text string, request byte, earlier *api.Withdrawal) error {
+	act := &api.GuardedAct{By: &api.Caller{Serial: "s"}, Text: text, Ticket: &api.Ticket{Request: []byte{request}}}
+	return d.change(func(l *ledger) error {
+		return l.allow(act, func(*api.Ticket) (*api.Withdrawal, error) { return earlier, nil })
+	})
+}
+
+func (d *desk) erase(from, to int) error {
+	act := &api.GuardedAct{By: &api.Caller{Serial: "s"}}
+	for i := from; i < to; i++ {
+		act.Erases = append(act.Erases, fmt.Appendf(nil, "%016d", i))
+	}
+	return d.change(func(l *ledger) error { return l.allowErasures(act, 10) })
+}
+
+func TestAnApprovalPassesToARepeatOnlyIfTheFirstRequestNeverActs(t *testing.T) {
+	for _, earlier := range []*api.Withdrawal{{Final: true}, {Used: true}, {}} {
+		d := new(desk)
+		require.ErrorIs(t, d.try("x", 1, nil), vault.Denied)
+		d.grantAll()
+		require.NoError(t, d.try("x", 2, nil))
+		require.NoError(t, d.try("x", 2, nil), "another try of that request")
+		require.Equal(t, earlier.Final, d.try("x", 3, earlier) == nil)
+	}
+}
+
+func TestAnApprovalLapses(t *testing.T) {
+	d := new(desk)
+	require.ErrorIs(t, d.try("x", 1, nil), vault.Denied)
+	d.grantAll()
+	d.now += api.ApprovalLife.Milliseconds()
+	require.ErrorIs(t, d.try("x", 2, nil), vault.Denied)
+}
+
+func TestAFloodOfRequestsIsBoundedAndPushesOutNoApproval(t *testing.T) {
+	d := new(desk)
+	require.ErrorIs(t, d.try("x", 1, nil), vault.Denied)
+	d.grantAll()
+	for i := range maxApprovals + 10 {
+		d.now++
+		require.ErrorIs(t, d.try(fmt.Sprint(i), 1, nil), vault.Denied)
+	}
+	require.Len(t, slices.Collect(records.List(&d.state, record.Approval, nil)), maxApprovals)
+	require.NoError(t, d.try("x", 2, nil))
+}
+
+func TestTheLimitOnErasuresCoversAnyDay(t *testing.T) {
+	d := new(desk)
+	require.NoError(t, d.erase(0, 6))
+	d.now += day.Milliseconds() / 2
+	require.NoError(t, d.erase(3, 10), "a repeat is not counted again")
+	require.ErrorIs(t, d.erase(10, 11), vault.Denied)
+	d.now += day.Milliseconds() / 2
+	require.NoError(t, d.erase(10, 16))
+	require.ErrorIs(t, d.erase(16, 17), vault.Denied)
+}
+
+func TestAnApprovedCaseThatHasGrownALittleGoesAhead(t *testing.T) {
+	d := new(desk)
+	require.ErrorIs(t, d.erase(0, 7000), vault.Denied)
+	d.grantAll()
+	require.ErrorContains(t, d.erase(0, 7011), "11 backups")
+	require.NoError(t, d.erase(0, 7010))
+}
