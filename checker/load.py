@@ -22,6 +22,7 @@ def start_cluster(run: Run) -> None:
     flags = ["--nodes", str(args.nodes), "--chunk-size", args.chunk_size, "--wan-rtt", args.wan_rtt]
     flags += ["--max-skew", "1s", "--policy-delay", "1s", "--upload-timeout", "6s"]
     flags += ["--cleanup-interval", args.cleanup_interval]
+    flags += ["--erasures-per-day", "65535"]  # they are all counted, but none waits for an approval
     if args.catalog_cells:
         flags += ["--catalog-cells", str(args.catalog_cells)]
     run.cluster.dev("up", *flags)

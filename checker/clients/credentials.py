@@ -41,7 +41,7 @@ def replacement(run: Run, rng: random.Random) -> float:
 def issue_and_revoke(run: Run, rng: random.Random) -> None:
     name = f"leaver-{rng.getrandbits(40):x}"
     flags = ("--role", "restore", "--out", f"{run.work}/{name}.json")
-    issued = run.call("issue", "credential", "issue", name, *flags, who="admin", site=rng.choice(ANY))
+    issued = run.call("issue", "credential", "issue", name, *flags, site=rng.choice(ANY))
     if issued["rc"] != 0:
         return
     run.call("use", "list", "--source", "vault-0", "--brief", who=name, site=rng.choice(ANY), cache="spare")
