@@ -33,6 +33,11 @@ Barring every officer whom the requester has invited would leave a cluster with 
 
 An administrator can still read machines one at a time, by enrolling under their names. Asking for approval there would put an officer into every reinstallation, and stop recovery while a site is down.
 
+## What the first tests found
+
+- An approval to release a hold named the hold by its date. In simulated time a second hold got the same millisecond, and the approval served twice. It is now bound to the holds' revision as well.
+- Both sites could meet a credential from the secrets file at once, and each audited it, in 3 runs of 10. The first site now has the entry if it answers.
+
 ## Cost
 
 Backups and restores ask nothing. With fewer than two officers an erasure makes one more call to cell 0. With two, each one that was not announced also makes one change to the records.
@@ -40,3 +45,4 @@ Backups and restores ask nothing. With fewer than two officers an erasure makes 
 ## Tests that changed
 
 `bench history` had its administrator issue a restore credential alone. It now gets approval first, so those runs also use approvals under faults.
+`TestMonitoring` now issues its restore and scheduler credentials before its officer's.

@@ -87,6 +87,7 @@ func TestMonitoring(t *testing.T) {
 		admin.OK(append([]string{"credential", "issue", name, "--role", role, "--out", u.Config}, flags...)...)
 		return u
 	}
+	restorer := issue("rita", "restore") // before there is an officer to ask
 	auditor, scheduler, officer := issue("ann", "auditor"), issue("cron", "source", "--source", "*"), issue("olga", "compliance")
 	issue("silent", "source").Fails(8, "report")
 	admin.Fails(8, "dashboard", "--listen", "127.0.0.1:0")
@@ -115,7 +116,7 @@ func TestMonitoring(t *testing.T) {
 	require.Equal(t, sources, made.Window.Backups)
 	require.Equal(t, "near", made.Erasures[0].State)
 
-	recordRehearsal(t, issue("rita", "restore").Config, nodes[1].Address)
+	recordRehearsal(t, restorer.Config, nodes[1].Address)
 	board := fmt.Sprint("127.0.0.1:", port+2*nodeCount+1)
 	defer checkDashboard(t, auditor.Config, board, nodes[0])()
 	admin.OK("quota", "set", "greedy", "1KiB")

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"crypto/rand"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -51,6 +52,9 @@ func (r Route) Change(ctx context.Context, judge Judge, send func(to wire.Caller
 	}
 	if err == nil {
 		return nil
+	}
+	if vault.KindOf(err) == vault.Failed && strings.HasSuffix(err.Error(), api.WithdrawnText) { // and not by this client (R29)
+		err = vault.Errorf(vault.Denied, "another run of this command has taken over its approval, so this one changed nothing")
 	}
 	return r.withdraw(ctx, first, tries.doubt, err)
 }

@@ -69,7 +69,7 @@ func (q *Request) Admit(r rsm.Reader, runTime int64) error {
 	case t == nil:
 		return nil
 	case bytes.Equal(r.Get(recordKey(t)), []byte{withdrawn}):
-		return vault.Errorf(vault.Failed, "the request has been withdrawn")
+		return vault.Errorf(vault.Failed, api.WithdrawnText)
 	case !Valid(r, t, runTime):
 		return vault.Errorf(vault.Stale, "the request took too long to arrive, or its cell has restarted since it was sent")
 	}

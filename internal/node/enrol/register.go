@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // A credential that was made from the secrets file, as the first administrator's is, gets its record when the cluster meets it.
@@ -18,6 +19,8 @@ const (
 	maxRemembered = 4096
 	// recordGap spaces the tries at recording a credential while a site is down.
 	recordGap = time.Minute
+	// firstSitePatience leaves a caller time for its own site.
+	firstSitePatience = time.Second
 	// alertFor is how long the first use of such a credential is reported, and maxAlerts for how many.
 	alertFor  = 24 * time.Hour
 	maxAlerts = 20
@@ -54,15 +57,26 @@ func (s *Service) recordAt(ctx context.Context, at vault.Site, id *vault.Identit
 		return err
 	}
 	record := recordOf(id)
-	command := &Command{Credentials: []*api.Credential{record}}
 	if s.fromSecrets(id) {
 		record.Met = s.config.Trail.OwnDate()
-		if at == s.site() {
-			event := &catalog.Event{Action: "credential-from-secrets", By: id.Name, Detail: describe(record)}
-			command.Request, command.Meets = requests.Own(event), true
+		// Both sites may meet it at once, so the first has the audit entry if it answers.
+		if at == s.site() && (at == decidingSite || !s.meetAtFirstSite(ctx, record)) {
+			return s.meet(ctx, at, record)
 		}
 	}
-	_, err := s.logAt(ctx, at, command)
+	return s.log(ctx, nil, []vault.Site{at}, record)
+}
+
+func (s *Service) meetAtFirstSite(ctx context.Context, record *api.Credential) bool {
+	ctx, cancel := context.WithTimeout(ctx, firstSitePatience)
+	defer cancel()
+	return !wire.Down(s.config.Peers.Cell(decidingSite, registryCell)) && s.meet(ctx, decidingSite, record) == nil
+}
+
+// meet records a credential from the secrets file at a site, with an audit entry if it is new there.
+func (s *Service) meet(ctx context.Context, at vault.Site, record *api.Credential) error {
+	event := &catalog.Event{Action: "credential-from-secrets", By: record.Name, Detail: describe(record)}
+	_, err := s.logAt(ctx, at, &Command{Credentials: []*api.Credential{record}, Request: requests.Own(event), Meets: true})
 	return err
 }
 

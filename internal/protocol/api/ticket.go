@@ -8,6 +8,9 @@ import (
 // RequestIDBytes is the size of a request's ID.
 const RequestIDBytes = 16
 
+// WithdrawnText ends the error of a request that comes after its withdrawal.
+const WithdrawnText = "the request has been withdrawn"
+
 // The calls that begin and end a change (R18). Any node passes them on to the judge.
 var (
 	GetTicket = wire.NewMethod[TicketRequest, Ticket]("request.ticket", vault.AnyUser, wire.NeedsLeader)
