@@ -1534,8 +1534,10 @@ func (x *Once) GetRound() uint32 {
 type OpenGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node that drives it.
-	Node          uint32         `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Members       []*GroupMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Node    uint32         `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Members []*GroupMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// Only at the home: its members are to be parked (R24).
+	Alone         bool `protobuf:"varint,680,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,6 +1584,13 @@ func (x *OpenGroup) GetMembers() []*GroupMember {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *OpenGroup) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 // CutOff keeps the small backups that have begun to read out of every later group.
@@ -3329,10 +3338,11 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05added\x18\x03 \x01(\v2\x17.lockvault.catalog.SizeR\x05added\"6\n" +
 	"\x04Once\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\fR\amembers\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\rR\x05round\"Y\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\"p\n" +
 	"\tOpenGroup\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
-	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\"\x1e\n" +
+	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\x12\x15\n" +
+	"\x05alone\x18\xa8\x05 \x01(\bR\x05alone\"\x1e\n" +
 	"\x06CutOff\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"j\n" +
 	"\vGroupMember\x12\x0e\n" +

@@ -212,14 +212,49 @@ func (m *machine) goAlone(id vault.BackupID) ([]byte, error) {
 
 // park turns an upload that has gone on alone into a parked backup. It is judged as a commit is.
 func (m *machine) park(id vault.BackupID, c *Commit) error {
-	u, b := GetUpload(m, id), c.GetBackup()
+	u := GetUpload(m, id)
 	switch {
 	case u == nil:
 		return NoSuchUpload(id) // the driver looks at what has become of it
-	case !u.Alone || b.GetParking() == nil:
+	case !u.Alone || u.Group != nil:
 		return malformed("park")
-	case !TicketValid(m, c.Ticket):
+	case !TicketValid(m, c.GetTicket()):
 		return errLateCommit(id)
+	}
+	if err := m.fileParked(u, c); err != nil {
+		return err
+	}
+	m.closeUpload(id, u)
+	return nil
+}
+
+// parkGroup is commitGroup for a group that was opened alone. The twin never hears of the group itself.
+func (m *machine) parkGroup(u *Upload, c *CommitGroup) []byte {
+	var refused Refusals
+	for _, member := range c.GetMembers() {
+		m.used = 0
+		id, err := m.memberID(u.Group, member)
+		if err == nil {
+			b := member.Commit.Backup
+			asked := &Upload{Id: id[:], Source: b.Source, Keep: b.Parking.GetKeep(), Lock: b.Parking.GetLock(), Began: u.Began}
+			err = m.fileParked(asked, member.Commit)
+		}
+		if err != nil {
+			refused.Members = append(refused.Members, member.Place)
+			refused.Refusals = append(refused.Refusals, Refused(vault.KindOf(err), "%v", err))
+		}
+	}
+	parked := len(c.GetMembers()) - len(refused.Members)
+	m.endGroup(u.ID(), u, parked*idSize == len(u.Group.Members))
+	m.at.Emit(workEvent) // cleanup may be waiting for the group's end
+	return encode(&refused)
+}
+
+// fileParked judges a backup and stores its parked record.
+func (m *machine) fileParked(u *Upload, c *Commit) error {
+	id, b := u.ID(), c.GetBackup()
+	if b.GetParking() == nil {
+		return malformed("park")
 	}
 	var charged uint64
 	if b.Charge != nil {
@@ -233,7 +268,6 @@ func (m *machine) park(id vault.BackupID, c *Commit) error {
 	if err != nil {
 		return err
 	}
-	m.closeUpload(id, u)
 	b.Id, b.Sequence, b.Made, b.Keep, b.Lock = id[:], FirstSequence, m.meta.now(), nil, nil
 	p := b.Parking
 	p.Keep, p.Lock, p.Began, p.Follows = u.Keep, u.Lock, u.Began, NewestReadable(m, u.Source).GetId()

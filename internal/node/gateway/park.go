@@ -69,7 +69,8 @@ func (g *Gateway) park(
 	if commit.Charge, err = g.Quotas.ChargeParked(ctx, b); err != nil {
 		return nil, vault.NoEffect(err)
 	}
-	if err := g.Twin.Park(ctx, b.Upload, commit, &catalog.Parking{Once: request.Once, Caller: api.CallerOf(from)}); err != nil {
+	commit.Parking = &catalog.Parking{Once: request.Once, Caller: api.CallerOf(from)}
+	if err := g.Twin.Park(ctx, b.Upload, commit); err != nil {
 		return nil, err
 	}
 	g.sessions.Remove(b.ID())

@@ -23,7 +23,7 @@ func (s *Service) GoAlone(ctx context.Context, id vault.BackupID) (*catalog.Uplo
 }
 
 // Park is Commit for an upload that has gone on alone, whose packs and key are durable at this site.
-func (s *Service) Park(ctx context.Context, u *catalog.Upload, c Commit, parking *catalog.Parking) error {
+func (s *Service) Park(ctx context.Context, u *catalog.Upload, c Commit) error {
 	date, err := s.TodayAlone(ctx)
 	if err != nil {
 		return err
@@ -32,7 +32,7 @@ func (s *Service) Park(ctx context.Context, u *catalog.Upload, c Commit, parking
 	if err != nil {
 		return err
 	}
-	commit.Ticket, commit.Backup.Parking = c.Ticket, parking
+	commit.Ticket = c.Ticket
 	return s.logWithRefs(ctx, &catalog.Command{Id: u.Id, Op: &catalog.Command_Park{Park: commit}}, commit, c.parts())
 }
 
