@@ -45,17 +45,21 @@ func (r *reserve) refresh(ctx context.Context, members *roster, waiting bool) (c
 // binds reports whether a job must leave the reserve alone.
 func (r *reserve) binds(j job) bool {
 	takeover := j.pack.Stripe.Nodes[j.index] != r.self.Id
-	return r.applies && takeover && (!r.twinGone || j.gone < j.pack.Stripe.Geometry().Parity())
+	return r.applies && takeover && (!r.twinGone || !j.urgent())
 }
 
 // fitting returns the jobs for which there is room now, if they are done in order.
-func (r *reserve) fitting(jobs []job) (fit []job) {
+// Only urgent ones may use the last standby bytes, since the node that should repair such a pack may prove to be full.
+func (r *reserve) fitting(jobs []job, standby int64) (fit []job) {
 	space := r.store.Space()
 	room := site.SpareRoom(space.Used, space.Free)
 	for _, j := range jobs {
-		bytes := int64(j.pack.Bytes) / int64(j.pack.Stripe.DataShards)
-		if bytes < room || !r.binds(j) {
-			fit, room = append(fit, j), room-bytes
+		needed := shardBytes(j.pack)
+		if !j.urgent() {
+			needed += standby
+		}
+		if needed < room || !r.binds(j) {
+			fit, room = append(fit, j), room-shardBytes(j.pack)
 		}
 	}
 	return fit

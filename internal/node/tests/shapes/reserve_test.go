@@ -12,7 +12,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -48,9 +47,23 @@ func (c *crowded) fillTo(percent uint64) map[uint64]client.BackupID {
 	return c.fillUntil(func(east client.SiteStatus, _ string) bool { return percentFull(east) >= percent })
 }
 
+// withFilled runs a test on disks that small packs fill evenly, and on disks that so many large ones fill unevenly.
+// Each large one takes 1.85% of the space for shards.
+func withFilled(t *testing.T, percent uint64, large int, test func(c *crowded, small map[uint64]client.BackupID)) {
+	t.Parallel()
+	t.Run("small packs", func(t *testing.T) {
+		withCrowded(t, func(c *crowded) { test(c, c.fillTo(percent)) })
+	})
+	t.Run("large packs", func(t *testing.T) {
+		withCrowded(t, func(c *crowded) {
+			require.Equal(c.T, large, c.fill(large))
+			test(c, nil)
+		})
+	})
+}
+
 func TestRepairLeavesRoomForBackups(t *testing.T) {
-	withCrowded(t, func(c *crowded) {
-		small := c.fillTo(78)
+	withFilled(t, 78, 42, func(c *crowded, small map[uint64]client.BackupID) {
 		host := c.east[4:6]
 		c.Halt(host)
 		time.Sleep(5 * time.Second)
@@ -80,8 +93,7 @@ func TestRepairLeavesRoomForBackups(t *testing.T) {
 
 // There is room for most, and not all, of the lost shards. That is enough to give each pack one spare shard again.
 func TestRepairSpendsScarceRoomOnPacksWithNoParityLeft(t *testing.T) {
-	withCrowded(t, func(c *crowded) {
-		c.fillTo(71)
+	withFilled(t, 71, 38, func(c *crowded, _ map[uint64]client.BackupID) {
 		c.Halt(c.east[4:6])
 		time.Sleep(2 * time.Minute)
 		east, _ := c.eastsStatus()
@@ -91,23 +103,21 @@ func TestRepairSpendsScarceRoomOnPacksWithNoParityLeft(t *testing.T) {
 }
 
 // One node has no spare room. The other five have about twice what it takes to give each pack one spare shard again.
-func TestKnownBug_N28a_ScarceRoomGoesToPacksThatStillHaveParity(t *testing.T) {
-	var east client.SiteStatus
+func TestScarceRoomIsKeptForPacksThatAFullNodeCannotRepair(t *testing.T) {
 	withCrowded(t, func(c *crowded) {
 		c.fillTo(71)
 		c.Halt([]*nodetest.Machine{c.east[0], c.east[4], c.east[5]})
 		c.east[0].Config.Capacity = smallDisk * 3 / 4
 		c.Boot(c.east[:1])
 		time.Sleep(5 * time.Minute)
-		east, _ = c.eastsStatus()
+		east, _ := c.eastsStatus()
 		require.Equal(c.T, len(c.east)-2, east.NodesUp)
+		require.Equal(c.T, 1, east.FailuresTolerated)
 	})
-	knowntest.Expect(t, east.FailuresTolerated == 1, "scarce room goes first to packs with no parity left")
 }
 
 func TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups(t *testing.T) {
-	withCrowded(t, func(c *crowded) {
-		c.fillTo(84)
+	withFilled(t, 84, 46, func(c *crowded, _ map[uint64]client.BackupID) {
 		c.Halt(c.west)
 		c.Halt(c.east[4:6])
 		time.Sleep(5 * time.Minute)
@@ -136,6 +146,29 @@ func TestStatusWarnsWhileThereIsStillRoomToRepairAHost(t *testing.T) {
 
 		c.BootAndSettle(c.east[4:5])
 		c.fillTo(81)
+		time.Sleep(nodetest.SettleTime)
+		_, warnings = c.eastsStatus()
+		require.Contains(c.T, warnings, "east is too full to repair the loss of a host")
+	})
+}
+
+func TestStatusWarnsWhileThereIsStillRoomToRepairAHostOfLargePacks(t *testing.T) {
+	withCrowded(t, func(c *crowded) {
+		warnings := ""
+		for !strings.Contains(warnings, "too full to repair") {
+			require.Equal(c.T, 1, c.fill(1))
+			_, warnings = c.eastsStatus()
+		}
+		require.Greater(c.T, len(c.saved), 30, "a cell that is half empty gets no warning")
+		require.Contains(c.T, warnings, "east will soon be too full to repair the loss of a host, in cell 0")
+
+		c.Halt(c.east[4:5])
+		time.Sleep(2 * time.Minute)
+		east, _ := c.eastsStatus()
+		require.Zero(c.T, east.DegradedPacks)
+
+		c.BootAndSettle(c.east[4:5])
+		c.fill(6)
 		time.Sleep(nodetest.SettleTime)
 		_, warnings = c.eastsStatus()
 		require.Contains(c.T, warnings, "east is too full to repair the loss of a host")
