@@ -28,6 +28,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	if err := g.admitEntry(from, request); err != nil {
 		return nil, err
 	}
+	g.awaitTurn(ctx, from, request)
 	// The parent's key is fetched while the log is written.
 	var parent *catalog.Backup
 	var parentKey keys.Reading
