@@ -73,7 +73,7 @@ type Keys interface {
 // Packs is this node's part in storing packs.
 type Packs interface {
 	Pull(ctx context.Context, id vault.PackID) error
-	PullInSteps(ctx context.Context, id vault.PackID, step int64) error
+	PullInSteps(ctx context.Context, id vault.PackID, step func() int64) error
 	PullWithin(ctx context.Context, id vault.PackID, room int64) error
 	Puller(id vault.PackID) wire.Caller
 	RoomForCopies(ctx context.Context) (int64, error)

@@ -16,42 +16,56 @@ import (
 // So the leader bounds the bytes that its cell has asked the twin for, and times a small call to the twin all the while.
 // While that call is about as quick as it has lately been, the bound grows. When it lags, the bound shrinks.
 //
-// Each copy of a pack takes a share of the bound, and asks for no more than that at once. For example, on a link of
-// 10 Mbit/s the bound stays at its least, and one pack is copied at a time, chunk by chunk. On a fast link it grows within
-// two seconds to hundreds of copies, each of which asks for its whole pack.
+// A busy processor makes the call lag too. So the bound has a floor: the largest padded answer that has crossed the link
+// in no more than queueTarget. So few bytes cannot be what holds others up.
+//
+// The copies of packs share the bound, and each asks for no more than its share at once. For example, on a link of
+// 10 Mbit/s two packs are copied at a time, in steps of about 4 KiB. On a fast link the bound grows within a second
+// to hundreds of copies, each of which asks for its whole pack.
 
 const (
-	// leastShare is about one chunk, and mostShare holds a large pack.
-	leastShare, mostShare = 64 << 10, 8 << 20
-	// The bound first grows by more copies, up to manyCopies, and then by larger shares. So small packs, which
-	// use little of a share, cannot leave it far too high for the large ones that follow.
+	// leastCopies keep the link busy, since one's answer crosses while the other asks.
+	leastCopies = 2
+	leastBound  = leastCopies * 2 << 10
+	mostFloor   = 4 << 20
+	// chunkShare is about one chunk, and mostShare holds a large pack.
+	chunkShare, mostShare = 64 << 10, 8 << 20
+	// From a chunk for each copy on, the bound first grows by more copies, up to manyCopies, and then by larger shares.
 	manyCopies = 64
-	// leastQueueTarget is the delay that a refill may add to each crossing of the link.
-	leastQueueTarget = 10 * time.Millisecond
-	quickestPeriod   = 2 * time.Minute
-	// A new copy must connect and ask about its pack before it loads the link, and it cannot be slowed once it runs.
+	// queueTarget is the delay that a refill may add to each crossing of a short link.
+	queueTarget = 4 * time.Millisecond
+	// longQueue is far more than a true floor can cause. A link that lets bursts through can give a false one.
+	longQueue      = 25 * time.Millisecond
+	quickestPeriod = 2 * time.Minute
+	// A new copy must connect and ask about its pack before it loads the link.
 	// So the bound does not grow again for leastSettling and so many round trips.
 	leastSettling, settlingTrips = 150 * time.Millisecond, 4
-	// echoGap is the pause between two timings.
-	echoGap = 20 * time.Millisecond
+	// echoGap is the pause between two timings, and shareLife how long a copy goes by the share that it last heard.
+	echoGap, shareLife = 20 * time.Millisecond, 50 * time.Millisecond
+	// The pause after a try at a higher floor doubles up to longestFloorPause.
+	longestFloorPause = 4 * time.Second
 )
 
-var echoCall = wire.NewMethod[Nothing, Nothing]("rebuild.echo", vault.RoleNode, wire.AnyStage)
+var (
+	echoCall = wire.NewMethod[Size, Page]("rebuild.echo", vault.RoleNode, wire.AnyStage)
+	shareCall = wire.NewMethod[Nothing, Size]("rebuild.share", vault.RoleNode, wire.AnyStage)
+)
 
-func serveEcho(context.Context, *vault.Identity, *Nothing) (*Nothing, error) { return &Nothing{}, nil }
+func serveEcho(_ context.Context, _ *vault.Identity, request *Size) (*Page, error) {
+	return &Page{Items: make([]byte, min(max(request.Bytes, 0), mostFloor))}, nil
+}
 
 // window is that bound.
 type window struct {
 	line    pace.Lock // held by the one copy that waits for changed
 	changed pace.Bell
 
-	mu       sync.Mutex
-	bound    int64
-	taken    int64
-	moved    time.Time     // when bound last did
-	waiting  bool          // a copy waits for a share
-	narrowed bool          // the link has shown a queue, so the bound grows slowly
-	queue    time.Duration // the mean of the latest delays
+	mu           sync.Mutex
+	bound, floor int64
+	copies       int64
+	moved        time.Time     // when bound last did
+	narrowed     bool          // the link has shown a queue, so the bound grows slowly
+	queue        time.Duration // the mean of the latest delays
 
 	// quickest has the quickest call to the twin of this period and of the last, so that a longer route is not taken for a queue.
 	quickest    [2]time.Duration
@@ -59,36 +73,51 @@ type window struct {
 }
 
 func newWindow() *window {
-	return &window{changed: pace.NewBell(), bound: leastShare, moved: time.Now(), quickest: [2]time.Duration{callTimeout, callTimeout}}
-}
-
-// take waits for a share, which must be given back.
-func (w *window) take(ctx context.Context) (int64, error) {
-	w.line.Lock()
-	defer w.line.Unlock()
-	for {
-		w.mu.Lock()
-		share := min(max(w.bound/manyCopies, leastShare), mostShare)
-		fits := w.taken+share <= w.bound
-		if fits {
-			w.taken += share
-		}
-		w.waiting = !fits
-		w.mu.Unlock()
-		if fits {
-			return share, nil
-		}
-		if !w.changed.Wait(ctx) {
-			return 0, vault.Errorf(vault.Unavailable, "waiting to copy a pack: %v", context.Cause(ctx))
-		}
+	return &window{
+		changed: pace.NewBell(), bound: leastBound, floor: leastBound, moved: time.Now(), quickest: [2]time.Duration{callTimeout, callTimeout},
 	}
 }
 
-func (w *window) give(share int64) {
+// enter waits until a copy may begin. It must then call leave.
+func (w *window) enter(ctx context.Context) error {
+	w.line.Lock()
+	defer w.line.Unlock()
+	for !w.tryEnter() {
+		if !w.changed.Wait(ctx) {
+			return vault.Errorf(vault.Unavailable, "waiting to copy a pack: %v", context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+func (w *window) tryEnter() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.taken -= share
+	if w.copies >= max(leastCopies, min(w.bound/chunkShare, manyCopies), w.bound/mostShare) {
+		return false
+	}
+	w.copies++
+	return true
+}
+
+func (w *window) leave() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.copies--
 	w.changed.Ring()
+}
+
+// share returns what each copy may now ask for at once.
+func (w *window) share() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return max(w.bound/max(w.copies, 1), leastBound/leastCopies)
+}
+
+// trip returns the round trip of an idle link, and the delay that the refill may add. The caller holds mu.
+func (w *window) trip() (trip, target time.Duration) {
+	trip = min(w.quickest[0], w.quickest[1])
+	return trip, max(queueTarget, trip/4) // a long way has more jitter
 }
 
 // note takes the time of a call to the twin, and of one to a cellmate. The second is how long any call waits for a processor.
@@ -99,21 +128,42 @@ func (w *window) note(toTwin, toCellmate time.Duration) {
 		w.quickest, w.periodBegan = [2]time.Duration{toTwin, w.quickest[0]}, time.Now()
 	}
 	w.quickest[0] = min(w.quickest[0], toTwin)
-	trip := min(w.quickest[0], w.quickest[1])
-	w.queue += (max(toTwin-trip-toCellmate, 0) - w.queue) / 8
-	target := max(leastQueueTarget, trip/4) // a long way has more jitter
+	trip, target := w.trip()
+	w.queue += (toTwin - trip - toCellmate - w.queue) / 8
+	if w.queue > target+longQueue {
+		w.floor = max(w.floor*15/16, leastBound)
+	}
+	bindsCopies := w.bound < (w.copies+1)*mostShare && w.copies > 0
 	switch {
 	case w.queue > target:
-		w.bound, w.narrowed, w.moved = max(min(w.bound, w.taken)*15/16, leastShare), true, time.Now()
-	case w.queue > target/3: // the link is in full use, so another copy would only queue
-		w.bound, w.narrowed, w.moved = max(min(w.bound, w.taken), leastShare), true, time.Now()
-	case !w.waiting || time.Since(w.moved) < leastSettling+settlingTrips*trip:
+		w.bound, w.narrowed, w.moved = max(w.bound*15/16, w.floor), true, time.Now()
+	case w.queue > target/3: // the link is in full use, so more would only queue
+		w.narrowed, w.moved = true, time.Now()
+	case !bindsCopies || time.Since(w.moved) < leastSettling+settlingTrips*trip:
 	case w.narrowed:
 		w.bound, w.moved = w.bound+w.bound/8, time.Now()
 	default:
 		w.bound, w.moved = 2*w.bound, time.Now()
 	}
 	w.changed.Ring()
+}
+
+// raiseFloor has cross time an answer of twice the floor, and reports whether that has become the floor.
+func (w *window) raiseFloor(cross func(bytes int64) (time.Duration, error)) bool {
+	w.mu.Lock()
+	bytes := 2 * w.floor
+	w.mu.Unlock()
+	if bytes > mostFloor {
+		return false
+	}
+	took, err := cross(bytes)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if trip, target := w.trip(); err != nil || took > trip+target {
+		return false
+	}
+	w.floor, w.bound = bytes, max(w.bound, bytes)
+	return true
 }
 
 // sharedWindow is the one window of all that a node has its cell copy.
@@ -153,19 +203,54 @@ func (s *Service) useWindow(ctx context.Context) (w *window, done func()) {
 
 // steerWindow times calls for a window until ctx ends.
 func (s *Service) steerWindow(ctx context.Context, w *window) {
-	timed := func(to wire.Caller) (time.Duration, error) {
+	timed := func(to wire.Caller, bytes int64) (time.Duration, error) {
 		began := time.Now()
-		_, err := call(ctx, echoCall, to, &Nothing{})
+		_, err := call(ctx, echoCall, to, &Size{Bytes: bytes})
 		return time.Since(began), err
 	}
+	cross := func(bytes int64) (time.Duration, error) { return timed(s.twin(), bytes) }
 	var cellmates []wire.Caller
 	for _, node := range slices.DeleteFunc(slices.Clone(s.Peers.Members()), func(n *site.Node) bool { return n.Id == s.Peers.Self().Id }) {
 		cellmates = append(cellmates, s.Peers.Node(node.NodeID()))
 	}
-	for live := true; live; live = pace.Sleep(ctx, echoGap) {
-		toCellmate, _ := timed(wire.Failover(cellmates...)) // a wait in vain excuses one delay
-		if toTwin, err := timed(s.twin()); err == nil {
-			w.note(toTwin, toCellmate)
+	_, _ = cross(0) // it may have to connect
+	var floorDue time.Time
+	for floorPause, live := echoGap, true; live; live = pace.Sleep(ctx, echoGap) {
+		toCellmate, _ := timed(wire.Failover(cellmates...), 0)
+		toTwin, err := cross(0)
+		if err != nil {
+			continue
 		}
+		w.note(toTwin, min(toCellmate, toTwin+longQueue)) // a wait for a silent cellmate must not excuse many delays
+		if time.Now().After(floorDue) {
+			floorPause = min(2*floorPause, longestFloorPause)
+			for w.raiseFloor(cross) {
+				floorPause = echoGap
+			}
+			floorDue = time.Now().Add(floorPause)
+		}
+	}
+}
+
+func (s *Service) serveShare(context.Context, *vault.Identity, *Nothing) (*Size, error) {
+	s.window.mu.Lock()
+	defer s.window.mu.Unlock()
+	if s.window.current == nil {
+		return nil, vault.Errorf(vault.NotFound, "%s paces no copies", s.Peers.Self().Name)
+	}
+	return &Size{Bytes: s.window.current.share()}, nil
+}
+
+// following returns the steps of a copy that another node paces, from its first share on.
+func (s *Service) following(ctx context.Context, pacer vault.NodeID, share int64) func() int64 {
+	heard := time.Now()
+	return func() int64 {
+		if time.Since(heard) > shareLife {
+			if reply, err := call(ctx, shareCall, s.Peers.Node(pacer), new(Nothing)); err == nil {
+				share = reply.Bytes
+			}
+			heard = time.Now()
+		}
+		return share
 	}
 }

@@ -30,16 +30,19 @@ func (s *Service) RoomForCopies(ctx context.Context) (int64, error) {
 
 // PullWithin is Pull, but gives Full and sends no shard if each would need more than so much room.
 func (s *Service) PullWithin(ctx context.Context, id vault.PackID, room int64) error {
-	return s.pull(ctx, id, pullLimits{room: room, step: math.MaxInt64})
+	return s.pull(ctx, id, pullLimits{room: room, step: oneStep})
 }
 
-// PullInSteps is Pull, but asks the twin for only about so many bytes at a time, and for one chunk at least.
-func (s *Service) PullInSteps(ctx context.Context, id vault.PackID, step int64) error {
+// PullInSteps is Pull, but asks the twin for only a step at a time.
+func (s *Service) PullInSteps(ctx context.Context, id vault.PackID, step Step) error {
 	return s.pull(ctx, id, pullLimits{room: math.MaxInt64, step: step})
 }
 
 // pullLimits bound the bytes of each shard of a copy, and of each request to the twin.
-type pullLimits struct{ room, step int64 }
+type pullLimits struct {
+	room int64
+	step Step
+}
 
 func (s *Service) pull(ctx context.Context, id vault.PackID, limits pullLimits) error {
 	leave, err := s.pulls.Enter(ctx, string(id[:]))
@@ -76,7 +79,7 @@ func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.S
 	default:
 		model = &packdir.Pack{Id: id[:], Slots: vault.MaxSlots, Stripe: packdir.NewStripe(pack.Narrow, nil, 0)}
 	}
-	err = s.copyIn(ctx, model, slots.And(model.AllSlots()), true, pullLimits{room: math.MaxInt64, step: math.MaxInt64})
+	err = s.copyIn(ctx, model, slots.And(model.AllSlots()), true, pullLimits{room: math.MaxInt64, step: oneStep})
 	if vault.KindOf(err) == vault.Damaged {
 		return nil
 	}
@@ -100,7 +103,7 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 			return err
 		}
 	}
-	slots, chunks, err := s.recoverInSteps(ctx, w, kept, limits.step/max(int64(model.Bytes)/int64(kept.Len()), 1))
+	slots, chunks, err := s.recoverInSteps(ctx, w, kept, max(int64(model.Bytes)/int64(kept.Len()), 1), limits.step)
 	if err != nil {
 		return err
 	}
@@ -122,24 +125,6 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 		return vault.Errorf(vault.Damaged, "copying pack %s: the other site cannot read %d of its chunks", id, missing.Len())
 	}
 	return nil
-}
-
-// recoverInSteps is RecoverChunks for so many slots at a time.
-func (s *Service) recoverInSteps(
-	ctx context.Context, w *shard.Want, all refset.Slots, count int64,
-) (slots refset.Slots, chunks []pack.Chunk, _ error) {
-	for step := range slices.Chunk(slices.Collect(all.All()), int(min(max(count, 1), vault.MaxSlots))) {
-		var sought refset.Slots
-		for _, slot := range step {
-			sought = sought.With(slot)
-		}
-		got, some, err := s.RecoverChunks(ctx, w, sought)
-		if err != nil {
-			return nil, nil, err
-		}
-		slots, chunks = slots.Or(got), append(chunks, some...)
-	}
-	return slots, chunks, nil
 }
 
 // Seek logs as found those of a fetched want's missing slots that the two sites can give after all.

@@ -112,6 +112,7 @@ func New(config Config) (*Service, error) {
 	sizeMethod.Handle(config.Server, s.serveSize)
 	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
+	sliceMethod.Handle(config.Server, s.serveSlice)
 	pullMethod.Handle(config.Server, s.servePull)
 	config.Log.Watch(rsm.Packdir, s.see)
 	return s, nil

@@ -22,7 +22,6 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -178,22 +177,12 @@ func (c linkedConn) Write(p []byte) (int, error) {
 
 const tenMegabits = 1_250_000 // in bytes a second
 
-// This guards what has been reached. The aim is that of the next test.
-func TestARefillFillsAThinLinkAndSlowsOneBackupInTenThreefoldAtMost(t *testing.T) {
+func TestARefillFillsAThinLinkAndSlowsSmallBackupsThreefoldAtMost(t *testing.T) {
 	t.Parallel()
 	usual, beside := refillOverAThinLink(t, tenMegabits, tinyBytes)
-	assert.LessOrEqual(t, beside[len(beside)*9/10], 3*usual)
-	assert.LessOrEqual(t, slices.Max(beside), time.Second/2)
-}
-
-// The first case misses the aim in most runs. The second misses it with most of its backups, and so in every run.
-func TestKnownBug_N29a_ARefillOverAThinLinkSlowsSmallBackupsOverThreefold(t *testing.T) {
-	t.Parallel()
-	usual, beside := refillOverAThinLink(t, tenMegabits, tinyBytes)
-	kept := slices.Max(beside) <= 3*usual
+	assert.LessOrEqual(t, slices.Max(beside), min(3*usual, time.Second/2))
 	usual, beside = refillOverAThinLink(t, tenMegabits/2, 1<<10)
-	kept = kept && slices.Max(beside) <= 3*usual
-	knowntest.Expect(t, kept, "every small backup beside a refill takes at most three times its usual time")
+	assert.LessOrEqual(t, slices.Max(beside), 3*usual)
 }
 
 // refillOverAThinLink empties west, and demands that it copies east's data whole, once, and at nearly the link's rate.
