@@ -18,17 +18,18 @@ import (
 // Once a large backup has begun, its data stands in every queue that other sources' calls pass through. So a source
 // that starts many at once takes turns before they begin, and only with itself. See journal/sources-take-turns.md.
 //
-// Each Begin asks the cell's leader for a turn. A turn lasts until the upload ends, or for turnLife. A source may
-// always have ownTurns. While it asks for more, the leader times a call to each node of the cell. The source's
-// allowance doubles as long as all answer promptly, and halves when one does not.
+// Each Begin asks the cell's leader for a turn, which lasts until the upload ends. A source gets as many fresh turns as
+// its allowance, which is one at least, and a few times as many in all. While it asks for more, the leader times a call
+// to each node of the cell. The allowance doubles as long as all answer promptly, and halves when one does not.
 //
-// For example, a hundred backups of one source all begin within a few seconds on nodes with time to spare. If two keep
-// the nodes busy, they run two at a time, and another source waits behind two only.
+// For example, a hundred backups of one source all begin within a few seconds on nodes with time to spare. If one keeps
+// the nodes busy, they begin one at a time at each site, and another source waits behind those only.
 //
 // Turns only steer. A backup whose wait fails, or lasts longestTurnWait, begins anyway.
 
 const (
-	ownTurns = 2
+	// A turn is fresh for freshTurn. An upload that lasts longer may only be slow, so the next need not wait for it.
+	freshTurn, turnsPerFresh = time.Second, 4
 	// turnLife keeps backups that run for hours from holding up their source's others.
 	turnLife = 10 * time.Second
 	// openingPatience is how long a turn is kept for an upload that the log has not heard of.
@@ -36,7 +37,7 @@ const (
 	// A node that takes promptAnswer to answer a cellmate has no time to spare.
 	promptAnswer = 10 * time.Millisecond
 	// growthGap lets the load of new backups show before the allowance doubles again.
-	growthGap = 500 * time.Millisecond
+	growthGap = 250 * time.Millisecond
 	// turnGap is how often the first of a line looks whether its turn has come.
 	turnGap         = 25 * time.Millisecond
 	longestTurnWait = time.Minute
@@ -57,7 +58,7 @@ type turns struct {
 type share struct {
 	given     map[vault.BackupID]time.Time
 	allowance int
-	moved     time.Time // when the allowance was last set, or last had room
+	moved     time.Time // when the allowance was last set, or the wait for it began
 	used      time.Time
 }
 
@@ -93,13 +94,10 @@ func (g *Gateway) serveTurn(ctx context.Context, _ *vault.Identity, request *api
 	defer leave()
 	id, s := g.Twin.UploadID(request), g.turns.shareOf(request.Source)
 	delete(s.given, id) // a repeat keeps its turn
-	for {
+	for s.moved = time.Now(); ; {
 		g.Log.View(s.endTurns)
-		if len(s.given) < s.allowance {
+		if s.hasRoom() {
 			s.given[id] = time.Now()
-			if len(s.given) < s.allowance {
-				s.moved = time.Now()
-			}
 			return new(api.Empty), nil
 		}
 		s.steer(g.cellIsPrompt(ctx))
@@ -118,7 +116,7 @@ func (t *turns) shareOf(source string) *share {
 		t.swept = time.Now()
 	}
 	if t.shares[source] == nil {
-		t.shares[source] = &share{given: map[vault.BackupID]time.Time{}, allowance: ownTurns}
+		t.shares[source] = &share{given: map[vault.BackupID]time.Time{}, allowance: 1}
 	}
 	t.shares[source].used = time.Now()
 	return t.shares[source]
@@ -133,10 +131,20 @@ func (s *share) endTurns(state rsm.Reader) {
 	})
 }
 
+func (s *share) hasRoom() bool {
+	fresh := 0
+	for _, given := range s.given {
+		if time.Since(given) < freshTurn {
+			fresh++
+		}
+	}
+	return fresh < s.allowance && len(s.given) < turnsPerFresh*s.allowance
+}
+
 // steer is for a source that has used its allowance up.
 func (s *share) steer(prompt bool) {
 	if !prompt {
-		s.allowance, s.moved = max(s.allowance/2, ownTurns), time.Now()
+		s.allowance, s.moved = max(s.allowance/2, 1), time.Now()
 	} else if time.Since(s.moved) >= growthGap {
 		s.allowance, s.moved = 2*s.allowance, time.Now()
 	}
