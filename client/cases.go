@@ -181,7 +181,7 @@ func (c *Client) survey(ctx context.Context, paths, sources []string, absent Abs
 		case strings.Contains(path, "*"):
 			return nil, vault.Errorf(Invalid, "no backup holds %q: paths are literal, and a folder stands for all that is in it", path)
 		case strings.HasPrefix(path, "/") || absent == NoneMayBeAbsent:
-			return nil, vault.Errorf(Invalid, "no backup holds %q: give the path as it was on its source, or as lockvault find prints it; or give --allow-absent", path)
+			return nil, vault.Errorf(Invalid, "no backup holds %q (parked ones are not searched): give the path as it was on its source, or as lockvault find prints it; or give --allow-absent", path)
 		}
 	}
 	return slices.SortedFunc(maps.Values(links), func(a, b *api.Link) int { return bytes.Compare(a.Path, b.Path) }), nil

@@ -266,7 +266,7 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 		}
 		human.Printf(w, "Paths: %s\n", strings.Join(out.Paths, ", "))
 		if describeOtherNames(w, of); len(rows) == 0 {
-			human.Printf(w, "No backup holds them.\n")
+			human.Printf(w, "No backup holds them. Any that are parked are searched once they are committed.\n")
 			return
 		}
 		human.Table(w, []string{"ID", "CREATED", "STATUS", "LOCKED UNTIL", "SOURCE"}, rows)

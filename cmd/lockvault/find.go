@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,7 @@ A first "/" may also stand for the source's root. It shows no content, and the c
 			if err != nil {
 				return err
 			}
+			a.noteUnsearched(command.Context(), c, options.Source)
 			out := a.rows()
 			return out.end(c.Find(command.Context(), args[0], options, func(backup *client.Listing, e *client.Entry) error {
 				return out.add(matchRow{backup.ID, human.Name(backup.Source), human.Exact{Time: backup.Created}, newEntryRow(e)})
@@ -46,3 +48,15 @@ type matchRow struct {
 }
 
 func (r matchRow) String() string { return fmt.Sprintf("%s %s %s", r.ID, r.Source, r.entryRow) }
+
+// noteUnsearched says so if any of some sources has parked backups, which no search looks into.
+func (a *app) noteUnsearched(ctx context.Context, c *client.Client, sources ...string) {
+	for _, source := range sources {
+		for _, err := range c.Backups(ctx, client.ListOptions{Source: source, Parked: true}) {
+			if err == nil {
+				a.note("some backups are parked, and are not searched until they are committed: see lockvault list --parked")
+			}
+			return // after an error, the search itself says what is wrong
+		}
+	}
+}
