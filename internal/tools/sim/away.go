@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,14 +26,48 @@ type parkedBackup struct {
 	id      client.BackupID
 	content string
 	held    bool
+	// These are set if one site took the backup or its hold alone, and count each site's losses of its log before that.
+	parkedIn, heldIn *eras
 }
 
-// sitesGoAway cuts the link or switches a site off, again and again, under the ordinary faults. Some clients park meanwhile.
-func (s *striker) sitesGoAway(at vault.Site) {
+type eras [vault.Sites]int64
+
+func (w *world) erasNow() *eras { return &eras{w.cells[0][0].era.Load(), w.cells[1][0].era.Load()} }
+
+// lostSince reports whether one of some sites has been on old disks, or been replaced, since it took something alone.
+func (w *world) lostSince(then *eras, sites ...vault.Site) bool {
+	return then != nil && slices.ContainsFunc(sites, func(at vault.Site) bool { return w.erasNow()[at] != then[at] })
+}
+
+// withParking ends the name of a kind that strikes while parked backups and lone holds are on their way to the other site.
+const withParking = "+park"
+
+// afterAnAbsence returns the kind with a cut before it, and with clients that park all the while.
+func (k kindOfFault) afterAnAbsence() kindOfFault {
+	const longest = 6 * time.Second
+	strike := k.strike
+	k.lasts = max(k.lasts, stormFor) + longest
+	k.strike = func(s *striker, at vault.Site) {
+		s.startParkers()
+		s.note("the link is cut")
+		s.Cut(true)
+		s.dealFor(longest/2 + s.within(longest/2))
+		s.Cut(false)
+		strike(s, at)
+	}
+	return k
+}
+
+func (s *striker) startParkers() {
 	for number := range parkers {
 		r := rand.New(rand.NewPCG(s.r.Uint64(), 0))
 		s.background.Go(func() { s.keepParking(s.stop, r, fmt.Sprint("parker-", number)) })
 	}
+}
+
+// sitesGoAway cuts the link or switches a site off, again and again, under the ordinary faults. Some clients park meanwhile.
+func (s *striker) sitesGoAway(at vault.Site) {
+	s.startParkers()
 	for s.dealFor(s.within(2 * time.Second)); s.stop.Err() == nil && !s.failed(); s.dealFor(s.within(time.Second, 8*time.Second)) {
 		lasts := 3*time.Second + s.within(8*time.Second)
 		if s.count("faults: a site is away"); s.r.IntN(2) == 0 {
@@ -58,12 +93,19 @@ func (w *world) keepParking(stop context.Context, r *rand.Rand, source string) {
 			content[i] = byte(r.Uint32())
 		}
 		c := must(client.New(w.admin, client.Options{Site: pick(r, "", "east", "west"), Cache: client.NoCache{}, Network: w}))
+		before := w.erasNow()
 		result, err := c.Backup(stop, history.OneFile(string(content)), client.BackupOptions{Source: source, Park: true})
 		if w.acknowledged("backup", err) {
 			made := parkedBackup{id: result.ID, content: string(content)}
+			if result.Parked {
+				made.parkedIn = before
+			}
 			if r.IntN(3) == 0 {
 				_, err := c.Hold(stop, made.id, "away", "a simulation")
 				made.held = w.acknowledged("hold", err)
+				if err != nil {
+					made.heldIn = before
+				}
 			}
 			w.mu.Lock()
 			w.parked = append(w.parked, made)
@@ -81,7 +123,7 @@ func (w *world) acknowledged(what string, err error) bool {
 	return err == nil
 }
 
-// checkParked demands that all which one site acknowledged is now at both (R24, R26).
+// checkParked demands that all which one site acknowledged is now at both, unless that site has lost its disks since (R24, R26).
 func (w *world) checkParked(ctx context.Context) {
 	if len(w.parked) == 0 {
 		return
@@ -103,9 +145,11 @@ func (w *world) checkParked(ctx context.Context) {
 				return err
 			})
 			switch row := listed[b.id]; {
+			case row == nil && w.lostSince(b.parkedIn, b.id.Home()):
+				w.count("one site: a parked backup is lost with its disks")
 			case row == nil || row.Unconfirmed || err != nil || content.String() != b.content:
 				w.fail(history.SavedTwice, "%v was acknowledged, and %s does not list or restore it: %v", b.id, at.Name, err)
-			case b.held && len(row.Holds) == 0:
+			case b.held && len(row.Holds) == 0 && !w.lostSince(b.heldIn, 0, 1):
 				w.fail(history.LocksHold, "the hold on %v has not reached %s", b.id, at.Name)
 			}
 		}

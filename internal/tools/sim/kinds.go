@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ type kindOfFault struct {
 	lasts     time.Duration // the storm, if longer than usual
 	keysApart bool          // nodes have a key_dir, which never goes back
 	witnesses bool          // it demands backups that have just been saved
-	mild      bool          // no client may get an error
+	mild      bool          // no client may get an error, and no backup stall
 }
 
 var kinds map[string]kindOfFault
@@ -39,6 +40,11 @@ func init() {
 		"regrow":    {strike: (*striker).reshapeAndPutBack, lasts: 2 * stormFor, witnesses: true},
 		"away":      {strike: (*striker).sitesGoAway, lasts: 3 * stormFor},
 		"replace":   {strike: (*striker).replace, witnesses: true},
+	}
+	for name, kind := range maps.Clone(kinds) {
+		if !kind.mild && name != "away" {
+			kinds[name+withParking] = kind.afterAnAbsence()
+		}
 	}
 }
 
