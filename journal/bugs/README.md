@@ -56,8 +56,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N22 | [A restore failed on another file's write error](N22-restore-failed-on-anothers-error.md) | Fixed |
 | N23 | [A swap file came back with holes](N23-swap-file-got-holes.md) | Fixed |
 | N19 | [A quota stopped a source at 20,000 backups](N19-quota-counted-backups.md) | Fixed |
-| N28a | [Scarce room goes to packs that still have parity](N28a-scarce-room-misspent.md) | Open |
-| N29a | [A refill over a thin link slows small backups over threefold](N29a-refill-slows-small-backups.md) | Open |
+| N28a | [Scarce room goes to packs that still have parity](N28a-scarce-room-misspent.md) | Fixed |
+| N29a | [A refill over a thin link slows small backups over threefold](N29a-refill-slows-small-backups.md) | Fixed |
 | P90 | [A wholly scattered restore from spinning disks misses the hour](P90-scattered-restore-misses-the-hour.md) | Open |
 
 ## Old, empty and mistaken disks
