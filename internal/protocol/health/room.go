@@ -13,6 +13,18 @@ import (
 // noticePart has the warning come while a twentieth of the other nodes' space would still be spare after the repair.
 const noticePart = 20
 
+// A shard can go to only a few nodes, so a repair fills them unevenly. Each node's room for its last unevenShards does not count.
+const unevenShards = 2
+
+func meanShardBytes(cell *api.CellStatus) int64 {
+	for _, node := range cell.Nodes {
+		if totals := node.Report.GetCell(); totals.GetPacks() > 0 {
+			return int64(totals.ChunkBytes / totals.Packs / vault.PackDataShards)
+		}
+	}
+	return 0
+}
+
 // roomWarnings names the cells that are too full to repair the loss of a host, or soon will be.
 func roomWarnings(reply *api.StatusReply) (warnings []string) {
 	for _, at := range reply.Sites {
@@ -47,7 +59,7 @@ func roomAfterRepair(cell *api.CellStatus) (left, notice int64) {
 		}
 		hosts[node.Host] = append(hosts[node.Host], node.Report)
 	}
-	first := true
+	first, uneven := true, unevenShards*meanShardBytes(cell)
 	for _, lost := range hosts {
 		// Of a host with more nodes than a cell may lose, as in a development cluster, the fullest count.
 		slices.SortFunc(lost, func(a, b *api.NodeReport) int { return cmp.Compare(b.DiskBytes, a.DiskBytes) })
@@ -58,7 +70,7 @@ func roomAfterRepair(cell *api.CellStatus) (left, notice int64) {
 			if slices.Contains(lost, node.Report) {
 				spare -= used
 			} else {
-				spare, margin = spare+max(site.SpareRoom(used, free), 0), margin+(used+free)/noticePart
+				spare, margin = spare+max(site.SpareRoom(used, free)-uneven, 0), margin+(used+free)/noticePart
 			}
 		}
 		if first || spare < left {
