@@ -47,7 +47,7 @@ const (
 )
 
 var (
-	echoCall = wire.NewMethod[Size, Page]("rebuild.echo", vault.RoleNode, wire.AnyStage)
+	echoCall  = wire.NewMethod[Size, Page]("rebuild.echo", vault.RoleNode, wire.AnyStage)
 	shareCall = wire.NewMethod[Nothing, Size]("rebuild.share", vault.RoleNode, wire.AnyStage)
 )
 
