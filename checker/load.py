@@ -8,7 +8,7 @@ from checker.faults import deck, mounts
 from checker.faults.dealer import Dealer
 from checker.rig import cores, network
 from checker.rig.record import KEEP_ALL, QUOTA, now
-from checker.rig.run import ROLES, Run
+from checker.rig.run import ROLES, SECOND_OFFICER, Run
 from checker.rig.source import Source
 
 CALM_BACKUPS = 60  # are saved before the first fault, however slow the machine
@@ -33,7 +33,7 @@ def start_cluster(run: Run) -> None:
 def administer(run: Run, sources: list[str]) -> None:
     """Issues the credentials, sets the lasting quota and policy, and saves the bulk."""
     roles = {name: "source" for name in (*sources, "bulk-0")} | {role: role for role in ROLES}
-    for name, role in {**roles, "revoked": ",".join(ROLES)}.items():
+    for name, role in {**roles, SECOND_OFFICER: "compliance", "revoked": ",".join(ROLES)}.items():
         run.call("must", "credential", "issue", name, "--role", role, "--out", f"{run.work}/{name}.json")
     run.call("must", "credential", "revoke", "revoked")
     run.call("must", "quota", "set", "quota-*", QUOTA)

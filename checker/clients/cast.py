@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, objects, officers, once
 from checker.clients import one_site, own_case, patients, policies, restores, settings, snapshots, streams, views
-from checker.clients import watchers
+from checker.clients import approvals, watchers
 from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -118,6 +118,10 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(settings.quota_race)
     add(settings.quota_register, settings.Register(run, "M1-quota"))
     add(settings.policy_register, settings.Register(run, "M1-policy"))
+
+    if "approvals" not in left_out:
+        for client in (approvals.approved_invitation, approvals.revoked_approver, approvals.approved_release):
+            add(client)
 
     if "objects" not in left_out:
         store = objects.Store(run)

@@ -7,7 +7,7 @@ from checker.rig.record import SITES, Event
 
 # The changes that need both sites.
 CHANGES = """backup save twice lock hold release erase redact hold-source release-source issue revoke case-open
-    case-close policy-set policy-remove policy-reg quota-set""".split()
+    case-close policy-set policy-remove policy-reg quota-set grant""".split()
 
 
 def check_found_only_parked_damage(h: History, e: Event) -> bool:

@@ -19,6 +19,7 @@ from checker.rig.record import SELF_JUDGED, SITES, Event, Record, Row, now
 
 ANY = (None, *SITES)  # the choices for --site
 ROLES = ("restore", "compliance", "auditor", "admin")  # each has a credential of that name
+SECOND_OFFICER = "deputy"  # another credential with the role compliance
 HUNG = 420  # seconds after which a command is stopped and counts as hung
 
 
