@@ -11,9 +11,9 @@ from checker.rig.run import Run
 from checker.rig.source import Source
 
 CROWD = 12
-# --no-removals leaves these out: the last two only for their size.
+# --no-removals leaves these out: the last three only for their size.
 REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late images
-    objects lookalikes mounted exported limited governed repeated large_tree big resumed""".split()
+    objects lookalikes mounted exported limited governed repeated large_tree big resumed database""".split()
 
 
 class Client(NamedTuple):
@@ -118,6 +118,11 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(settings.quota_race)
     add(settings.quota_register, settings.Register(run, "M1-quota"))
     add(settings.policy_register, settings.Register(run, "M1-policy"))
+
+    if "database" not in left_out:
+        for source in sources("rec-database", 2):  # they start from the same bytes
+            ward.sources.append(source)
+            add(patients.database, ward, source)
 
     if "approvals" not in left_out:
         for client in (approvals.approved_invitation, approvals.revoked_approver, approvals.approved_release):

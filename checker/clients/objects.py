@@ -2,6 +2,7 @@
 import base64
 import datetime
 import hashlib
+import os
 import random
 import socket
 import time
@@ -59,7 +60,8 @@ def serve(run: Run, own: Endpoint, meanwhile: Callable[[], object]) -> None:
         own.port, own.kills = 0, own.kills + 1
         process.kill()
 
-    more: dict[str, Any] = dict(site=own.site, cache=f"s3-{own.site}", program=f"{run.first_binary}-s3")
+    program = f"{os.path.dirname(run.first_binary)}/lockvault-s3"
+    more: dict[str, Any] = dict(site=own.site, cache=f"s3-{own.site}", program=program)
     run.call("serve", "--listen", f"127.0.0.1:{port}", during=kill_later, **more)
 
 

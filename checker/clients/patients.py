@@ -4,7 +4,7 @@ import threading
 
 from checker.clients.backups import shared
 from checker.rig.mishaps import mishap
-from checker.rig.record import SITES, UNIT
+from checker.rig.record import ONE_SITE, SITES, UNIT, other
 from checker.rig.run import ANY, Run
 from checker.rig.source import Plan, Source
 
@@ -38,6 +38,24 @@ def parked_records(run: Run, rng: random.Random, ward: Ward, source: Source) -> 
     change_records(run, rng, ward, source)
     source.save(rng, "--park", keep=30, site=rng.choice(SITES))
     return rng.random() * 3
+
+
+def database(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
+    """Overwrites pages of a large file, mostly the same few, so each backup needs parts of many that have gone."""
+    size = 4 << 20
+    for _ in range(rng.choice((0, 1, 3, 12)) if "table" in source.files else 0):
+        page = rng.randrange(rng.choice((40, size // UNIT - 3)))
+        length = rng.choice((1, 100, 2 * UNIT))
+        data = rng.randbytes(length) if rng.random() < 0.7 else bytes(length)
+        source.overwrite("table", page * UNIT + rng.choice((0, rng.randrange(UNIT))), data)
+    with ward.mutex:
+        own = (f"{source.name}/{source.serial}", UNIT)
+        source.fill({"table": (f"table{source.serial // 25}", size), "own/secret": own, **ward.files(2)})
+    site = rng.choice(SITES)
+    made = source.save(rng, "--park", keep=rng.choice((4, 15, 40)), site=site, **mishap(rng, 0.08, 0.5))
+    if made["rc"] in (0, ONE_SITE):
+        run.tar(made["out"]["id"], site if made["rc"] else other(site))
+    return rng.random()
 
 
 def vault(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:

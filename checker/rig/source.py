@@ -52,6 +52,13 @@ class Source:
         """Makes it hold one new file, which redactions remove."""
         self.fill({"own/secret": (f"{self.name}/{self.serial}", size)})
 
+    def overwrite(self, path: str, offset: int, data: bytes) -> None:
+        """Changes a file in place. It stays so for as long as plans give it the same seed."""
+        with open(f"{self.top}/{path}", "r+b") as file:
+            file.seek(offset)
+            file.write(data)
+        self.files[path] = self.files[path]._replace(digest=files.digest(files.read(f"{self.top}/{path}")))
+
     def remove(self, path: str) -> None:
         """A backup that is running may hold the file or not."""
         if path in self.files:
