@@ -90,6 +90,10 @@ class Dealer:
         return healed
 
     def prove(self, site: str) -> bool:
+        if site in self.stage.rotted:  # status cannot know of unread rot, which would be a third lost shard
+            self.stage.rotted.remove(site)
+            self.run.call("must", "check", "--read-data", site=site)
+            self.run.heal("rot_node")
         step, began = self.fault("prove", site), now()
         standing_alone.prove(step)
         healed = self.run.heal(step.name)
