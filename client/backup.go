@@ -135,8 +135,9 @@ type BackupResult struct {
 	Retries uint64
 	// These are by the servers' clocks, and zero for none.
 	KeepUntil, LockedUntil time.Time
-	// ShrunkFrom is as in a Listing.
+	// ShrunkFrom and Unusual are as in a Listing.
 	ShrunkFrom uint64
+	Unusual    bool
 }
 
 // Backup makes a backup, and returns once it is durable at both sites.
@@ -175,6 +176,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	}
 	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
 	result.KeepUntil, result.LockedUntil = dateOf(made.Listing.GetKeepUntil()), dateOf(made.Listing.GetLockedUntil())
+	result.Unusual = made.Listing.GetChurn().GetUnusual()
 	result.ShrunkFrom, result.ReadBytes = made.Listing.GetShrunkFrom(), made.ReadBytes
 	if made.Listing.GetParked() {
 		result.Parked = true

@@ -141,7 +141,9 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 		journal.Note(t.step.ChoiceKey(t.Source), recovery.Record{Backup: record.Backup, Stage: recovery.Chosen})
 	}
 	if t.earlier = record.Stage; !known {
-		if t.Backup, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: t.step.At}); err == nil {
+		if t.Backup, err = c.Newest(ctx, NewestOptions{
+			Source: t.Source, At: t.step.At, Normal: t.step.LastNormal, AlarmsSince: t.step.AlarmsSince,
+		}); err == nil {
 			t.noteChoice(journal, t.Backup.ID, recovery.Chosen)
 		}
 	} else if t.Backup, err = c.Describe(ctx, record.Backup); KindOf(err) == NotFound && record.Stage == recovery.Done {

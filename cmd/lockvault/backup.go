@@ -193,6 +193,7 @@ type backupJSON struct {
 	Folders      uint64           `json:"folders"`
 	Incomplete   bool             `json:"incomplete"`
 	Shrunk       bool             `json:"shrunk"`
+	Unusual      bool             `json:"unusual"`
 	Unreadable   uint64           `json:"unreadable"`
 	Torn         uint64           `json:"torn"`
 	Vanished     uint64           `json:"vanished"`
@@ -262,6 +263,10 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	summary.KeepUntil, summary.LockedUntil = dateOrNull(result.KeepUntil), dateOrNull(result.LockedUntil)
 	if summary.Shrunk = result.ShrunkFrom > 0; summary.Shrunk {
 		a.note("this backup has shrunk to %s, from %s: check that its source is whole", human.Bytes(result.LogicalBytes), human.Bytes(result.ShrunkFrom))
+	}
+	summary.Unusual = result.Unusual
+	if result.Unusual {
+		a.note("this backup replaces far more than is usual for its source: see \"lockvault diff last-normal latest\"")
 	}
 	a.printDone(summary, func(w io.Writer) {
 		if result.Parked {

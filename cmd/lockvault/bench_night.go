@@ -153,6 +153,9 @@ func (a *app) printNight(f *night.Figures) {
 		human.Bytes(f.LogicalBytes), human.Bytes(f.SentBytes), human.Bytes(f.LinkBytes), f.DedupRatio, f.DuplicateChunks, human.Count(f.Chunks, "chunk"))
 	human.Printf(w, "  nodes: %.1f CPU s, %s; load generator: %.1f CPU s, %s\n",
 		f.NodeCPU, human.Bytes(f.NodeMemory), f.GeneratorCPU, human.Bytes(f.GeneratorMemory))
+	if f.FalseAlarms > 0 {
+		human.Printf(w, "  %s of ransomware\n", human.Count(f.FalseAlarms, "false alarm"))
+	}
 	if f.Erased > 0 {
 		human.Printf(w, "  inside the window: %s erased, %s reclaimed; the last backup waited %.2f s for that\n",
 			human.Count(f.Erased, "backup"), human.Count(f.Reclaimed, "chunk"), f.Held)

@@ -78,6 +78,9 @@ func (a *app) printRealNight(f *realnight.Figures) {
 	human.Printf(w, "Night %d: window %.2f s; CPU s: nodes %.1f, clients %.1f; read %s; sent %s in %s; now %s in %s; rewrote %s, freed %s\n",
 		f.Night, f.Window, f.NodeCPU, f.ClientCPU, human.Bytes(f.ReadBytes), human.Bytes(f.SentBytes), human.Count(f.PacksMade, "pack"),
 		human.Bytes(f.ChunkBytes), human.Count(f.Packs, "pack"), human.Bytes(f.RewrittenBytes), human.Bytes(f.FreedBytes))
+	if f.FalseAlarms > 0 {
+		human.Printf(w, "  %s of ransomware\n", human.Count(f.FalseAlarms, "false alarm"))
+	}
 }
 
 func printRealResult(w io.Writer, result *realnight.Result) {

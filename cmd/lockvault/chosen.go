@@ -13,26 +13,34 @@ import (
 // choice says what an ID of "latest" refers to.
 type choice struct {
 	client.NewestOptions
-	at human.Moment
+	at, alarmsSince human.Moment
 }
+
+const alarmsSinceUsage = "for last-normal: unusual backups from before this `TIME` were false alarms (default: 30 days before the newest)"
 
 // sourceFlag adds the flags that go with an ID of "latest".
 func sourceFlag(command *cobra.Command) *choice {
 	of := new(choice)
 	command.Flags().StringVar(&of.Source, "source", "", "the `NAME` of the source that \"latest\" or a prefix refers to")
 	command.Flags().Var(&of.at, "at", `"latest" is the newest backup made at this time or before, such as "2027-01-05 14:30"`)
+	command.Flags().Var(&of.alarmsSince, "alarms-since", alarmsSinceUsage)
 	return of
 }
 
 // chosenBackup connects, and finds the backup that an argument names: a whole ID, the start of one, or "latest".
 func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *client.Client, id client.BackupID, err error) {
-	if of.At = of.at.Last; text != client.Latest && (!of.At.IsZero() || of.Stream != "") {
+	of.At, of.Normal, of.AlarmsSince = of.at.Last, text == client.LastNormal, of.alarmsSince.First
+	if !of.Normal && !of.AlarmsSince.IsZero() {
+		return nil, id, vault.Errorf(vault.Invalid, "--alarms-since goes with %q", client.LastNormal)
+	}
+	byID := text != client.Latest && !of.Normal
+	if byID && (!of.At.IsZero() || of.Stream != "") {
 		return nil, id, vault.Errorf(vault.Invalid, "%q is one backup already: to choose by time or name, give %q in its place", text, client.Latest)
 	}
 	if c, err = a.connect(); err != nil {
 		return nil, id, err
 	}
-	if text != client.Latest {
+	if byID {
 		id, err = c.Resolve(ctx, text, of.Source)
 		return c, id, err
 	}
@@ -45,6 +53,9 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 	}
 	if (newest.Copying || newest.Unconfirmed) && of.Stream == "" {
 		a.ifUnavailable = func(ctx context.Context) { a.suggestEarlier(ctx, newest) }
+	}
+	if of.Normal {
+		a.note("the last normal backup is %s, made %s", newest.ID, human.Time(newest.Created))
 	}
 	return c, newest.ID, nil
 }

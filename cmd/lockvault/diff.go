@@ -29,6 +29,11 @@ func (a *app) diffCommand() *cobra.Command {
 		} else {
 			newer.at = human.Moment{}
 		}
+		if args[0] == client.LastNormal {
+			newer.alarmsSince = human.Moment{}
+		} else {
+			older.alarmsSince = human.Moment{}
+		}
 		c, from, err := a.chosenBackup(command.Context(), args[0], older)
 		if err != nil {
 			return err

@@ -29,6 +29,10 @@ type listingJSON struct {
 	Suspect      bool            `json:"suspect"`
 	Shrunk       bool            `json:"shrunk"`
 	Holds        []holdJSON      `json:"holds"`
+	Unusual      bool            `json:"unusual"`
+	// These are null for a backup that was compared with no earlier one.
+	NewBytes     *uint64 `json:"new_bytes"`
+	ChangedFiles *uint64 `json:"changed_files"`
 	// These appear only for a backup that is or was parked.
 	Unparked      time.Time `json:"unparked,omitzero"`
 	AwaitsOfficer bool      `json:"awaits_officer,omitempty"`
@@ -79,6 +83,9 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: human.Exact{Time: l.Created},
 		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Shrunk: l.ShrunkFrom > 0, Holds: []holdJSON{}, listing: l,
 		Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes,
+	}
+	if l.Churn != nil {
+		out.Unusual, out.NewBytes, out.ChangedFiles = l.Unusual, &l.Churn.NewBytes, &l.Churn.ChangedFiles
 	}
 	for _, hold := range l.Holds {
 		out.Holds = append(out.Holds, holdJSON(hold))
@@ -170,6 +177,9 @@ func remarks(l *client.Listing) string {
 	}
 	if l.ShrunkFrom > 0 {
 		all = append(all, "shrunk from "+human.Bytes(l.ShrunkFrom))
+	}
+	if l.Unusual {
+		all = append(all, fmt.Sprintf("unusual: %s new in %s", human.Bytes(l.Churn.NewBytes), human.Count(l.Churn.ChangedFiles, "file")))
 	}
 	if l.Suspect {
 		all = append(all, "suspect")

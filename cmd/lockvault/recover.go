@@ -48,6 +48,10 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 	flags.BoolVar(&rehearse, "rehearse", false, "read and verify everything from one site, write nothing, and say whether the deadline would be met")
 	flags.StringArrayVar(&options.Only, "only", nil, "run only the part of the source with this `NAME`; may be repeated")
 	flags.StringVar(&at, "at", "", "take the newest backups up to this `TIME`, whatever the plan says")
+	// Gains a recovery to before an attack, whenever it reached each source. Off, since it passes over newer backups. Turn it on after
+	// ransomware. See journal/ransomware.md.
+	lastNormal := flags.Bool("last-normal", false, "take each source's last backup before any unusual one")
+	alarmsSince := flags.String("alarms-since", "", alarmsSinceUsage)
 	// Gains a fresh choice of backups (not measured). Off, since it restores again over sources that are back in use. Turn it on when an
 	// earlier try chose wrongly. See journal/bugs/C9-recover-rolled-back-live-source.md.
 	flags.BoolVar(&options.Restart, "restart", false, "forget earlier tries, and choose the backups anew")
@@ -66,6 +70,9 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 				return vault.Errorf(vault.Invalid, "--at: %v", err)
 			}
 			plan.SetTime(at, moment.Last)
+		}
+		if err := setLastNormal(plan, *lastNormal, *alarmsSince); err != nil {
+			return err
 		}
 		c, err := a.connect()
 		if err != nil {
@@ -86,6 +93,22 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 		return a.recover(command.Context(), c, plan, options)
 	}
 	return command
+}
+
+func setLastNormal(plan *client.RecoveryPlan, wanted bool, alarmsSince string) error {
+	var since human.Moment
+	if alarmsSince != "" {
+		if !wanted {
+			return vault.Errorf(vault.Invalid, "--alarms-since goes with --last-normal")
+		}
+		if err := since.Set(alarmsSince); err != nil {
+			return vault.Errorf(vault.Invalid, "--alarms-since: %v", err)
+		}
+	}
+	if wanted {
+		plan.SetLastNormal(alarmsSince, since.First)
+	}
+	return nil
 }
 
 // journalsOf returns where a recovery of these sources' part of a plan is remembered, and the folder of all journals.

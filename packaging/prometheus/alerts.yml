@@ -133,6 +133,10 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: '{{ $value }} sources have {{ $labels.kind }} backups. The dashboard names them.'}
+      - alert: LockvaultUnusualBackups
+        expr: max(lockvault_report_sources{kind="unusual"}) > 0
+        labels: {severity: critical}
+        annotations: {summary: '{{ $value }} sources have replaced far more than usual, as after ransomware. The dashboard names them.'}
       - alert: LockvaultErasureDeadlineNear
         expr: max(lockvault_report_erasure_requests{state="near"}) > 0
         labels: {severity: warning}

@@ -38,6 +38,7 @@ tests:
       - {series: lockvault_report_expected_sources, values: 100+0x70}
       - {series: 'lockvault_report_sources{kind="retired"}', values: 3+0x70}
       - {series: 'lockvault_report_sources{kind="incomplete"}', values: 0+0x70}
+      - {series: 'lockvault_report_sources{kind="unusual"}', values: 0+0x70}
       - {series: 'lockvault_report_erasure_requests{state="open"}', values: 2+0x70}
       - {series: 'lockvault_report_erasure_requests{state="retained"}', values: 2+0x70}
       - {series: 'lockvault_report_erasure_requests{state="near"}', values: 0+0x70}
@@ -75,6 +76,7 @@ tests:
       - {series: lockvault_report_expected_sources, values: 100+0x70}
       - {series: 'lockvault_report_sources{kind="retired"}', values: 3+0x70}
       - {series: 'lockvault_report_sources{kind="incomplete"}', values: 1+0x70}
+      - {series: 'lockvault_report_sources{kind="unusual"}', values: 1+0x70}
       - {series: 'lockvault_report_erasure_requests{state="open"}', values: 2+0x70}
       - {series: 'lockvault_report_erasure_requests{state="retained"}', values: 2+0x70}
       - {series: 'lockvault_report_erasure_requests{state="near"}', values: 1+0x70}
@@ -106,6 +108,7 @@ tests:
           - {labels: '{alertname="LockvaultBackupsMissed"}', value: 1}
           - {labels: '{alertname="LockvaultManyBackupsMissed"}', value: 1}
           - {labels: '{alertname="LockvaultBackupsUnsound"}', value: 1}
+          - {labels: '{alertname="LockvaultUnusualBackups"}', value: 1}
           - {labels: '{alertname="LockvaultErasureDeadlineNear"}', value: 1}
           - {labels: '{alertname="LockvaultErasureOverdue"}', value: 1}
   - name: a misnamed job is noticed

@@ -72,7 +72,13 @@ func (s *Step) ChoiceKey(source string) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "choice %q %q", source, s.moment())))
 }
 
-func (s *Step) moment() string { return cmp.Or(s.at, s.At.UTC().String()) }
+func (s *Step) moment() string {
+	at := cmp.Or(s.at, s.At.UTC().String())
+	if s.LastNormal {
+		return at + ", before the alarms since " + cmp.Or(s.alarmsSince, s.AlarmsSince.UTC().String())
+	}
+	return at
+}
 
 // PlaceKey names a source at its destination, whatever else the plan says of it.
 func (s *Step) PlaceKey(source string) string {

@@ -55,6 +55,9 @@ type Step struct {
 	To string
 	// At, if set, leaves out the backups made after it.
 	At time.Time
+	// LastNormal takes each source's last backup before any unusual one since AlarmsSince, which may be zero.
+	LastNormal  bool
+	AlarmsSince time.Time
 	// Critical sources come back before all others.
 	// It gains an earlier return for these sources (see restore's --critical). Off, since they hold up the rest. Turn it on when a few
 	// sources matter most. See journal/restore-storm.md.
@@ -66,6 +69,8 @@ type Step struct {
 
 	// at is At as it was written, which for "36h ago" stays the same from try to try.
 	at string
+	// alarmsSince is AlarmsSince as it was written.
+	alarmsSince string
 }
 
 // Destination returns a source's folder. Whatever the name is, it makes one part of the path.
@@ -264,5 +269,12 @@ func readSwitch(into *bool) func(*yaml.Node) error {
 func (p *Plan) SetTime(written string, at time.Time) {
 	for i := range p.Steps {
 		p.Steps[i].At, p.Steps[i].at = at, written
+	}
+}
+
+// SetLastNormal has every step take the last normal backups. The time is given as for SetTime, and may be empty.
+func (p *Plan) SetLastNormal(written string, alarmsSince time.Time) {
+	for i := range p.Steps {
+		p.Steps[i].LastNormal, p.Steps[i].AlarmsSince, p.Steps[i].alarmsSince = true, alarmsSince, written
 	}
 }

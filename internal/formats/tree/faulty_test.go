@@ -33,7 +33,7 @@ func (h *handmade) held(t *testing.T, root child) (most int, err error) {
 	}
 	var mu sync.Mutex
 	before, fetches := inUse(), 0
-	summary, err := Vet(stored).Survey(t.Context(), root.pointer, func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+	summary, err := Surveyor{Vet: stored}.Survey(t.Context(), root.pointer, func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if fetches++; fetches%16 == 0 {

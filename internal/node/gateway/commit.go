@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -133,7 +134,9 @@ func (g *Gateway) makeDurable(
 	if err != nil {
 		return commit, nil, err
 	}
-	summary, err := g.survey(ctx, u, root, rights)
+	series := g.Keys.Series(u.Source, manifest, g.Clock.Now())
+	last, lastRefs := g.lastInSeries(u.Upload, series, rights.parent, request.Once || manifest.Object != nil)
+	summary, err := g.survey(ctx, u, root, rights, lastRefs)
 	if err != nil {
 		return commit, nil, err
 	}
@@ -166,8 +169,8 @@ func (g *Gateway) makeDurable(
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
-		Series: g.Keys.Series(u.Source, manifest, g.Clock.Now()),
-		Refs:   summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
+		Series: series, Compared: catalog.Comparison{Last: last, NewBytes: summary.New.Bytes, ChangedFiles: summary.New.Files},
+		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameHash: g.Keys.StreamHash(u.Source, manifest),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
 		Object: manifest.Object,

@@ -52,6 +52,8 @@ type Report struct {
 	Retired    []Source `json:"retired"`
 	// Shrunk are the sources whose newest backup, or a series' newest since the window began, has shrunk.
 	Shrunk []Source `json:"shrunk"`
+	// Unusual are the sources with an unusual backup since the window began, or in the last three days. The row is the first.
+	Unusual []Source `json:"unusual"`
 	// Growers are the sources that grew most in the window.
 	Growers  []Source  `json:"growers"`
 	Days     []Day     `json:"days"`
@@ -97,6 +99,8 @@ type Source struct {
 	GrowthBytes int64 `json:"growth_bytes"`
 	// CaughtUp means that it missed the window, and has backed up since.
 	CaughtUp bool `json:"caught_up,omitempty"`
+	// Alarm is set only under Unusual.
+	Alarm *Alarm `json:"alarm,omitempty"`
 }
 
 // Day counts the backups of one day, in the report's time zone.
@@ -236,6 +240,7 @@ type Finding struct {
 // Findings returns the lists of sources, the gravest first.
 func (r *Report) Findings() []Finding {
 	return []Finding{
+		{"unusual", "Unusual backups", r.Unusual},
 		{"damaged", "Damaged backups", r.Damaged},
 		{"missed", "Missed sources", r.Missed},
 		{"incomplete", "Incomplete backups", r.Incomplete},

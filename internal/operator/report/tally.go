@@ -32,6 +32,8 @@ type history struct {
 	newest, before, damaged *client.Listing   // before is the newest that is older than the window
 	inWindow                *client.Listing   // the newest of the window
 	shrunk                  []*client.Listing // since the window began, each the newest of its series so far
+	watched                 []seriesWatch
+	unusual                 *Source
 	complete                bool
 	credited, revoked       bool // it has a credential that works; one that was revoked
 }
@@ -130,6 +132,7 @@ func (t *tally) add(b Backup) {
 	if l.Unconfirmed || l.Created.After(t.Made.Add(lateSlack)) {
 		return
 	}
+	t.watch(h, l)
 	h.newest = later(h.newest, l)
 	h.saw(l.Created)
 	if !l.SourceSince.IsZero() {
@@ -209,7 +212,7 @@ func describe(name string, l *client.Listing) Source {
 func (t *tally) finish() *Report {
 	r := t.Report
 	r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Growers = []Source{}, []Source{}, []Source{}, []Source{}, []Source{}
-	r.Shrunk = []Source{}
+	r.Shrunk, r.Unusual = []Source{}, []Source{}
 	for name, h := range t.sources {
 		s := describe(name, h.newest)
 		if h.damaged != nil {
@@ -229,6 +232,9 @@ func (t *tally) finish() *Report {
 				state = "shrunk"
 			}
 		}
+		if h.unusual != nil {
+			r.Unusual, state = append(r.Unusual, *h.unusual), "unusual"
+		}
 		if h.damaged != nil {
 			state = "damaged"
 		}
@@ -240,7 +246,7 @@ func (t *tally) finish() *Report {
 		r.Catalogue.finish()
 	}
 	// The longest without a backup comes first.
-	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Shrunk} {
+	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Shrunk, r.Unusual} {
 		slices.SortFunc(list, func(a, b Source) int { return cmp.Or(a.Created.Compare(b.Created.Time), cmp.Compare(a.Name, b.Name)) })
 	}
 	slices.SortFunc(r.Growers, func(a, b Source) int {

@@ -55,14 +55,19 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 	section(w, "Open erasure requests", []string{"CASE", "DEADLINE", "STATE"}, rows)
 	for _, finding := range r.Findings() {
 		rows = nil
+		header := []string{"SOURCE", "BACKUP", "CREATED", "SIZE", "GROWTH"}
 		for _, s := range finding.Sources[:min(len(finding.Sources), limit)] {
-			if s.Backup == "" {
+			switch {
+			case s.Alarm != nil:
+				header[3], header[4] = "CHANGED", "LAST NORMAL"
+				rows = append(rows, []string{s.Name, s.Backup, human.Time(s.Created.Time), s.Alarm.Change(), cmp.Or(s.Alarm.LastNormal, "none")})
+			case s.Backup == "":
 				rows = append(rows, []string{s.Name, "none", "-", "-", "-"})
-			} else {
+			default:
 				rows = append(rows, []string{s.Name, s.Backup, human.Time(s.Created.Time), human.Bytes(s.LogicalBytes), s.Growth()})
 			}
 		}
-		section(w, finding.Title, []string{"SOURCE", "BACKUP", "CREATED", "SIZE", "GROWTH"}, rows)
+		section(w, finding.Title, header, rows)
 		if more := len(finding.Sources) - limit; more > 0 {
 			human.Printf(w, "and %s more: --all lists them\n", comma(more))
 		}

@@ -136,6 +136,8 @@ type Backup struct {
 	Clashes bool `protobuf:"varint,462,opt,name=clashes,proto3" json:"clashes,omitempty"`
 	// It was parked after its credential had been revoked at the other site.
 	AwaitsOfficer bool `protobuf:"varint,463,opt,name=awaits_officer,json=awaitsOfficer,proto3" json:"awaits_officer,omitempty"`
+	// Absent if it was compared with nothing.
+	Churn         *Churn `protobuf:"bytes,700,opt,name=churn,proto3" json:"churn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *Backup) GetAwaitsOfficer() bool {
 		return x.AwaitsOfficer
 	}
 	return false
+}
+
+func (x *Backup) GetChurn() *Churn {
+	if x != nil {
+		return x.Churn
+	}
+	return nil
 }
 
 // Timing is what a report knows of a backup beyond its date, in milliseconds. It rests on the client's clock, so nothing is decided by it.
@@ -1131,14 +1140,14 @@ var File_internal_protocol_api_backup_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\x1a\"internal/protocol/api/object.proto\x1a#internal/protocol/api/history.proto\x1a!internal/protocol/api/image.proto\"\x84\x01\n" +
+	"\"internal/protocol/api/backup.proto\x12\rlockvault.api\x1a!internal/protocol/api/churn.proto\x1a\"internal/protocol/api/object.proto\x1a#internal/protocol/api/history.proto\x1a!internal/protocol/api/image.proto\"\x84\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05years\x18\x01 \x01(\rR\x05years\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x17\n" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
 	"monthNanos\x12\x15\n" +
-	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xcb\x04\n" +
+	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xf8\x04\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1163,7 +1172,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\x12\x1b\n" +
 	"\bunparked\x18\xcd\x03 \x01(\x03R\bunparked\x12\x19\n" +
 	"\aclashes\x18\xce\x03 \x01(\bR\aclashes\x12&\n" +
-	"\x0eawaits_officer\x18\xcf\x03 \x01(\bR\rawaitsOfficer\"a\n" +
+	"\x0eawaits_officer\x18\xcf\x03 \x01(\bR\rawaitsOfficer\x12+\n" +
+	"\x05churn\x18\xbc\x05 \x01(\v2\x14.lockvault.api.ChurnR\x05churn\"a\n" +
 	"\x06Timing\x12\x12\n" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +
@@ -1264,29 +1274,31 @@ var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Account)(nil),       // 10: lockvault.api.Account
 	(*Mount)(nil),         // 11: lockvault.api.Mount
 	nil,                   // 12: lockvault.api.Manifest.LabelsEntry
-	(*Image)(nil),         // 13: lockvault.api.Image
-	(*Object)(nil),        // 14: lockvault.api.Object
-	(*VolumeHistory)(nil), // 15: lockvault.api.VolumeHistory
+	(*Churn)(nil),         // 13: lockvault.api.Churn
+	(*Image)(nil),         // 14: lockvault.api.Image
+	(*Object)(nil),        // 15: lockvault.api.Object
+	(*VolumeHistory)(nil), // 16: lockvault.api.VolumeHistory
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
 	2,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
-	12, // 2: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
-	5,  // 3: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	13, // 4: lockvault.api.Manifest.image:type_name -> lockvault.api.Image
-	14, // 5: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
-	11, // 6: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	10, // 7: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
-	8,  // 8: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
-	7,  // 9: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
-	6,  // 10: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
-	15, // 11: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
-	9,  // 12: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 2: lockvault.api.Backup.churn:type_name -> lockvault.api.Churn
+	12, // 3: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	5,  // 4: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
+	14, // 5: lockvault.api.Manifest.image:type_name -> lockvault.api.Image
+	15, // 6: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
+	11, // 7: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	10, // 8: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	8,  // 9: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
+	7,  // 10: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
+	6,  // 11: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
+	16, // 12: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
+	9,  // 13: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -1294,6 +1306,7 @@ func file_internal_protocol_api_backup_proto_init() {
 	if File_internal_protocol_api_backup_proto != nil {
 		return
 	}
+	file_internal_protocol_api_churn_proto_init()
 	file_internal_protocol_api_object_proto_init()
 	file_internal_protocol_api_history_proto_init()
 	file_internal_protocol_api_image_proto_init()

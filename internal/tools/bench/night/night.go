@@ -62,6 +62,8 @@ type Figures struct {
 	P99     float64 `json:"p99_seconds"`
 	Slowest float64 `json:"slowest_seconds"`
 	Retries int64   `json:"retries"`
+	// FalseAlarms counts the backups that were marked as unusual.
+	FalseAlarms int64 `json:"false_alarms"`
 
 	LogicalBytes int64  `json:"logical_bytes"`
 	SentBytes    int64  `json:"sent_bytes"`
@@ -219,6 +221,9 @@ func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fl
 			return err
 		}
 		took[i], saved[i].ID = time.Since(began), result.ID
+		if result.Unusual {
+			atomic.AddInt64(&figures.FalseAlarms, 1)
+		}
 		logical.Add(int64(result.LogicalBytes))
 		fresh.Add(int64(result.NewBytes))
 		sent.Add(int64(result.SentBytes))

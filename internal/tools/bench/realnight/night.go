@@ -65,6 +65,8 @@ type Figures struct {
 	ReadBytes    uint64  `json:"read_bytes"`
 	SentBytes    uint64  `json:"sent_bytes"`
 	PacksMade    uint64  `json:"packs_made"`
+	// FalseAlarms counts the backups that were marked as unusual.
+	FalseAlarms int64 `json:"false_alarms"`
 
 	// These are from after the day's cleanup: one site's packs and chunks, and all the nodes' shard files.
 	Packs          uint64 `json:"packs"`
@@ -214,6 +216,9 @@ func (r *run) window(ctx context.Context, figures *Figures) error {
 			r.disks[i].last = result.ID
 		}
 		read.Add(result.ReadBytes)
+		if result.Unusual {
+			atomic.AddInt64(&figures.FalseAlarms, 1)
+		}
 		logical.Add(result.LogicalBytes)
 		sent.Add(result.SentBytes)
 		return nil

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// LastNormal names a source's last normal backup, in place of an ID. See NewestOptions.Normal.
+const LastNormal = "last-normal"
+
+// Churn is how a backup differs from the last one of its series, as the servers counted it.
+type Churn struct {
+	// NewBytes are the bytes of its files that are in chunks which that one lacks. ChangedFiles have some.
+	NewBytes, ChangedFiles uint64
+}
+
+func churnOf(c *api.Churn) *Churn {
+	if c == nil {
+		return nil
+	}
+	return &Churn{NewBytes: c.NewBytes, ChangedFiles: c.ChangedFiles}
+}
+
+// Whole reports whether a backup is neither shrunk nor damaged. It may still be incomplete.
+func (l *Listing) Whole() bool { return l.ShrunkFrom == 0 && !l.Damaged }
+
+// lastNormal goes back before the first alarm, and not the last: the nights after an attack look quiet,
+// and putting the files back raises an alarm of its own.
+func (c *Client) lastNormal(ctx context.Context, newest *Listing, alarmsSince time.Time) (*Listing, error) {
+	if alarmsSince.IsZero() {
+		alarmsSince = newest.Created.Add(-policy.AlarmWindow)
+	}
+	normal, series := map[uint32]*Listing{}, newest.Series
+	for l, err := range c.List(ctx, newest.Source) {
+		if err != nil {
+			return nil, err
+		}
+		if l.Unusual && !l.Created.Before(alarmsSince) {
+			series = l.Series
+			break
+		}
+		if l.Whole() {
+			normal[l.Series] = l
+		}
+		if l.ID == newest.ID {
+			break
+		}
+	}
+	if normal[series] == nil {
+		return nil, vault.Errorf(NotFound, "no such backup: source %q has no normal one left%s", newest.Source, c.unheardNote())
+	}
+	return normal[series], nil
+}

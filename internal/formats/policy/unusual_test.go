@@ -1,0 +1,36 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestR30_TheLastNormalBackupStaysForThirtyDaysAfterTheAlarm(t *testing.T) {
+	planner, err := NewPlanner([]*Rules{{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*Tier{{Keep: 2}, {}, {}, {}}}})
+	require.NoError(t, err)
+	const lastNormal, attack = 5, 45 // the machine was off in between
+	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	var kept []Backup
+	for night := range 80 {
+		now := start.AddDate(0, 0, night)
+		if night <= lastNormal || night >= attack {
+			kept = append(kept, Backup{Created: now, Unusual: night == attack})
+		}
+		for i := range kept {
+			kept[i].Counted = now.Sub(kept[i].Created)
+		}
+		var left []Backup
+		for i, fate := range planner.Plan("s", kept) {
+			if !fate.Expire || kept[i].Counted < fate.Age {
+				left = append(left, kept[i])
+			}
+		}
+		kept = left
+		if night >= attack {
+			require.Equal(t, night < attack+30, kept[0].Created.Equal(start.AddDate(0, 0, lastNormal)), "night %d", night)
+			require.LessOrEqual(t, len(kept), 4)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package catalog
+
+import (
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A backup is unusual if it replaces far more of its series' last one than is that series' habit (R30).
+// Only replacing counts: ransomware takes the old contents away, and a patch or an import mostly adds.
+// journal/ransomware.md has the figures behind these numbers. Shares are in thousandths.
+const (
+	wholeShare = 1000
+	// firstHabit is what a series is taken to replace until it has shown its own habit.
+	firstHabit = 200
+	// A share is unusual if it is at least leastShare, and its odds are oddsFactor times those of the habit.
+	leastShare = 100
+	oddsFactor = 8
+	// Less than this is never unusual, since one edit can replace most of a tiny source.
+	leastFiles = 25
+	leastBytes = 16 << 20
+)
+
+// LastInSeries returns the backup that a series' next one is compared with, or nil.
+func LastInSeries(r rsm.Reader, source string, series uint32) *Backup {
+	newest := Newest(r, source)
+	if newest == nil {
+		return nil
+	}
+	return lastInSeries(r, newest, series)
+}
+
+// Comparison is what a new backup has that the last one of its series lacks.
+type Comparison struct {
+	Last                   *Backup // nil if there is none
+	NewBytes, ChangedFiles uint64
+}
+
+// Churn returns what the record of b, the new backup, is to say.
+func (c Comparison) Churn(b *Backup) *api.Churn {
+	if c.Last == nil || c.Last.Independent || b.Independent {
+		return nil
+	}
+	bytes := replacedOf(c.Last.LogicalBytes, b.LogicalBytes, c.NewBytes)
+	files := replacedOf(c.Last.Files, b.Files, c.ChangedFiles)
+	before := c.Last.Churn
+	if before == nil {
+		before = &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}
+		if c.Last.Files == 1 { // a compressed dump is all new every night
+			before.UsualBytes = max(firstHabit, bytes.share)
+		}
+	}
+	churn := &api.Churn{NewBytes: c.NewBytes, ChangedFiles: c.ChangedFiles, UsualBytes: before.UsualBytes, UsualFiles: before.UsualFiles}
+	churn.Unusual = bytes.farAbove(before.UsualBytes, leastBytes) || files.farAbove(before.UsualFiles, leastFiles)
+	if !churn.Unusual || before.Unusual { // one odd night is no habit, and two in a row are
+		churn.UsualBytes, churn.UsualFiles = bytes.habitAfter(before.UsualBytes), files.habitAfter(before.UsualFiles)
+	}
+	// A machine chooses its own --keep, so the mark must not expire with a backup that has a shorter one than the next.
+	if before.Unusual && c.Last.Keep != nil && (b.Keep == nil || b.Keep.Length > 2*c.Last.Keep.Length) {
+		churn.Unusual = true
+	}
+	return churn
+}
+
+// replaced is how many of a backup's bytes, or files, have given way to new ones.
+type replaced struct {
+	count uint64
+	share uint32
+}
+
+func replacedOf(before, now, fresh uint64) replaced {
+	kept := now - min(fresh, now)
+	count := min(fresh, before-min(kept, before))
+	return replaced{count, uint32(wholeShare * float64(count) / float64(max(before, 1)))}
+}
+
+func (r replaced) farAbove(habit uint32, leastCount uint64) bool {
+	odds := func(share uint32) float64 { return float64(share) / float64(wholeShare+10-share) } // finite for a whole one
+	return r.count >= leastCount && r.share >= leastShare && odds(r.share) >= oddsFactor*odds(habit)
+}
+
+// habitAfter returns the highest share so far, less an eighth for each backup since.
+func (r replaced) habitAfter(habit uint32) uint32 { return max(r.share, habit*7/8) }

@@ -1,0 +1,65 @@
+package report
+
+import (
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/human"
+)
+
+// alarmLife is how long a source is reported after an unusual backup, if the window is shorter. It outlasts a weekend.
+const alarmLife = 3 * 24 * time.Hour
+
+// Alarm says what was unusual about a backup, and which one to go back to.
+type Alarm struct {
+	NewBytes     uint64 `json:"new_bytes"`
+	ChangedFiles uint64 `json:"changed_files"`
+	Files        uint64 `json:"files"`
+	// LastNormal is the last normal backup before the first unusual one of the last 30 days, or empty if none is left.
+	LastNormal     string    `json:"last_normal"`
+	LastNormalDate time.Time `json:"-"`
+}
+
+// Change puts the figures into words.
+func (a *Alarm) Change() string {
+	return human.Bytes(a.NewBytes) + " in " + comma(int(a.ChangedFiles)) + " of " + human.Count(a.Files, "file")
+}
+
+// seriesWatch follows one series of a source's backups, oldest first.
+type seriesWatch struct {
+	series  uint32
+	normal  *client.Listing
+	alarmed bool // normal is final
+}
+
+// maxWatched bounds the series that are followed for a source whose every backup has a new name.
+const maxWatched = 64
+
+func (h *history) watchOf(series uint32) *seriesWatch {
+	for i := range h.watched {
+		if h.watched[i].series == series {
+			return &h.watched[i]
+		}
+	}
+	h.watched = append(h.watched[max(len(h.watched)+1-maxWatched, 0):], seriesWatch{series: series})
+	return &h.watched[len(h.watched)-1]
+}
+
+// watch keeps each source's first unusual backup that is still to be reported.
+func (t *tally) watch(h *history, l *client.Listing) {
+	w := h.watchOf(l.Series)
+	w.alarmed = w.alarmed || l.Unusual && t.Made.Sub(l.Created) <= policy.AlarmWindow
+	if !w.alarmed && l.Whole() {
+		w.normal = l
+	}
+	recent := t.Made.Sub(l.Created) <= alarmLife || !l.Created.Before(t.Window.From)
+	if !l.Unusual || !w.alarmed || !recent || h.unusual != nil {
+		return
+	}
+	h.unusual = new(describe(h.name, l))
+	h.unusual.Alarm = &Alarm{NewBytes: l.Churn.NewBytes, ChangedFiles: l.Churn.ChangedFiles, Files: l.Files}
+	if w.normal != nil {
+		h.unusual.Alarm.LastNormal, h.unusual.Alarm.LastNormalDate = w.normal.ID.String(), w.normal.Created
+	}
+}
