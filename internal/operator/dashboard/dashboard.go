@@ -54,6 +54,7 @@ type Dashboard struct {
 	door     *door
 	history  *history
 	listings *semaphore.Weighted
+	exports  *semaphore.Weighted
 	status   reading[client.Status]
 	report   reading[report.Report]
 }
@@ -64,6 +65,7 @@ func New(config Config) (d *Dashboard, err error) {
 		return nil, vault.Errorf(vault.Invalid, "the dashboard's password needs %d to %d characters", minPassword, maxPassword)
 	}
 	d = &Dashboard{config: config, door: newDoor(config.Password), listings: semaphore.NewWeighted(maxListings)}
+	d.exports = semaphore.NewWeighted(1)
 	if d.history, err = openHistory(config.History); err != nil {
 		return nil, err
 	}
@@ -137,6 +139,11 @@ func (d *Dashboard) handler() http.Handler {
 	routes.Handle("GET /source", d.door.guard(d.source))
 	routes.Handle("GET /backups/{kind}", d.door.guard(d.list(protected)))
 	routes.Handle("GET /erasures", d.door.guard(d.list(erasures)))
+	routes.Handle("GET /holds", d.door.guard(d.list(holds)))
+	routes.Handle("GET /approvals", d.door.guard(d.list(approvals)))
+	routes.Handle("GET /backups/parked", d.door.guard(d.list(parked)))
+	routes.Handle("GET /locks.csv", d.door.guard(d.export("locks", report.ExportLocks)))
+	routes.Handle("GET /holds.csv", d.door.guard(d.export("holds", report.ExportHolds)))
 	routes.Handle("GET /report.csv", d.door.guard(d.download))
 	sameOrigin := http.NewCrossOriginProtection().Handler(routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

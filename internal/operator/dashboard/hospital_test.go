@@ -34,6 +34,7 @@ type hospital struct {
 	odd      string       // if set, also the name of a source, a site, a case and a problem
 	listings atomic.Int32 // of all backups
 	cases    int          // beside the usual four
+	attacked bool         // a source is encrypted, a backup is parked and a request waits
 }
 
 func (h *hospital) Status(context.Context) (*client.Status, error) {
@@ -46,6 +47,9 @@ func (h *hospital) Status(context.Context) (*client.Status, error) {
 	status.Rehearsal = &health.Rehearsal{
 		Finished: now.Add(-5 * day), By: "ops" + h.odd, Plan: "outage.yaml" + h.odd, Site: "west", Met: true, Sources: 200, CriticalSources: 20,
 		Bytes: 9 << 40, Took: 5400, DueTook: 1310, Deadline: 3600, Limit: "this machine's network",
+	}
+	if h.attacked {
+		status.Sites[0].Parked = 1
 	}
 	if h.odd != "" {
 		status.Healthy, status.Sites[1].Name, status.Problems = false, h.odd, []string{h.odd}
@@ -92,6 +96,9 @@ func (h *hospital) List(_ context.Context, source string) iter.Seq2[*client.List
 				}
 				if night == 6 && i == 7 {
 					l.ShrunkFrom, l.LogicalBytes = l.LogicalBytes, l.LogicalBytes/10
+				}
+				if h.attacked && night == 5 && i == 10 {
+					l.Unusual, l.Files, l.Churn = true, 2369, &client.Churn{NewBytes: size, ChangedFiles: 2369}
 				}
 				if night == 3 {
 					l.LockedUntil = now.AddDate(7, 0, 0)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/human"
@@ -33,6 +34,7 @@ type listPage struct {
 	SearchedBy          string // what a search looks at
 	Found               int
 	Previous, Next      string
+	Export              string // where all of the list is, as CSV
 
 	// The rows are in one of these.
 	Sources   []report.Summary
@@ -40,6 +42,10 @@ type listPage struct {
 	Damaged   []report.Summary
 	Erasures  []report.Erasure
 	Backups   []report.Backup
+	Alarms    []report.Source
+	Holds     []report.NamedHold
+	Approvals []client.Approval
+	Parked    []*client.Listing
 
 	// Name is set on a source's page, with Source if the last report knew it.
 	Name    string
@@ -134,6 +140,10 @@ func sources(page *listPage, made *report.Report, r *http.Request) bool {
 		page.Title, all = findings[at].Title, summaries(made, findings[at].Sources)
 	}
 	page.SearchedBy = "source's name"
+	if kind == "unusual" {
+		page.Alarms = turn(page, r, search(page, made.Unusual, func(s report.Source) []string { return []string{s.Name} }))
+		return true
+	}
 	rows := turn(page, r, search(page, all, func(s report.Summary) []string { return []string{s.Name} }))
 	if kind == "damaged" {
 		page.Damaged = rows
@@ -147,9 +157,9 @@ func protected(page *listPage, made *report.Report, r *http.Request) bool {
 	var all []report.Protected
 	switch r.PathValue("kind") {
 	case "locked":
-		page.Title, all = "Locked backups", made.Catalogue.Locked
+		page.Title, page.Export, all = "Locked backups", "/locks.csv", made.Catalogue.Locked
 	case "held":
-		page.Title, all = "Backups on hold", made.Catalogue.Held
+		page.Title, page.Export, all = "Backups on hold", "/holds.csv", made.Catalogue.Held
 	default:
 		return false
 	}

@@ -73,8 +73,7 @@ func (d *Dashboard) download(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "There is no report yet.", http.StatusServiceUnavailable)
 		return
 	}
-	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	w.Header().Set("Content-Disposition", `attachment; filename="lockvault-report.csv"`)
+	sendAsCSV(w, "report")
 	_ = made.WriteCSV(w) // it fails only if the browser has gone
 }
 
@@ -113,8 +112,11 @@ func (d *Dashboard) formats() template.FuncMap {
 		"someSources": func(made *report.Report, list []report.Source) []report.Summary {
 			return summaries(made, first(list, overviewRows))
 		},
-		"someErasures": func(list []report.Erasure) []report.Erasure { return first(list, overviewRows) },
-		"someDown":     func(list []health.DownNode) []health.DownNode { return first(list, maxDown) },
+		"someAlarms":    func(list []report.Source) []report.Source { return first(list, overviewRows) },
+		"someApprovals": func(list []client.Approval) []client.Approval { return first(list, overviewRows) },
+		"someParked":    func(list []*client.Listing) []*client.Listing { return first(list, overviewRows) },
+		"someErasures":  func(list []report.Erasure) []report.Erasure { return first(list, overviewRows) },
+		"someDown":      func(list []health.DownNode) []health.DownNode { return first(list, maxDown) },
 	}
 }
 
@@ -125,7 +127,7 @@ func tone(state any) string {
 		return "good"
 	case "degraded", "missed", "incomplete", "unconfirmed", "shrunk", "near":
 		return "warn"
-	case "impaired", "data-lost", "damaged", "overdue":
+	case "impaired", "data-lost", "damaged", "overdue", "unusual":
 		return "bad"
 	}
 	return ""
@@ -135,7 +137,10 @@ func flaws(l report.Backup) (all []string) {
 	for _, flaw := range []struct {
 		name string
 		is   bool
-	}{{"damaged", l.Damaged}, {"incomplete", l.Incomplete}, {"shrunk", l.ShrunkFrom > 0}, {"unconfirmed", l.Unconfirmed}} {
+	}{
+		{"unusual", l.Unusual}, {"damaged", l.Damaged},
+		{"incomplete", l.Incomplete}, {"shrunk", l.ShrunkFrom > 0}, {"unconfirmed", l.Unconfirmed},
+	} {
 		if flaw.is {
 			all = append(all, flaw.name)
 		}

@@ -18,6 +18,12 @@ type Catalogue struct {
 	Sources []Summary
 	// Locked and Held have the newest MaxProtected of each kind, newest first.
 	Locked, Held []Protected
+	// Holds are in order of name. Parked has the oldest MaxProtected.
+	Holds     []NamedHold
+	Parked    []*client.Listing
+	Approvals []client.Approval
+	// Unread says which of those could not be read, and why.
+	Unread []string
 }
 
 // Summary is one source with its standing.
@@ -50,6 +56,7 @@ func (c *Catalogue) add(l Backup, source string) {
 	}
 	if len(l.Holds) > 0 {
 		c.Held = keep(c.Held)
+		c.countHolds(l.Holds)
 	}
 }
 

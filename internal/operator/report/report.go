@@ -30,6 +30,9 @@ type Cluster interface {
 	Credentials(ctx context.Context, match string) ([]client.Credential, error)
 	Cases(context.Context) iter.Seq2[*client.Case, error]
 	List(ctx context.Context, source string) iter.Seq2[*client.Listing, error]
+	Backups(context.Context, client.ListOptions) iter.Seq2[*client.Listing, error]
+	SourceHolds(context.Context) ([]client.Hold, error)
+	Approvals(context.Context) ([]client.Approval, error)
 	LapsedSources(context.Context) (map[string]time.Time, error)
 	LocksLeft(context.Context, []client.BackupID) (map[client.BackupID]time.Duration, error)
 }
@@ -189,6 +192,9 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 		return nil, fmt.Errorf("list the sources whose backups have expired: %w", err)
 	}
 	t.expectLapsed(lapsed)
+	if catalogue != nil {
+		catalogue.readWaiting(ctx, cluster, t.Parked > 0)
+	}
 	r := t.finish()
 	r.Space.compare(status)
 	if r.Erasures, err = erasures(ctx, cluster); err != nil {

@@ -266,3 +266,11 @@ func TestSumsOfHugeSparseBackupsDoNotWrap(t *testing.T) {
 func (*fake) LapsedSources(context.Context) (map[string]time.Time, error) {
 	return map[string]time.Time{}, nil
 }
+
+func (*fake) SourceHolds(context.Context) ([]client.Hold, error) { return nil, nil }
+
+func (*fake) Approvals(context.Context) ([]client.Approval, error) { return nil, nil }
+
+func (*fake) Backups(context.Context, client.ListOptions) iter.Seq2[*client.Listing, error] {
+	return func(func(*client.Listing, error) bool) {}
+}
