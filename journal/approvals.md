@@ -37,6 +37,7 @@ An administrator can still read machines one at a time, by enrolling under their
 
 - An approval to release a hold named the hold by its date. In simulated time a second hold got the same millisecond, and the approval served twice. It is now bound to the holds' revision as well.
 - Both sites could meet a credential from the secrets file at once, and each audited it, in 3 runs of 10. The first site now has the entry if it answers.
+- The day's limit on erasures went by the first site's clocks, so moving them 25 hours began a new day (N56). It now needs a day of run time too, as locks do.
 
 ## Cost
 

@@ -52,7 +52,7 @@ func (l *ledger) allowErasures(act *api.GuardedAct, perDay int) error {
 		}
 	}
 	passes := load(l.tx, record.ErasurePass, func(p *api.ErasurePass) bool {
-		return approvals[p.Approval] != nil || p.Approval == "" && p.Date > l.now-day.Milliseconds()
+		return approvals[p.Approval] != nil || p.Approval == "" && l.withinDay(p)
 	})
 	today, total := 0, 0
 	own := map[string]*api.Approval{} // by backup: its best pass's approval, or nil for a free pass
@@ -73,7 +73,7 @@ func (l *ledger) allowErasures(act *api.GuardedAct, perDay int) error {
 	})
 	write := func(approval string) {
 		for some := range slices.Chunk(lacking, backupsPerPass) {
-			passes.save(&api.ErasurePass{Serial: act.By.GetSerial(), Date: l.now, Backups: some, Approval: approval})
+			passes.save(&api.ErasurePass{Serial: act.By.GetSerial(), Date: l.now, RunTime: l.runTime, Backups: some, Approval: approval})
 		}
 	}
 	switch {
@@ -99,6 +99,12 @@ func (l *ledger) allowErasures(act *api.GuardedAct, perDay int) error {
 		}
 	}
 	return nil
+}
+
+// withinDay goes by the date alone if the run time has gone back, as when the site was replaced.
+func (l *ledger) withinDay(p *api.ErasurePass) bool {
+	ran := time.Duration(l.runTime - p.RunTime)
+	return p.Date > l.now-day.Milliseconds() || 0 <= ran && ran < day
 }
 
 func waits(a *api.Approval) bool { return a != nil && a.GrantedBy == nil }

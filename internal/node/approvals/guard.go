@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -65,4 +66,8 @@ func (s *Service) countOfficers(state rsm.Reader, act *api.GuardedAct) int {
 	return len(names)
 }
 
-func (s *Service) open(tx *records.Tx) *ledger { return openLedger(tx, s.Date(), s.Admit) }
+func (s *Service) open(tx *records.Tx) *ledger {
+	var runTime int64
+	s.Log.View(func(state rsm.Reader) { runTime = catalog.Now(state).RunTime })
+	return openLedger(tx, s.Date(), runTime, s.Admit)
+}

@@ -27,19 +27,20 @@ const (
 type ledger struct {
 	tx        *records.Tx
 	now       int64
+	runTime   int64
 	approvals *table[api.Approval, *api.Approval]
 	events    []*audit.Event
 }
 
 // openLedger takes an approval back if its officer's credential has ended since: it may have been stolen.
-func openLedger(tx *records.Tx, now int64, admit func(*vault.Identity) error) *ledger {
+func openLedger(tx *records.Tx, now, runTime int64, admit func(*vault.Identity) error) *ledger {
 	approvals := load(tx, record.Approval, func(a *api.Approval) bool { return a.Ends() > now })
 	for a := range approvals.all() {
 		if a.GrantedBy != nil && admit(a.GrantedBy.Identity()) != nil {
 			a.GrantedBy = nil
 		}
 	}
-	return &ledger{tx: tx, now: now, approvals: approvals}
+	return &ledger{tx: tx, now: now, runTime: runTime, approvals: approvals}
 }
 
 func (l *ledger) note(action string, act *api.GuardedAct, detail string) {

@@ -18,11 +18,12 @@ import (
 type desk struct {
 	state   rsm.Mem
 	now     int64
+	fast    int64 // how far the date has jumped
 	changes uint64
 }
 
 func (d *desk) change(edit func(*ledger) error) error {
-	l := openLedger(records.Begin(&d.state), d.now, func(*vault.Identity) error { return nil })
+	l := openLedger(records.Begin(&d.state), d.now+d.fast, d.now*1e6, func(*vault.Identity) error { return nil })
 	verdict := edit(l)
 	d.changes++
 	for _, w := range l.tx.Change().Writes {
@@ -93,7 +94,8 @@ func TestTheLimitOnErasuresCoversAnyDay(t *testing.T) {
 	require.NoError(t, d.erase(0, 6))
 	d.now += day.Milliseconds() / 2
 	require.NoError(t, d.erase(3, 10), "a repeat is not counted again")
-	require.ErrorIs(t, d.erase(10, 11), vault.Denied)
+	d.fast = 2 * day.Milliseconds()
+	require.ErrorIs(t, d.erase(10, 11), vault.Denied, "a fast clock starts no new day")
 	d.now += day.Milliseconds() / 2
 	require.NoError(t, d.erase(10, 16))
 	require.ErrorIs(t, d.erase(16, 17), vault.Denied)

@@ -237,7 +237,9 @@ type ErasurePass struct {
 	Date    int64                  `protobuf:"varint,2,opt,name=date,proto3" json:"date,omitempty"`
 	Backups [][]byte               `protobuf:"bytes,3,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The pass is good while this approval is. Without one, it is good for a day and counts against the limit.
-	Approval      string `protobuf:"bytes,4,opt,name=approval,proto3" json:"approval,omitempty"`
+	Approval string `protobuf:"bytes,4,opt,name=approval,proto3" json:"approval,omitempty"`
+	// The run time of the first site's cell 0 at that date, in nanoseconds. The day must pass by both (R13).
+	RunTime       int64 `protobuf:"varint,5,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *ErasurePass) GetApproval() string {
 		return x.Approval
 	}
 	return ""
+}
+
+func (x *ErasurePass) GetRunTime() int64 {
+	if x != nil {
+		return x.RunTime
+	}
+	return 0
 }
 
 type ApprovalList struct {
@@ -475,12 +484,13 @@ const file_internal_protocol_api_approvals_proto_rawDesc = "" +
 	"\agranted\x18\x06 \x01(\x03R\agranted\x12\x12\n" +
 	"\x04used\x18\a \x01(\bR\x04used\x12-\n" +
 	"\x06ticket\x18\b \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x16\n" +
-	"\x06digest\x18\t \x01(\fR\x06digest\"o\n" +
+	"\x06digest\x18\t \x01(\fR\x06digest\"\x8a\x01\n" +
 	"\vErasurePass\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\x03R\x04date\x12\x18\n" +
 	"\abackups\x18\x03 \x03(\fR\abackups\x12\x1a\n" +
-	"\bapproval\x18\x04 \x01(\tR\bapproval\"E\n" +
+	"\bapproval\x18\x04 \x01(\tR\bapproval\x12\x19\n" +
+	"\brun_time\x18\x05 \x01(\x03R\arunTime\"E\n" +
 	"\fApprovalList\x125\n" +
 	"\tapprovals\x18\x01 \x03(\v2\x17.lockvault.api.ApprovalR\tapprovals\"V\n" +
 	"\x14GrantApprovalRequest\x12\x0e\n" +

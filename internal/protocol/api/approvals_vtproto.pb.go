@@ -92,6 +92,7 @@ func (m *ErasurePass) CloneVT() *ErasurePass {
 	r.Serial = m.Serial
 	r.Date = m.Date
 	r.Approval = m.Approval
+	r.RunTime = m.RunTime
 	if rhs := m.Backups; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -404,6 +405,11 @@ func (m *ErasurePass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunTime))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Approval) > 0 {
 		i -= len(m.Approval)
 		copy(dAtA[i:], m.Approval)
@@ -684,6 +690,9 @@ func (m *ErasurePass) SizeVT() (n int) {
 	l = len(m.Approval)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RunTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1462,6 +1471,25 @@ func (m *ErasurePass) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Approval = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunTime", wireType)
+			}
+			m.RunTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2534,6 +2562,25 @@ func (m *ErasurePass) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Approval = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunTime", wireType)
+			}
+			m.RunTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
