@@ -71,7 +71,7 @@ func TestR2_EverySurveyReachesTheFragmentsAndTheirLists(t *testing.T) {
 	}
 	_, root := splitTree(t, s, data)
 	_, start := s.Counts()
-	summary, err = tree.Vet(nil).Resurvey(t.Context(), root, earlier, stored(t, summary), s.Fetch)
+	summary, err = tree.Surveyor{}.Resurvey(t.Context(), root, earlier, stored(t, summary), s.Fetch)
 	require.NoError(t, err)
 	_, end := s.Counts()
 	require.Less(t, end-start, chunks/25, "lists that both trees have are not read")
