@@ -46,6 +46,8 @@ type Listing struct {
 	// Churn is nil if it was compared with nothing. Unusual means that it replaced far more than is its series' habit, as after ransomware.
 	Churn   *Churn
 	Unusual bool
+	// Alarmed is the date of its series' last unusual backup so far, for 30 days. That one may have been erased.
+	Alarmed time.Time
 	// Series is equal for a source's backups of the same paths. It is 0 for those of releases up to 0.5.0.
 	Series uint32
 	// Took is how long the source was read, if its program said. DatedEarly is set if the sites' clocks were over a day apart,
@@ -89,7 +91,8 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Incomplete: b.Incomplete, Damaged: b.Damaged, Copying: b.Copying, ShrunkFrom: b.ShrunkFrom,
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
-		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(),
+		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series,
+		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()),
 		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 	}
 	for _, h := range b.Holds {

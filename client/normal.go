@@ -39,7 +39,7 @@ func (c *Client) lastNormal(ctx context.Context, newest *Listing, alarmsSince ti
 		if err != nil {
 			return nil, err
 		}
-		if l.Unusual && !l.Created.Before(alarmsSince) {
+		if !l.Alarmed.Before(alarmsSince) {
 			series = l.Series
 			break
 		}

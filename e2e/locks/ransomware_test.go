@@ -60,6 +60,10 @@ func TestR30_RansomwareDayAsTheManualPrintsIt(t *testing.T) {
 	}
 	follow("lockvault release")
 
+	c.OK("erase", c.List("--source", "files-2")[2].ID, "--yes") // the unusual one, whose successor is as bad
+	require.Contains(t, c.Run("ls", "last-normal", "--source", "files-2").Stderr, normal["files-2"])
+	require.Regexp(t, `files-2 .* `+normal["files-2"], c.OK("report"))
+
 	newest := c.List("--source", "files-1")[3].ID
 	require.Contains(t, c.Run("ls", "last-normal", "--source", "files-1", "--alarms-since", "2099-01-01").Stderr, newest)
 }

@@ -19,6 +19,11 @@ func spareNormal(backups []Backup, fates []Fate) {
 			}
 			shown = b.counts()
 		case !b.Unusual && b.counts():
+			if len(last) > 0 && !shown && b.Alarmed.After(backups[last[len(last)-1]].Created) { // the unusual one has gone
+				for _, at := range append(slices.Clip(last), i) {
+					fates[at].Age = max(fates[at].Age, AlarmWindow+b.Alarmed.Sub(backups[at].Created))
+				}
+			}
 			shown = false
 			last = append(slices.DeleteFunc(last, func(at int) bool { return b.Supersedes(backups[at]) }), i)
 		}

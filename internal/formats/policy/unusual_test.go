@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,11 @@ import (
 )
 
 func TestR30_TheLastNormalBackupStaysForThirtyDaysAfterTheAlarm(t *testing.T) {
+	keepsLastNormal(t, false)
+	keepsLastNormal(t, true)
+}
+
+func keepsLastNormal(t *testing.T, unusualIsErased bool) {
 	planner, err := NewPlanner([]*Rules{{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*Tier{{Keep: 2}, {}, {}, {}}}})
 	require.NoError(t, err)
 	const lastNormal, attack = 5, 45 // the machine was off in between
@@ -15,8 +21,13 @@ func TestR30_TheLastNormalBackupStaysForThirtyDaysAfterTheAlarm(t *testing.T) {
 	var kept []Backup
 	for night := range 80 {
 		now := start.AddDate(0, 0, night)
-		if night <= lastNormal || night >= attack {
-			kept = append(kept, Backup{Created: now, Unusual: night == attack})
+		if night <= lastNormal {
+			kept = append(kept, Backup{Created: now})
+		} else if night >= attack {
+			kept = append(kept, Backup{Created: now, Unusual: night == attack, Alarmed: start.AddDate(0, 0, attack)})
+		}
+		if unusualIsErased && night == attack+1 {
+			kept = slices.DeleteFunc(kept, func(b Backup) bool { return b.Unusual })
 		}
 		for i := range kept {
 			kept[i].Counted = now.Sub(kept[i].Created)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -54,9 +55,11 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	if !churn.Unusual || before.Unusual { // one odd night is no habit, and two in a row are
 		churn.UsualBytes, churn.UsualFiles = bytes.habitAfter(before.UsualBytes), files.habitAfter(before.UsualFiles)
 	}
-	// A machine chooses its own --keep, so the mark must not expire with a backup that has a shorter one than the next.
-	if before.Unusual && c.Last.Keep != nil && (b.Keep == nil || b.Keep.Length > 2*c.Last.Keep.Length) {
-		churn.Unusual = true
+	switch {
+	case churn.Unusual:
+		churn.Alarmed = b.Created
+	case c.Last.Created-before.Alarmed <= policy.AlarmWindow.Milliseconds():
+		churn.Alarmed = before.Alarmed
 	}
 	return churn
 }

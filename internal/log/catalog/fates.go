@@ -99,7 +99,8 @@ func (b *Backup) facts(r rsm.Reader) policy.Backup {
 		unparked = time.UnixMilli(b.Unparked)
 	}
 	return policy.Backup{
-		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil, Unusual: b.Churn.GetUnusual(),
+		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil,
+		Unusual: b.Churn.GetUnusual(), Alarmed: time.UnixMilli(b.Churn.GetAlarmed()),
 		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series, Unparked: unparked,
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,

@@ -99,6 +99,7 @@ func (h *hospital) List(_ context.Context, source string) iter.Seq2[*client.List
 				}
 				if h.attacked && night == 5 && i == 10 {
 					l.Unusual, l.Files, l.Churn = true, 2369, &client.Churn{NewBytes: size, ChangedFiles: 2369}
+					l.Alarmed = l.Created
 				}
 				if night == 3 {
 					l.LockedUntil = now.AddDate(7, 0, 0)

@@ -46,15 +46,15 @@ func (h *history) watchOf(series uint32) *seriesWatch {
 	return &h.watched[len(h.watched)-1]
 }
 
-// watch keeps each source's first unusual backup that is still to be reported.
+// watch keeps each source's first unusual backup that is still to be reported, or the next one if that has gone.
 func (t *tally) watch(h *history, l *client.Listing) {
 	w := h.watchOf(l.Series)
-	w.alarmed = w.alarmed || l.Unusual && t.Made.Sub(l.Created) <= policy.AlarmWindow
+	w.alarmed = w.alarmed || t.Made.Sub(l.Alarmed) <= policy.AlarmWindow
 	if !w.alarmed && l.Whole() {
 		w.normal = l
 	}
-	recent := t.Made.Sub(l.Created) <= alarmLife || !l.Created.Before(t.Window.From)
-	if !l.Unusual || !w.alarmed || !recent || h.unusual != nil {
+	recent := t.Made.Sub(l.Alarmed) <= alarmLife || !l.Alarmed.Before(t.Window.From)
+	if !w.alarmed || !recent || h.unusual != nil {
 		return
 	}
 	h.unusual = new(describe(h.name, l))

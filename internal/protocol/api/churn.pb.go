@@ -31,7 +31,9 @@ type Churn struct {
 	UsualBytes uint32 `protobuf:"varint,3,opt,name=usual_bytes,json=usualBytes,proto3" json:"usual_bytes,omitempty"`
 	UsualFiles uint32 `protobuf:"varint,4,opt,name=usual_files,json=usualFiles,proto3" json:"usual_files,omitempty"`
 	// It has replaced far more than that.
-	Unusual       bool `protobuf:"varint,5,opt,name=unusual,proto3" json:"unusual,omitempty"`
+	Unusual bool `protobuf:"varint,5,opt,name=unusual,proto3" json:"unusual,omitempty"`
+	// The date of the series' last unusual backup, which may be this one or may have gone. It is 0 after 30 days.
+	Alarmed       int64 `protobuf:"varint,6,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,11 +103,18 @@ func (x *Churn) GetUnusual() bool {
 	return false
 }
 
+func (x *Churn) GetAlarmed() int64 {
+	if x != nil {
+		return x.Alarmed
+	}
+	return 0
+}
+
 var File_internal_protocol_api_churn_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xa5\x01\n" +
+	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xbf\x01\n" +
 	"\x05Churn\x12\x1b\n" +
 	"\tnew_bytes\x18\x01 \x01(\x04R\bnewBytes\x12#\n" +
 	"\rchanged_files\x18\x02 \x01(\x04R\fchangedFiles\x12\x1f\n" +
@@ -113,7 +122,8 @@ const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"usualBytes\x12\x1f\n" +
 	"\vusual_files\x18\x04 \x01(\rR\n" +
 	"usualFiles\x12\x18\n" +
-	"\aunusual\x18\x05 \x01(\bR\aunusualB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\aunusual\x18\x05 \x01(\bR\aunusual\x12\x18\n" +
+	"\aalarmed\x18\x06 \x01(\x03R\aalarmedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_churn_proto_rawDescOnce sync.Once

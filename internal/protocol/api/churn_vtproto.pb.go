@@ -29,6 +29,7 @@ func (m *Churn) CloneVT() *Churn {
 	r.UsualBytes = m.UsualBytes
 	r.UsualFiles = m.UsualFiles
 	r.Unusual = m.Unusual
+	r.Alarmed = m.Alarmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -69,6 +70,11 @@ func (m *Churn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Alarmed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Alarmed))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Unusual {
 		i--
@@ -123,6 +129,9 @@ func (m *Churn) SizeVT() (n int) {
 	}
 	if m.Unusual {
 		n += 2
+	}
+	if m.Alarmed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Alarmed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -253,6 +262,25 @@ func (m *Churn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unusual = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alarmed", wireType)
+			}
+			m.Alarmed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Alarmed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -400,6 +428,25 @@ func (m *Churn) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unusual = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alarmed", wireType)
+			}
+			m.Alarmed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Alarmed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
