@@ -11,10 +11,8 @@ func (s *Service) AwaitRecords(ctx context.Context) { s.unsettled.awaitAll(ctx) 
 
 // ForgetOffers does what time does to a hub's memory.
 func (s *Service) ForgetOffers() {
-	s.hub.offers.mu.Lock()
-	defer s.hub.offers.mu.Unlock()
-	s.hub.offers.age()
-	s.hub.offers.age()
+	s.hub.offers.inTurn(s.hub.offers.age)
+	s.hub.offers.inTurn(s.hub.offers.age)
 }
 
 func IsOffer(request wire.Message) bool { return isOp(request, opAdd) }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -18,7 +17,7 @@ import (
 var hubMethod = wire.NewMethod[Rows, Answers]("index.hub", vault.RoleNode, wire.AnyMember)
 
 type hub struct {
-	offers           offers
+	offers           *offers
 	lookups, records *rounds
 }
 
@@ -26,7 +25,7 @@ func (s *Service) newHub() *hub {
 	calls := func(rows int) int { return min(rows, len(s.layout().owners[s.here()].nodes)) }
 	withStandby := func(rows int) int { return 2 * calls(rows) }
 	return &hub{
-		offers:  offers{filled: pace.NewBell()},
+		offers:  newOffers(),
 		lookups: newRounds(s.life, opLookup, lookupBudget, calls, s.askOwners),
 		records: newRounds(s.life, opRecord, recordBudget, withStandby, s.tellOwners),
 	}

@@ -74,7 +74,7 @@ func newLayout(m *site.Map, self *site.Node, standby bool) *layout {
 		for _, cell := range served {
 			hubOfCell[cell] = uint16(len(l.hubs))
 		}
-		l.hubs = append(l.hubs, [vault.Sites][]vault.NodeID{chooseHubs(members[0], served), chooseHubs(members[1], served)})
+		l.hubs = append(l.hubs, [vault.Sites][]vault.NodeID{chooseHubs(m, 0, served), chooseHubs(m, 1, served)})
 	}
 	places := [vault.Sites]map[vault.NodeID]uint16{{}, {}}
 	for p := range partition(partitions) {
@@ -97,12 +97,13 @@ func newLayout(m *site.Map, self *site.Node, standby bool) *layout {
 	return l
 }
 
-// chooseHubs takes its candidates from the cells in turn.
-func chooseHubs(members [][]vault.NodeID, cells []vault.CellID) (nodes []vault.NodeID) {
-	isChosen := func(n vault.NodeID) bool { return slices.Contains(nodes, n) }
+// chooseHubs takes its candidates from the cells in turn. A cell's first nodes lead it and take its small backups, and
+// its last may collect rounds, so the choice goes backwards from the last but one.
+func chooseHubs(m *site.Map, at vault.Site, cells []vault.CellID) (nodes []vault.NodeID) {
+	isOut := func(n *site.Node) bool { return n.Leaving || slices.Contains(nodes, n.NodeID()) }
 	for turn := range hubCandidates {
-		if rest := slices.DeleteFunc(slices.Clone(members[cells[turn%len(cells)]]), isChosen); len(rest) > 0 {
-			nodes = append(nodes, highest(2*partitions, rest))
+		if rest := slices.DeleteFunc(slices.Clone(m.Members(at, cells[turn%len(cells)])), isOut); len(rest) > 0 {
+			nodes = append(nodes, rest[max(len(rest)-2, 0)].NodeID())
 		}
 	}
 	return nodes

@@ -2,8 +2,9 @@ package index
 
 import (
 	"context"
-	"sync"
+	"math"
 
+	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -40,12 +41,28 @@ func (k known) status() status {
 // offers is a hub's memory of the chunks that passed it lately. It settles races until their owners know the result.
 type offers struct {
 	filled pace.Bell
+	turns  *batch.Batcher[func(), struct{}]
 
-	mu           sync.Mutex
 	newer, older map[vault.ChunkID]known
 }
 
-// The callers of get, put and age hold mu.
+var turnLimits = batch.Limits{InFlight: 1, BatchWeight: 16, QueueWeight: math.MaxInt}
+
+func newOffers() *offers {
+	return &offers{filled: pace.NewBell(), turns: batch.New(turnLimits, func(all []func()) ([]struct{}, error) {
+		for _, do := range all {
+			do()
+		}
+		return make([]struct{}, len(all)), nil
+	})}
+}
+
+// inTurn runs do alone. A mutex would be handed from one caller to the next, and on a busy host each of them waits for a core.
+func (o *offers) inTurn(do func()) {
+	_, _ = o.turns.Do(context.Background(), do, 1) // the queue has no limit, and nothing fails
+}
+
+// get, put and age are called only in turn.
 
 func (o *offers) get(id vault.ChunkID) (k known, found bool) {
 	if k, found = o.newer[id]; !found {
@@ -74,95 +91,93 @@ func (o *offers) age() {
 
 func (o *offers) keepFresh(ctx context.Context) {
 	for o.filled.Wait(ctx) && pace.Sleep(ctx, generationTime) {
-		o.mu.Lock()
-		o.age()
-		o.mu.Unlock()
+		o.inTurn(o.age)
 	}
 }
 
 // lookUp answers for the chunks that were offered lately, and returns the others.
 func (o *offers) lookUp(ids []byte) (out answers, rest share) {
 	out = newAnswers(len(ids) / idBytes)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for i, id := range opLookup.each(ids) {
-		if k, _ := o.get(vault.ChunkID(id)); k.standing == read {
-			rest.add(id, i)
-		} else {
-			out.set(i, k.status(), k.ref, k.winningSlots)
+	o.inTurn(func() {
+		for i, id := range opLookup.each(ids) {
+			if k, _ := o.get(vault.ChunkID(id)); k.standing == read {
+				rest.add(id, i)
+			} else {
+				out.set(i, k.status(), k.ref, k.winningSlots)
+			}
 		}
-	}
+	})
 	return out, rest
 }
 
 // note remembers what the owners said, so that an offer need not ask them again.
 // It overrules them about a chunk that has been offered meanwhile, of which they may know only a loser.
 func (o *offers) note(ids []byte, got answers) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for i, id := range opLookup.each(ids) {
-		if k, _ := o.get(vault.ChunkID(id)); k.standing != read {
-			got.set(i, k.status(), k.ref, k.winningSlots)
-		} else if got.status(i) != unreached {
-			o.put(vault.ChunkID(id), known{ref: got.ref(i), standing: read})
+	o.inTurn(func() {
+		for i, id := range opLookup.each(ids) {
+			if k, _ := o.get(vault.ChunkID(id)); k.standing != read {
+				got.set(i, k.status(), k.ref, k.winningSlots)
+			} else if got.status(i) != unreached {
+				o.put(vault.ChunkID(id), known{ref: got.ref(i), standing: read})
+			}
 		}
-	}
+	})
 }
 
 // unknown returns the IDs of the rows whose chunks the hub does not remember.
 func (o *offers) unknown(kind op, rows []byte) (ids []byte) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, row := range kind.each(rows) {
-		if _, found := o.get(vault.ChunkID(row)); !found {
-			ids = append(ids, row[:idBytes]...)
+	o.inTurn(func() {
+		for _, row := range kind.each(rows) {
+			if _, found := o.get(vault.ChunkID(row)); !found {
+				ids = append(ids, row[:idBytes]...)
+			}
 		}
-	}
+	})
 	return ids
 }
 
 // offer takes rows of opAdd or opReplace, and answers with the ref that came first.
 func (o *offers) offer(kind op, rows []byte) answers {
 	out := newAnswers(len(rows) / kind.rowBytes())
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for i, row := range kind.each(rows) {
-		k, _ := o.get(vault.ChunkID(row))
-		if k.ref.IsZero() || kind == opReplace && k.ref == refAt(row[pairBytes:]) {
-			k = known{ref: refAt(row[idBytes:]), standing: offered}
-			o.put(vault.ChunkID(row), k)
+	o.inTurn(func() {
+		for i, row := range kind.each(rows) {
+			k, _ := o.get(vault.ChunkID(row))
+			if k.ref.IsZero() || kind == opReplace && k.ref == refAt(row[pairBytes:]) {
+				k = known{ref: refAt(row[idBytes:]), standing: offered}
+				o.put(vault.ChunkID(row), k)
+			}
+			out.set(i, k.status(), k.ref, k.winningSlots)
 		}
-		out.set(i, k.status(), k.ref, k.winningSlots)
-	}
+	})
 	return out
 }
 
 // record takes the results of offers.
 func (o *offers) record(rows []byte) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, row := range opRecord.each(rows) {
-		id, ref := vault.ChunkID(row), refAt(row[idBytes:])
-		switch result := resultOf(row); result {
-		case lostRace:
-		case rivalWon:
-			if k, _ := o.get(id); k.standing != won { // a later winner may have replaced the rival
-				o.put(id, known{ref: ref, standing: won})
+	o.inTurn(func() {
+		for _, row := range opRecord.each(rows) {
+			id, ref := vault.ChunkID(row), refAt(row[idBytes:])
+			switch result := resultOf(row); result {
+			case lostRace:
+			case rivalWon:
+				if k, _ := o.get(id); k.standing != won { // a later winner may have replaced the rival
+					o.put(id, known{ref: ref, standing: won})
+				}
+			default:
+				o.put(id, known{ref, result, won})
 			}
-		default:
-			o.put(id, known{ref, result, won})
 		}
-	}
+	})
 }
 
 // forget takes rows of opDrop.
 func (o *offers) forget(rows []byte) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, row := range opDrop.each(rows) {
-		if k, _ := o.get(vault.ChunkID(row)); k.ref == refAt(row[idBytes:]) {
-			delete(o.newer, vault.ChunkID(row))
-			delete(o.older, vault.ChunkID(row))
+	o.inTurn(func() {
+		for _, row := range opDrop.each(rows) {
+			if k, _ := o.get(vault.ChunkID(row)); k.ref == refAt(row[idBytes:]) {
+				delete(o.newer, vault.ChunkID(row))
+				delete(o.older, vault.ChunkID(row))
+			}
 		}
-	}
+	})
 }
