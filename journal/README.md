@@ -98,6 +98,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | |
 | [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |
 | [A thousand nodes](thousand-nodes.md) | Convoys and a lazy log for large clusters. The night missed its aim. | Wholly, by [catalog cells](catalog-cells.md) |
+| [The full stand-in](full-stand-in.md) | On 128 hosts, one index hub and then one starved host set the pace. | |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
 | [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | Its figures for one machine, by [quiet cells](quiet-cells.md) |
 | [Quiet cells](quiet-cells.md) | Cells that only hold packs give way to the night. A thousand nodes cost 1.6 times the CPU of 16, and still miss their aim. | |

@@ -254,3 +254,8 @@ It passed 120 times of 120 on busy cores. One gap was left: an answer that came 
 
 The same reader found `downTwinPatience` **sound**. It changes the product, and `TestR26_AHoldNeedsOneSite` again demands exit 3 at the first try. A refusal is still logged, well before the request's own limit of 14 s.
 It has a cost: with the link cut, `lock` took 10 s to exit 5 on the real programs.
+
+## A hub for every two catalog cells
+
+`TestAHubBoundsTheCallsForAPack` allowed 45 calls a pack at any size. It now allows 20 on one cell and 65 on eight, where there are 15 and 61. That is looser on eight cells:
+it is the price of [four hubs](full-stand-in.md), each of which a pack calls.

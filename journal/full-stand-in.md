@@ -10,3 +10,59 @@ On one machine, 1,000 nodes share 32 cores with their clients, and have two cata
 3. Do large backups and restores grow at 80% of linear?
 
 The smallest cluster that answers them has 64 hosts a site, since that is where the number of catalog cells reaches its most, eight.
+
+## The set-up
+
+Hosts are four-core virtual machines with about eight nodes each, and 20 ms between the sites. The quarter has 32 hosts, 250 nodes and five eight-core generators.
+The whole has 128, 1,000 and twenty. Each generator runs `bench night --config` with its own seed and 2,048 backups at once.
+Traffic goes through software tunnels, which took about a quarter of the CPU in use. Some hosts lost over half of their cores to other tenants.
+Every figure is one run, and only those of one set of machines compare.
+
+## The quarter
+
+At 6974e1e0 and full scale, the nights of 260,000 backups took 85, 29 and 28 s, the last with cleanup. All listings and restores matched.
+The nodes used under a third of their cores, and the median backup took 0.9 s. So something made them wait.
+
+These ran on a second, faster set, with 104,000 backups a night.
+
+| Trial | First night, s | Later nights, s |
+| --- | --- | --- |
+| As it was | 30.6 | 6.7, 6.9 |
+| At most 128 backups in a group | | 7.7, 7.5 |
+| At most 48 | | 9.5, 13.5 |
+| No holding back of the next group | | 8.2, 9.4 |
+| Eight entry nodes a cell from the second night | 23.5 | 7.3, 6.7 |
+| Four catalog cells, not two | 28.2 | 8.4, 8.4 |
+| Four, with a hub for each | 27.4 | |
+| Two, with a hub for each | 19.6 | 8.0, 8.4 |
+| **One hub, whose callers take turns, on a node that takes no backups** | **18.1** | 7.9, 7.7 |
+
+The first guesses were that groups were too large to overlap, and that too few nodes took them. Both were wrong.
+The first night of the fifth row ran the unchanged code, so first nights vary by a quarter.
+
+Dumps of goroutines then showed three quarters of a first night's groups waiting for the index, and 800 callers waiting for the mutex of a hub that held it a tenth of the time.
+On a busy host each waiter must get a core before it can pass the lock on. One goroutine now runs the callers' work in turn. The hub was also often an entry node, and no longer is.
+Those two changes were not timed apart. Later nights wait a little at every step, and gained nothing.
+
+## The whole
+
+With 416,000 backups a night, on the second set and 111 more machines.
+
+| | First night, s | Its nodes' CPU, s | Second night, s | Backups a second | Of linear |
+| --- | --- | --- | --- | --- | --- |
+| One hub for eight catalog cells | 67.0 | 10,579 | 26.2 | 15,900 | 30% |
+| **One for every two** | 47.1 | 5,775 | 17.6 | 23,700 | 45% |
+
+A hub works through about 500,000 new chunks a second on these machines. Past that it forgets offers before their owners have them: the first night sent 27 GiB between the sites,
+and 14 with four hubs. The price is 17 more calls for a large pack on eight cells, 61 in all.
+
+In the second row, two entry nodes each had 6,000 backups waiting on hosts that were half idle. Both called their twins on one host, which was losing 58% of its cores, and had not been demoted as slow.
+**So one starved host of 128 set the pace.**
+
+In a fourth night, with erasures and cleanup, the host of cell 0's first node was cut off as the night began. That night took 32 s, against 22 s for the third. No backup failed, and the slowest took 28 s.
+That run was stopped before its restores.
+
+| Random bytes, four files of 1 GB on each generator | The quarter | The whole | Of linear |
+| --- | --- | --- | --- |
+| Backup, GB/s, until the last had ended | 1.03 | 2.93 | 71% |
+| `cat` of each, compared with its source | 1.42 | 4.26 | 75% |

@@ -16,7 +16,7 @@ Each chunk that was found also cost one read of the index. The study's model of 
 | A relay in each cell, which [an early release had](index.md#gathering-rows) | It saves nothing with one cell, and the upload still waits for 32 owners. |
 | **A hub that settles races from memory, and writes behind** | Kept. |
 
-A hub serves eight catalog cells at its site. It remembers for 5 to 10 s what was looked up and offered, so it answers an offer without asking anyone.
+A hub served eight catalog cells at its site, and [now serves two](full-stand-in.md). It remembers for 5 to 10 s what was looked up and offered, so it answers an offer without asking anyone.
 The upload offers to both sites' hubs, and takes an established ref before an offered one, and otherwise the lower. No site is primary, and no clock is read.
 It then sends a record of the result, and does not wait for it. Hubs take lookups and records to the owners in rounds, within a budget of calls a second. A quiet hub has calls in hand, and waits for nobody.
 

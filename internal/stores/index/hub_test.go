@@ -125,7 +125,7 @@ func TestAHubBoundsTheCallsForAPack(t *testing.T) {
 			settle()
 			c.requireCounts(uint64(len(ids)), 0)
 			t.Logf("%d cells: %d calls a pack", cells, calls.Load()/packs)
-			require.Less(t, calls.Load()/packs, int64(45), "calling each owner takes 117 on 8 cells")
+			require.Less(t, calls.Load()/packs, map[int]int64{1: 20, 8: 65}[cells], "calling each owner takes 117 on 8 cells")
 		})
 	}
 }

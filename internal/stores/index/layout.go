@@ -15,7 +15,8 @@ const (
 )
 
 const (
-	cellsPerHub   = 8
+	// A hub has one thread's worth of turns, which the chunks of eight busy cells overrun.
+	cellsPerHub   = 2
 	hubCandidates = 3
 )
 
