@@ -539,3 +539,4 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N52 | [A redaction uncovered a deleted object](N52-redaction-uncovers-a-deleted-object.md) | Fixed |
 | N70 | [A listed date named a later backup](N70-listed-date-names-a-later-backup.md) | Fixed |
 | N58 | [Erasing the unusual backup made encrypted ones look normal](N58-erased-alarm-hides-the-attack.md) | Fixed |
+| N57 | [A fork of the trail passed for a move](N57-fork-passed-for-a-move.md) | Fixed |
