@@ -69,3 +69,8 @@ The first run of all 772 timed out after ten minutes on three cores: the races a
 - An endpoint does not renew its credential, reload its certificate, or export metrics. Its unit has not been run under systemd.
 - One lost key stops its bucket's listings, with an error that names the backup, until that is erased.
 - The tests use Debian's clients, whose AWS CLI sends no trailers. Only the suite covers those. The recipes passed once with conda-forge's newer AWS CLI, rclone and restic too.
+
+## Whose requests an endpoint may withdraw
+
+An endpoint must withdraw its own requests (R18), and at first could withdraw anyone's whose random ID it knew (N41). A request's ID now begins with four bytes of a hash of
+its credential's name, and an endpoint may withdraw only those of its own name. An ID that it invents still leaves a record of 20 bytes. Each honest delete leaves more, so that was given no limit of its own.

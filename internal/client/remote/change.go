@@ -28,6 +28,9 @@ type Judge struct {
 func (r Route) Change(ctx context.Context, judge Judge, send func(to wire.Caller, ticket *api.Ticket) error) error {
 	asked := &api.TicketRequest{Request: make([]byte, api.RequestIDBytes), Cell: uint32(judge.Cell)}
 	rand.Read(asked.Request)
+	if self := r.cluster.self(); self != nil {
+		copy(asked.Request, api.RequestPrefix(self))
+	}
 	if !judge.AnySite {
 		asked.Site = new(uint32(judge.Site))
 	}
@@ -110,9 +113,15 @@ func (d *doubter) Call(ctx context.Context, method wire.Spec, request, reply wir
 
 // forbids reports whether the credential's roles rule a change out. No node carries out such a try, answered or not.
 func (c *Cluster) forbids(change wire.Spec) bool {
+	self := c.self()
+	return self != nil && !self.Has(change.Roles)
+}
+
+// self returns nil if the credential cannot be read.
+func (c *Cluster) self() *vault.Identity {
 	if c.Self == nil {
-		return false
+		return nil
 	}
-	self, err := c.Self()
-	return err == nil && !self.Has(change.Roles)
+	self, _ := c.Self()
+	return self
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/sha256"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -27,4 +29,10 @@ func (t *Ticket) Check() error {
 		return vault.Errorf(vault.Invalid, "there is no site %d", t.Site)
 	}
 	return nil
+}
+
+// RequestPrefix is how the IDs of a credential's requests begin. An S3 endpoint may withdraw no others.
+func RequestPrefix(of *vault.Identity) []byte {
+	sum := sha256.Sum256([]byte(of.Name))
+	return sum[:4]
 }

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 
@@ -65,8 +66,9 @@ func (s *Service) TicketFor(r rsm.Reader, request []byte) *api.Ticket {
 }
 
 func (s *Service) passWithdrawal(ctx context.Context, from *vault.Identity, t *api.Ticket) (*api.Withdrawal, error) {
-	if !from.Has(vault.RoleCompliance|vault.RoleAdmin) && !api.Serves(from, from.Source) { // it makes no change that it could withdraw
-		return nil, vault.Errorf(vault.Denied, "a source that is no S3 endpoint may not call %s", api.Withdraw.Name)
+	endpointsOwn := api.Serves(from, from.Source) && bytes.HasPrefix(t.Request, api.RequestPrefix(from))
+	if !from.Has(vault.RoleCompliance|vault.RoleAdmin) && !endpointsOwn {
+		return nil, vault.Errorf(vault.Denied, "a source may not call %s, unless it is an S3 endpoint and the request is its own", api.Withdraw.Name)
 	}
 	return s.WithdrawRequest(ctx, t)
 }

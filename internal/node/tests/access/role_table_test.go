@@ -161,3 +161,20 @@ func TestEveryCallIsOpenToItsRolesAlone(t *testing.T) {
 		}
 	})
 }
+
+func TestN41_AnEndpointWithdrawsOnlyItsOwnRequests(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		endpoint, err := o.Cluster.Secrets.Client(vault.Identity{Name: "endpoint", Roles: vault.RoleSource, Source: "s3:*"})
+		require.NoError(o, err)
+		to, hangUp := direct(o, endpoint, 1)
+		defer hangUp()
+		withdraw := func(of string) error {
+			ticket := &api.Ticket{Request: make([]byte, api.RequestIDBytes)}
+			copy(ticket.Request, api.RequestPrefix(&vault.Identity{Name: of}))
+			_, err := api.Withdraw.Call(o.Ctx, to, ticket)
+			return err
+		}
+		require.ErrorIs(o, withdraw("officer"), vault.Denied)
+		require.NoError(o, withdraw("endpoint"))
+	})
+}
