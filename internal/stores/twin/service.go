@@ -39,8 +39,8 @@ var (
 	relayCall  = wire.NewMethod[catalog.Command, catalog.Results]("twin.relay", vault.RoleNode, wire.NeedsLeader)
 	probeCall  = wire.NewMethod[ProbeRequest, Reading]("twin.probe", vault.RoleNode, wire.NeedsLeader)
 	behindCall = wire.NewMethod[Uploads, Behind]("twin.behind", vault.RoleNode, wire.NeedsLeader)
-	shredCall  = wire.NewMethod[Subject, api.Empty]("twin.shred", vault.RoleNode, wire.NeedsLeader)
-	signCall   = wire.NewMethod[Subject, api.Signature]("twin.sign", vault.RoleNode, wire.NeedsLeader)
+	shredCall  = wire.NewMethod[Uploads, catalog.Results]("twin.shred", vault.RoleNode, wire.NeedsLeader)
+	signCall   = wire.NewMethod[Uploads, catalog.Results]("twin.sign", vault.RoleNode, wire.NeedsLeader)
 	changeCall = wire.NewMethod[Change, api.ChangeReply]("twin.change", vault.RoleNode, wire.NeedsTwin)
 )
 
@@ -116,6 +116,9 @@ type Service struct {
 	decisions   *batch.Batcher[*catalog.Command, *catalog.Result]
 	behind      *batch.Batcher[[]byte, bool]
 	drains      *batch.Batcher[vault.BackupID, bool]
+	waves       *batch.Batcher[struct{}, struct{}]
+	twinShreds  waveCall
+	twinSigns   waveCall
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
 	fence       atomic.Uint64             // the twin's, as of the last probe
@@ -140,6 +143,7 @@ func New(config Config) (*Service, error) {
 	s.relays = batch.New(relayLimits, s.relayBatch)
 	s.decisions = batch.New(relayLimits, s.decideBatch)
 	s.behind = batch.New(behindLimits, s.behindBatch)
+	s.waves = newWaves()
 	s.drains = batch.New(drainLimits, s.drainBatch)
 	for kind := range s.probes {
 		s.probes[kind] = probers{newProber(s.readHere), newProber(s.readThere)}
@@ -156,8 +160,8 @@ func New(config Config) (*Service, error) {
 	relayCall.Handle(on, s.serveRelay)
 	probeCall.Handle(on, s.serveProbe)
 	behindCall.Handle(on, s.serveBehind)
-	shredCall.Handle(on, s.serveShred)
-	signCall.Handle(on, s.serveSign)
+	s.twinShreds = s.newWaveCall(shredCall, s.serveShred)
+	s.twinSigns = s.newWaveCall(signCall, s.serveSign)
 	changeCall.Handle(on, s.serveChange)
 	committedCall.Handle(on, s.serveCommitted)
 	precedentCall.Handle(on, s.servePrecedent)
