@@ -12,6 +12,9 @@ const (
 	// A reading lasts latenessMemory. callsPerReading within that time start one, so a quiet node takes none.
 	latenessMemory  = 2 * time.Second
 	callsPerReading = 64
+	// That many calls within rushSpan, rushReadings times in a row, are a rush.
+	rushSpan     = 500 * time.Millisecond
+	rushReadings = 4
 )
 
 // Lateness measures how long this process waits for a processor. Time that it spent so is no evidence
@@ -19,6 +22,8 @@ const (
 type Lateness struct {
 	calls   atomic.Uint32
 	counted atomic.Pointer[time.Time] // when calls last reached a multiple of callsPerReading
+	brisk   atomic.Int64              // how often in a row that took under rushSpan
+	rushed  atomic.Pointer[time.Time] // when there was last a rush
 
 	mu      sync.Mutex
 	until   time.Time // when the reading ends
@@ -48,6 +53,17 @@ func (l *Lateness) NoteCall() {
 	if last == nil || now.Sub(*last) < latenessMemory {
 		l.Worst()
 	}
+	if last == nil || now.Sub(*last) >= rushSpan {
+		l.brisk.Store(0)
+	} else if l.brisk.Add(1) >= rushReadings {
+		l.rushed.Store(&now)
+	}
+}
+
+// InRush reports whether calls have lately come thick and fast.
+func (l *Lateness) InRush() bool {
+	last := l.rushed.Load()
+	return last != nil && time.Since(*last) < latenessMemory
 }
 
 // Worst returns the longest wait lately, and keeps measuring for a while.

@@ -243,7 +243,9 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
 	result.ReadBytes = r.readBytes.Load()
 	// A first backup says nothing of the size of the next.
-	job.Cluster.NoteLoad(job.Source, begun.Load, time.Now())
+	if how.small { // only a Hello tells of the load
+		job.Cluster.NoteLoad(job.Source, begun.Load, time.Now())
+	}
 	job.Cluster.NoteSize(job.Source, result.SentBytes > smallBackupBytes && len(begun.Parent) > 0)
 	return result, len(begun.Parent) > 0, err
 }

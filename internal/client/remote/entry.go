@@ -33,6 +33,13 @@ func (r Route) Together(source string) Route {
 	return r
 }
 
+// RecallRush is called as a small backup begins. It expects a rush if the source's last one met a busy entry node.
+func (c *Cluster) RecallRush(source string) {
+	if c.choiceOf(source).rush {
+		c.pool.ExpectRush()
+	}
+}
+
 // Gathered returns a route whose lane 0 starts at one of the cell's entry nodes.
 func (r Route) Gathered() Route {
 	r.entry = true
@@ -70,14 +77,15 @@ func (r Route) start(nodes []*site.Node) int {
 type entryChoice struct {
 	nodes      int
 	roomySince int64 // Unix seconds
+	rush       bool  // the last of them had no room to spare
 }
 
 func (c *Cluster) choiceOf(source string) entryChoice {
 	raw := c.cache.Get(c.cacheKey(choicePurpose, source))
-	if len(raw) != 1+8 || raw[0] == 0 {
+	if len(raw) != 1+8+1 || raw[0] == 0 {
 		return entryChoice{nodes: entryNodes}
 	}
-	return entryChoice{int(raw[0]), int64(binary.BigEndian.Uint64(raw[1:]))}
+	return entryChoice{int(raw[0]), int64(binary.BigEndian.Uint64(raw[1:])), raw[9] != 0}
 }
 
 // NoteLoad takes the word of the node at which a source's backup began. Call it before NoteSize.
@@ -86,7 +94,7 @@ func (c *Cluster) NoteLoad(source string, load api.EntryLoad, now time.Time) {
 		return
 	}
 	old := c.choiceOf(source)
-	next := entryChoice{nodes: old.nodes}
+	next := entryChoice{nodes: old.nodes, rush: load == api.EntryLoad_ENTRY_FAIR || load == api.EntryLoad_ENTRY_CROWDED}
 	switch roomyFor := now.Sub(time.Unix(old.roomySince, 0)); {
 	case load == api.EntryLoad_ENTRY_CROWDED:
 		next.nodes = min(2*old.nodes, 2*entryNodes)
@@ -94,12 +102,13 @@ func (c *Cluster) NoteLoad(source string, load api.EntryLoad, now time.Time) {
 	case old.roomySince == 0 || roomyFor < 0:
 		next.roomySince = now.Unix()
 	case roomyFor >= roomySpan && old.nodes > 1:
-		next = entryChoice{old.nodes - 1, now.Unix()}
+		next = entryChoice{nodes: old.nodes - 1, roomySince: now.Unix()}
 	default:
 		next = old
 	}
 	if next != old {
 		raw := binary.BigEndian.AppendUint64([]byte{byte(next.nodes)}, uint64(next.roomySince))
+		raw, _ = binary.Append(raw, binary.BigEndian, next.rush) // it fails only for types of no fixed size
 		c.cache.Put(c.cacheKey(choicePurpose, source), raw)
 	}
 }

@@ -44,6 +44,7 @@ type Pool struct {
 	// bulkReplies holds the methods that have had a large reply.
 	bulkReplies atomic.Pointer[[]string]
 	leeway      leeway
+	rushUntil   atomic.Int64 // by its own clock
 	lastSlow    atomic.Pointer[Remote]
 
 	mu      sync.Mutex

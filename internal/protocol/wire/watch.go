@@ -32,6 +32,7 @@ type watch struct {
 	pongOwed bool // no call waits, but the remote still owes a sign of life
 	givenUp  bool // the silence has already failed the calls
 	told     bool // OnSuspect has heard of the silence
+	hasty    bool // this silence falls in a rush
 	reads    uint64
 	reported time.Duration // how long another had found the remote silent when this silence began
 	silence  time.Duration // of the remote, on all of its connections
@@ -85,6 +86,7 @@ func (c *outbound) tick() {
 	heard := c.heard.Swap(false)
 	w.pongOwed = w.pongOwed && !heard
 	c.count(heard, late)
+	w.hasty = c.established && w.silence > 0 && c.remote.hasty()
 	c.reportSuspicion()
 	switch patience := c.patience(); {
 	case c.established && len(c.waiting) == 0 && !w.pongOwed:
@@ -133,6 +135,9 @@ func (c *outbound) patience() time.Duration {
 	if c.lane != 0 && health(c.remote.state.Load()) == silent {
 		return tickInterval
 	}
+	if c.watch.hasty {
+		return max(SuspectAfter-c.watch.reported, tickInterval)
+	}
 	return max(c.remote.patience()-c.watch.reported, tickInterval)
 }
 
@@ -146,7 +151,8 @@ func (c *outbound) lastChance() time.Duration {
 
 func (c *outbound) reportSuspicion() {
 	w, r := &c.watch, c.remote
-	if tell := r.pool.config.OnSuspect; tell != nil && !w.told && w.silence >= SuspectAfter+r.extraPatience()/2 && health(r.state.Load()) == healthy {
+	suspect := w.silence >= SuspectAfter+r.extraPatience()/2 || w.hasty && w.silence >= tickInterval
+	if tell := r.pool.config.OnSuspect; tell != nil && !w.told && suspect && health(r.state.Load()) == healthy {
 		w.told = true
 		go tell(r.node)
 	}
