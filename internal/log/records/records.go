@@ -30,6 +30,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/record"
@@ -72,7 +73,7 @@ func nameKey(table byte, name uint64) []byte {
 }
 
 func recordKey(kind record.Kind, key []byte) []byte {
-	return append(keyIn(recordTable, byte(kind)), key...)
+	return slices.Concat([]byte{byte(rsm.Records), recordTable, byte(kind)}, key)
 }
 
 type message interface {
@@ -168,4 +169,12 @@ func Changes(
 		}
 	}
 	return page, nil
+}
+
+// None reports whether no record of a kind has ever been written. It is cheaper than looking for several keys.
+func None(r rsm.Reader, kind record.Kind) bool {
+	for range rsm.ScanPrefix(r, recordKey(kind, nil)) {
+		return false
+	}
+	return true
 }

@@ -17,6 +17,9 @@ type Limits func() rsm.Reader
 // Of returns the source's own quota, or else that of the longest pattern that stands for it, or 0.
 func (l Limits) Of(source string) uint64 {
 	state := l()
+	if records.None(state, record.Quota) {
+		return 0
+	}
 	limit := limitIn(records.Get(state, record.Quota, []byte(source)))
 	for end := len(source); limit == 0 && end >= 0; end-- {
 		limit = limitIn(records.Get(state, record.Quota, []byte(source[:end]+"*")))
