@@ -73,19 +73,23 @@ func (s *Service) isDown(cell vault.CellID) bool {
 	return wire.Down(s.config.Peers.Cell(here, cell)) || wire.Down(s.config.Peers.Cell(here.Other(), cell)) && !s.TwinIsDown()
 }
 
-// sourcesWeighed is how many of a group's sources have a say in where its pack goes.
-const sourcesWeighed = 16
+// crowdSources is how many sources make a group a crowd. Its members then have no cell in common.
+const crowdSources = 16
 
 // BatchCell picks the cell for a pack of small backups. Each later commit of a source must ask every cell that holds
-// one of its chunks (R19), so each source has a usual cell, which takes all that it saves alone. A group's pack goes to
-// the least used of its sources' cells. One of unknown sources goes to the cells in turn.
+// one of its chunks (R19), so each source has a usual cell, which takes all that it saves alone. A small group's pack
+// goes to the least used of its sources' cells, and a crowd's to the cell whose stint it is. One of unknown sources
+// goes to the cells in turn.
 func (s *Service) BatchCell(sources ...string) vault.CellID {
 	candidates := s.roomyCells()
 	if len(sources) == 0 || len(candidates) == 0 {
 		return s.ownForCatalogs(s.chooseCell(InTurn))
 	}
+	if len(sources) >= crowdSources {
+		return s.stint.cellAmong(candidates, s.ownForCatalogs)
+	}
 	var usual []vault.CellID
-	for _, source := range sources[:min(len(sources), sourcesWeighed)] {
+	for _, source := range sources {
 		usual = append(usual, site.PackCellFor(source, candidates))
 	}
 	return s.ownForCatalogs(s.groupPacks.takeLeastUsed(usual))

@@ -11,6 +11,7 @@ import (
 
 const (
 	MaxFlushBytes = maxFlushBytes
+	StintBytes    = stintBytes
 	CacheLife     = cacheLife
 )
 
@@ -32,3 +33,6 @@ func (s *Service) SetFree(cell vault.CellID, free int64) { s.cells.Store(cell, f
 
 // BePatient acts as if even a single pack had been too slow.
 func (s *Service) BePatient() { s.window.patient = true }
+
+// CountInStint acts as if a pack of that size had been stored in a cell.
+func (s *Service) CountInStint(cell vault.CellID, bytes int) { s.stint.count(cell, bytes) }

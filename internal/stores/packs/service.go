@@ -74,6 +74,7 @@ type Service struct {
 	cells              sync.Map   // vault.CellID: its free bytes, as of the last pack sent to it
 	packsPlaced        atomic.Uint64
 	groupPacks         packCounts
+	stint              stint
 	gate               gate
 	notices            rate.Sometimes
 	clients            *pace.Meter

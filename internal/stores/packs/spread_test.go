@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
 
@@ -40,13 +41,13 @@ func TestSmallPacksAvoidOtherCatalogCellsAndCellsThatAreJoining(t *testing.T) {
 	})
 }
 
-func TestGroupsFillTheCellsEvenly(t *testing.T) {
+func TestSmallGroupsFillTheCellsEvenly(t *testing.T) {
 	const cells, packsEach = 10, 10
 	withPackCells(t, cells, func(t *testing.T, c *packstest.Cluster) {
 		chosen := make([]int, cells)
 		for group := range cells * packsEach {
 			var sources []string
-			for member := range 20 {
+			for member := range 15 {
 				sources = append(sources, fmt.Sprint("laptop-", group, "-", member))
 			}
 			chosen[c.Nodes[0].BatchCell(sources...)]++
@@ -73,5 +74,48 @@ func TestASourceKeepsToOneCellUntilThatIsMuchFuller(t *testing.T) {
 			node.SetFree(usual, room)
 			require.Equal(t, usual, node.BatchCell(source))
 		}
+	})
+}
+
+func crowd(number int) (sources []string) {
+	for member := range 20 {
+		sources = append(sources, fmt.Sprint("laptop-", number, "-", member))
+	}
+	return sources
+}
+
+func TestCrowdsFillOneCellAtATimeAndAllEvenly(t *testing.T) {
+	const cells, stintsEach, packsInStint = 5, 3, packs.StintBytes / packs.FullBytes
+	withPackCells(t, cells, func(t *testing.T, c *packstest.Cluster) {
+		node, counts := c.Nodes[0], make([]int, cells)
+		var order []vault.CellID
+		for group := range cells * stintsEach * packsInStint {
+			cell := node.BatchCell(crowd(group)...)
+			node.CountInStint(cell, packs.FullBytes)
+			counts[cell]++
+			order = append(order, cell)
+		}
+		require.Equal(t, slices.Repeat([]int{stintsEach * packsInStint}, cells), counts)
+		require.Len(t, slices.Compact(order), cells*stintsEach)
+	})
+}
+
+func TestAStintEndsWithItsLastPackOrOnceItsCellIsMuchFuller(t *testing.T) {
+	const cells, room = 4, 1 << 30
+	withPackCells(t, cells, func(t *testing.T, c *packstest.Cluster) {
+		node := c.Nodes[0]
+		last := node.NewGroupPack(crowd(0))
+		node.CountInStint(last.Cell(), packs.StintBytes-1)
+		require.Equal(t, last.Cell(), node.BatchCell(crowd(1)...))
+		_, err := node.Store(last, packstest.RandomChunks(1, 100))
+		require.NoError(t, err)
+		next := node.BatchCell(crowd(2)...)
+		require.Equal(t, (last.Cell()+1)%cells, next)
+
+		for cell := range vault.CellID(cells) {
+			node.SetFree(cell, room)
+		}
+		node.SetFree(next, room*8/10)
+		require.Equal(t, (next+1)%cells, node.BatchCell(crowd(3)...))
 	})
 }
