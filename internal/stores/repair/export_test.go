@@ -7,6 +7,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
@@ -31,5 +32,5 @@ func (s *Service) ServeMend(ctx context.Context, from *vault.Identity, request *
 func (s *Service) Clock() *clock.Wall { return s.config.Clock }
 
 func (s *Service) Announce(ctx context.Context, parts []*packdir.Listing) error {
-	return s.announce(ctx, parts)
+	return s.announce(ctx, func(vault.CellID, *site.Cell) []*packdir.Listing { return parts })
 }

@@ -11,12 +11,15 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
 
 func TestR3_EveryCellOfTheSiteHearsOfALossAndOfItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := packstest.New(t, 2)
+		c := packstest.New(t, 3)
+		synctest.Wait()
+		*c.Net.Map.Cells[2] = site.Cell{Joining: true, HoldsPacks: true}
 		hit, spared := c.Store(0, 4, 100), c.Store(0, 4, 100)
 		requireListed := func(s packstest.Stored, want bool) {
 			t.Helper()
