@@ -32,7 +32,7 @@ func (c *coordinator) wipeIfOwed(ctx context.Context) error {
 	if err := c.Cycles(ctx, here, CyclesToReclaim); err != nil {
 		return err
 	}
-	if _, err := c.surveySite(ctx, here, compactMethod, patiently); err != nil {
+	if _, err := c.compactSite(ctx, here, c.spaceIsLow()); err != nil {
 		return err
 	}
 	return (&Record{WipedFor: closings}).propose(ctx, c.Log)

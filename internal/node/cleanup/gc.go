@@ -10,6 +10,8 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -19,6 +21,8 @@ const (
 	CyclesToReclaim = 2
 	// electionPatience is how long a GC call goes on after a cell first fails to answer.
 	electionPatience = 4 * time.Second
+	// While clients are busy, the cells begin to compact over one usual wait for each cellsPerWait of them.
+	cellsPerWait = 8
 )
 
 func (s *Service) gc(ctx context.Context, _ *vault.Identity, request *api.GCRequest) (*api.GCReply, error) {
@@ -57,11 +61,21 @@ func (s *Service) collect(ctx context.Context) (*api.GCReply, error) {
 		if err := s.Cycles(ctx, at, CyclesToReclaim); err != nil {
 			return err
 		}
-		after, err := s.surveySite(ctx, at, compactMethod, patiently)
+		after, err := s.compactSite(ctx, at, before[at].SpaceIsLow)
 		if err == nil {
 			reply.ReclaimedChunks[at] = after.ReclaimedChunks - before[at].ReclaimedChunks
 		}
 		return err
+	})
+}
+
+// compactSite has every cell take its dead bytes off its disks. Their nodes may share hosts with those that clients
+// wait for, and only a catalog cell knows of every rush. So it is this node that waits, for each cell by itself.
+func (s *Service) compactSite(ctx context.Context, at vault.Site, spaceIsLow bool) (*Survey, error) {
+	weight := float64(len(s.Peers.Map().Cells)-1) / cellsPerWait
+	return s.surveySite(ctx, at, compactMethod, func(ctx context.Context, try func() error) error {
+		s.Clients.AwaitIdle(ctx, weight, func() bool { return !spaceIsLow })
+		return patiently(ctx, try)
 	})
 }
 
@@ -119,6 +133,9 @@ func (s *Service) serveExpire(ctx context.Context, _ *vault.Identity, _ *Empty) 
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
+	if s.neverHadBackups() {
+		return s.survey(), nil
+	}
 	putOff, err := s.Retention.ExpireDue(ctx)
 	if err != nil {
 		return nil, err
@@ -129,6 +146,13 @@ func (s *Service) serveExpire(ctx context.Context, _ *vault.Identity, _ *Empty) 
 	survey := s.survey()
 	survey.PutOff, survey.PutOffFor = putOff.Backups, int64(putOff.For)
 	return survey, nil
+}
+
+// neverHadBackups is true of a cell that only stores packs.
+func (s *Service) neverHadBackups() bool {
+	var backups, removed uint64
+	s.Log.View(func(r rsm.Reader) { backups, removed = catalog.Totals(r) })
+	return s.Peers.Map().Cells[s.Peers.Self().Cell].Joining && backups+removed == 0 && s.countLeftovers().Uploads == 0
 }
 
 // handleThenSurvey answers a method by doing work on an up-to-date replica.

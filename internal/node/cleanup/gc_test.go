@@ -28,6 +28,22 @@ func TestGCReclaimsAtBothSitesWithoutWaitingOnATimer(t *testing.T) {
 	})
 }
 
+func TestGCCompactsNoCellDuringARushAndAllAsItEnds(t *testing.T) {
+	simulate(t, 9, nil, func(w *world) {
+		const rush = time.Second
+		w.gateway.Clients.BusyFor(rush)
+		time.AfterFunc(rush-time.Millisecond, func() {
+			for _, c := range append(w.cells[0], w.cells[1]...) {
+				assert.Zero(w, c.compacted.Load())
+			}
+		})
+		began := time.Now()
+		_, err := w.gc(true)
+		require.NoError(w, err)
+		require.Equal(w, rush, time.Since(began))
+	})
+}
+
 func TestOverlappingGCsEachReclaimWhatWasUnreachable(t *testing.T) {
 	simulate(t, 2, nil, func(w *world) {
 		var calls sync.WaitGroup

@@ -8,6 +8,7 @@
 package cleanup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -47,6 +48,8 @@ type Config struct {
 		Compact(context.Context) error
 		AnnounceDuplicates(context.Context) error
 	}
+	// Clients is the node's meter. Without one, compaction never gives way.
+	Clients *pace.Meter
 	// NoteUnkept, if set, is called when a root reaches a slot that this cell does not keep.
 	NoteUnkept func(context.Context) error
 	// SpaceIsLow, if set, says when leftovers are not to be spared.
@@ -79,6 +82,7 @@ type tenure struct {
 // New starts taking part in cycles.
 func New(config Config) (*Service, error) {
 	s := &Service{Config: config, gcWanted: pace.NewBell()}
+	s.Clients = cmp.Or(s.Clients, pace.NewMeter())
 	if s.FS != nil {
 		if err := errors.Join(s.FS.RemoveAll(s.Dir), s.FS.MkdirAll(s.Dir, 0o700)); err != nil {
 			s.Logger.Warn("cleanup's folder cannot be emptied or made, so its marks may stay in memory", "error", err)

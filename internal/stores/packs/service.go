@@ -126,8 +126,8 @@ func (s *Service) see(event []byte) {
 	case event[0] == packdir.SlotsMended:
 		s.cache.empty()
 	case event[0] == packdir.Rush:
-		// The cells take turns, so a cell's next pack is as many times further off as there are cells.
-		s.clients.BusyFor(time.Duration(len(s.config.Peers.Map().Cells)) * pace.IdleAfter)
+		// With more cells, a cell's next pack is further off. During a stint it is never far.
+		s.clients.BusyFor(time.Duration(min(len(s.config.Peers.Map().Cells), rushCells)) * pace.IdleAfter)
 	}
 }
 

@@ -12,8 +12,11 @@ import (
 // can store all that one node sends, so as many cells work as there are busy entry nodes, and the others can sleep.
 // The cells fill evenly to within a stint for each entry node. See journal/stints.md.
 
-// stintBytes is 64 full packs.
-const stintBytes = 64 * FullBytes
+const (
+	stintBytes = 64 * FullBytes
+	// A cell in a rush expects at least one pack in rushCells.
+	rushCells = 4
+)
 
 // stint is the cell that this node is filling.
 type stint struct {
