@@ -16,11 +16,16 @@ import (
 )
 
 func TestR3_EveryCellOfTheSiteHearsOfALossAndOfItsEnd(t *testing.T) {
+	t.Run("with a catalog", func(t *testing.T) { testLossAndItsEnd(t, false) })
+	t.Run("without", func(t *testing.T) { testLossAndItsEnd(t, true) })
+}
+
+func testLossAndItsEnd(t *testing.T, onlyPacks bool) {
 	synctest.Test(t, func(t *testing.T) {
-		c := packstest.New(t, 3)
-		synctest.Wait()
-		*c.Net.Map.Cells[2] = site.Cell{Joining: true, HoldsPacks: true}
+		c := packstest.New(t, 2)
 		hit, spared := c.Store(0, 4, 100), c.Store(0, 4, 100)
+		synctest.Wait()
+		*c.Net.Map.Cells[1] = site.Cell{Joining: onlyPacks, HoldsPacks: onlyPacks}
 		requireListed := func(s packstest.Stored, want bool) {
 			t.Helper()
 			time.Sleep(100 * time.Millisecond)
