@@ -87,13 +87,22 @@ func gapOf(row []byte, sole bool) gap {
 	return gap{since: refAt(row[idBytes:]).Pack.Made().UnixMilli(), sole: sole}
 }
 
+// toldAtOnce rows are on their way together, so that each owner can join its share of them.
+const toldAtOnce = 8 * maxRows
+
 // tell sends pairs to their owners at this site, and owes a nudge to those that it misses.
 func (s *Service) tell(ctx context.Context, o op, rows []byte) error {
 	here := s.here()
-	for part := range slices.Chunk(rows, maxRows*pairBytes) {
-		got := s.send(ctx, here, o, part)
-		for i := range len(part) / pairBytes {
-			row := part[i*pairBytes:][:pairBytes]
+	for wave := range slices.Chunk(rows, toldAtOnce*pairBytes) {
+		var journeys []journey
+		for part := range slices.Chunk(wave, maxRows*pairBytes) {
+			journeys = append(journeys, s.start(here, o, part))
+		}
+		var got answers
+		for _, j := range journeys {
+			got = append(got, j.wait(ctx)...)
+		}
+		for i, row := range o.each(wave) {
 			if got.status(i) != unreached {
 				continue
 			} else if o == opDrop {

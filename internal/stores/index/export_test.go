@@ -21,3 +21,5 @@ func isOp(request wire.Message, o op) bool {
 	rows, _ := request.(*Rows)
 	return op(rows.GetOp()) == o
 }
+
+const GatherTime = gatherTime

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
@@ -365,6 +366,29 @@ func TestEntriesOfAPackThatWasNeverRegisteredGo(t *testing.T) {
 		settle()
 		c.requireCounts(200, 0)
 		c.requireFound(slowIDs, slow)
+	})
+}
+
+func TestDropsThatComeTogetherAreAllApplied(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const packs, kept = 12, 96
+		var ids [packs][]vault.ChunkID
+		var refs [packs][]vault.Ref
+		for i := range packs {
+			ids[i], refs[i] = c.store(vault.MaxSlots)
+		}
+		settle()
+		began := time.Now()
+		var all sync.WaitGroup
+		for i := range packs {
+			for _, n := range []*node{c.nodes[0], c.nodes[3]} {
+				all.Go(func() { assert.NoError(t, n.index.Drop(t.Context(), ids[i][kept:], refs[i][kept:])) })
+			}
+		}
+		all.Wait()
+		require.Equal(t, index.GatherTime, time.Since(began), "each owner makes one batch of them")
+		c.requireCounts(packs*kept, 0)
+		c.requireFound(ids[0][:kept], refs[0][:kept])
 	})
 }
 

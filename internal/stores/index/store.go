@@ -107,10 +107,15 @@ func (t txn) get(id *vault.ChunkID) (e entry, err error) {
 	if raw != nil {
 		e, err = parseEntry(raw)
 	}
+	return e, t.store.noteDamage(err)
+}
+
+// noteDamage takes any error of a read for damage, unless the store is only out of reach. It returns the error.
+func (s *store) noteDamage(err error) error {
 	if err != nil && !errors.Is(err, vault.Unavailable) {
-		t.store.damaged(err)
+		s.damaged(err)
 	}
-	return e, err
+	return err
 }
 
 // set replaces the entry old, which get has just returned.
@@ -221,11 +226,8 @@ func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
 		if bad {
 			err = errBadEntry
 		}
-		if err != nil && !errors.Is(err, vault.Unavailable) {
-			s.damaged(err)
-		}
 		if err != nil || between < seekAfter {
-			return err
+			return s.noteDamage(err)
 		}
 	}
 	return nil
