@@ -1,7 +1,6 @@
 package lsm
 
 import (
-	"errors"
 	"iter"
 	"strings"
 	"sync"
@@ -51,19 +50,6 @@ func (s *Store) shrinkCache() {
 
 func (s *Store) isLarge() bool {
 	return s.config.Hashes && s.db.Metrics().Total().TablesSize > largeFactor*s.config.smallBytes
-}
-
-// readFiltered is for a key that is likely to be absent. Pebble's Get leaves out the Bloom filters of the last level.
-func (b *base) readFiltered(key []byte) (value []byte, err error) {
-	it, err := b.snapshot.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return nil, err
-	}
-	if it.SeekPrefixGE(diskKey(b.space, key)) {
-		value, err = it.ValueAndErr()
-		value = append([]byte{}, value...)
-	}
-	return value, errors.Join(err, it.Close())
 }
 
 // Prefetch reads keys of a large store of hashes side by side, so that they are then found without waiting for the

@@ -48,7 +48,8 @@ func (b *base) unref() {
 	}
 }
 
-func (b *base) get(s *sought) ([]byte, error) {
+// get reads the disk through the cursor, if there is one.
+func (b *base) get(s *sought, through *Cursor) ([]byte, error) {
 	if !b.filter.inRange(s) {
 		return nil, nil
 	}
@@ -61,12 +62,12 @@ func (b *base) get(s *sought) ([]byte, error) {
 		return nil, nil
 	}
 	if b.store.config.Hashes && !b.large {
-		return b.read(s.key)
+		return b.read(s.key, through)
 	}
 	if value, ok := b.cache.Load(string(s.key)); ok {
 		return value.([]byte), nil
 	}
-	value, err := b.read(s.key)
+	value, err := b.read(s.key, through)
 	if err != nil {
 		return nil, err
 	}
@@ -78,15 +79,20 @@ func (b *base) get(s *sought) ([]byte, error) {
 	return value, nil
 }
 
-func (b *base) read(key []byte) ([]byte, error) {
+func (b *base) read(key []byte, through *Cursor) (value []byte, err error) {
 	if b.snapshot == nil {
 		return nil, errClosed
 	}
-	read := b.readAnyway
-	if b.filter == nil && b.store.config.Hashes {
-		read = b.readFiltered
+	switch {
+	case through != nil:
+		value, err = through.read(key)
+	case b.filter == nil && b.store.config.Hashes: // Pebble's Get leaves out the Bloom filters of the last level
+		once := Cursor{base: b}
+		value, err = once.read(key)
+		once.Close()
+	default:
+		value, err = b.readAnyway(key)
 	}
-	value, err := read(key)
 	if err != nil {
 		return nil, b.store.report(err)
 	}
@@ -149,7 +155,9 @@ type Version struct {
 func (v *Version) Release() { v.base.unref() }
 
 // Find is Get for a caller that can take an error.
-func (v *Version) Find(key []byte) ([]byte, error) {
+func (v *Version) Find(key []byte) ([]byte, error) { return v.find(key, nil) }
+
+func (v *Version) find(key []byte, through *Cursor) ([]byte, error) {
 	s := v.recent.layout.seek(key)
 	if c := v.recent.find(&s, v.asOf); c != nil {
 		return c.value(), nil
@@ -157,7 +165,7 @@ func (v *Version) Find(key []byte) ([]byte, error) {
 	if c := v.flushing.find(&s, newest); c != nil {
 		return c.value(), nil
 	}
-	return v.base.get(&s)
+	return v.base.get(&s, through)
 }
 
 // Each is Scan for a caller that can take an error. It ends when visit returns false.

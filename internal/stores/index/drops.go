@@ -2,7 +2,9 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -11,12 +13,10 @@ import (
 )
 
 // A cleanup drops a few percent of the index, and each cell sends its part at about the same time. An owner must read
-// an entry to drop from it. So it joins the parts, and if they are many beside its entries, reads those in one pass.
+// an entry to drop from it. So it joins the parts and reads the entries in order, and neighbours then share a block.
 // See journal/index-drops.md.
 
 const (
-	// stepsPerRead entries in order cost about as much as reading one alone.
-	stepsPerRead = 48
 	// A request with leastGathered drops waits gatherTime for others, until they have mostGathered in all.
 	leastGathered = 128
 	mostGathered  = 256 << 10
@@ -38,8 +38,7 @@ type dropBatch struct {
 // drop is apply for rows of opDrop.
 func (s *Service) drop(ctx context.Context, rows []byte) (answers, error) {
 	count := len(rows) / pairBytes
-	entries := s.store.entries.Load()
-	if count < leastGathered || entries < leastGathered*stepsPerRead || entries > mostGathered*stepsPerRead {
+	if count < leastGathered {
 		return s.apply(opDrop, rows), nil
 	}
 	b, first := s.joinDrops(rows)
@@ -76,68 +75,21 @@ func (s *Service) applyDrops(b *dropBatch) {
 	close(b.done)
 }
 
-// passPays reports whether reading all entries in order is cheaper than reading so many alone.
-func (s *store) passPays(rows int) bool {
-	return rows >= leastGathered && int64(rows)*stepsPerRead >= s.entries.Load()
-}
-
-// visitor is given the entry of a row's chunk, and returns what has become of it.
-type visitor func(t txn, number int, row []byte, old entry) entry
-
-// visitSingly reads each row's entry by itself.
-func (t txn) visitSingly(o op, rows []byte, visit visitor) error {
-	for i, row := range o.each(rows) {
-		old, err := t.get((*vault.ChunkID)(row))
-		if err != nil {
-			return err
-		}
-		visit(t, i, row, old)
-	}
-	return nil
-}
-
-// visitInOnePass is visitSingly in the order of the chunks. The rows of one chunk keep their order.
-func (t txn) visitInOnePass(o op, rows []byte, visit visitor) error {
+// inKeyOrder is each, in the order of the chunks. The rows of one chunk keep theirs.
+func (o op) inKeyOrder(rows []byte) iter.Seq2[int, []byte] {
 	size := o.rowBytes()
-	idOf := func(i int) []byte { return rows[i*size:][:idBytes] }
-	left := make([]int, len(rows)/size)
-	for i := range left {
-		left[i] = i
+	order := make([]int, len(rows)/size)
+	for i := range order {
+		order[i] = i
 	}
-	slices.SortFunc(left, func(a, b int) int {
-		if order := bytes.Compare(idOf(a), idOf(b)); order != 0 {
-			return order
-		}
-		return a - b
+	slices.SortFunc(order, func(a, b int) int {
+		return cmp.Or(bytes.Compare(rows[a*size:][:idBytes], rows[b*size:][:idBytes]), a-b)
 	})
-	visitNextChunk := func(e entry) {
-		for id := idOf(left[0]); len(left) > 0 && bytes.Equal(idOf(left[0]), id); left = left[1:] {
-			e = visit(t, left[0], rows[left[0]*size:][:size], e)
+	return func(yield func(int, []byte) bool) {
+		for _, i := range order {
+			if !yield(i, rows[i*size:][:size]) {
+				return
+			}
 		}
 	}
-	var malformed error
-	err := t.version.Each(idOf(left[0]), nil, func(id, raw []byte) bool {
-		for len(left) > 0 {
-			var e entry
-			order := bytes.Compare(idOf(left[0]), id)
-			if order > 0 {
-				return true
-			}
-			if order == 0 {
-				e, malformed = parseEntry(raw)
-			}
-			if malformed != nil {
-				return false
-			}
-			visitNextChunk(e)
-		}
-		return false
-	})
-	if err == nil {
-		err = malformed
-	}
-	for err == nil && len(left) > 0 {
-		visitNextChunk(entry{})
-	}
-	return t.store.noteDamage(err)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
-func TestOnePassSeesWhatSingleReadsDo(t *testing.T) {
+func TestReadsInOrderSeeWhatSingleReadsDo(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s, _, err := openStore(vfs.NewMem(), "entries", quiet, nil)
 		require.NoError(t, err)
@@ -27,15 +27,19 @@ func TestOnePassSeesWhatSingleReadsDo(t *testing.T) {
 			}
 			visits := make([]int, count)
 			_, err := s.update(func(tx txn) error {
-				return tx.visitInOnePass(o, encodeRows(ids, refs), func(tx txn, i int, row []byte, old entry) entry {
+				ascending := tx
+				ascending.cursor = tx.version.Cursor()
+				defer ascending.cursor.Close()
+				for i, row := range o.inKeyOrder(encodeRows(ids, refs)) {
+					old, err := ascending.get(&ids[i])
+					require.NoError(t, err)
 					single, err := tx.get(&ids[i])
 					require.NoError(t, err)
 					require.Equal(t, single.append(nil), old.append(nil))
 					visits[i]++
-					e := o.change(old, row, refset.Set{})
-					tx.set(&ids[i], old, e)
-					return e
-				})
+					tx.set(&ids[i], old, o.change(old, row, refset.Set{}))
+				}
+				return nil
 			})
 			require.NoError(t, err)
 			require.Equal(t, slices.Repeat([]int{1}, count), visits)
@@ -59,18 +63,29 @@ func BenchmarkReadingForDrops(b *testing.B) {
 		put(b, s, night)
 		require.NoError(b, s.flush(1))
 	}
-	ways := map[string]func(txn, op, []byte, visitor) error{"singly": txn.visitSingly, "pass": txn.visitInOnePass}
-	for _, oneIn := range []int{16, 64} {
-		for name, way := range ways {
-			b.Run(fmt.Sprint(oneIn, "/", name), func(b *testing.B) {
-				rows := encodeRows(ids[:len(ids)/oneIn])
+	for _, oneIn := range []int{16, 64, 1024} {
+		rows := encodeRows(ids[:len(ids)/oneIn])
+		for _, inOrder := range []bool{false, true} {
+			b.Run(fmt.Sprintf("oneIn=%d/inOrder=%t", oneIn, inOrder), func(b *testing.B) {
 				for b.Loop() {
-					require.NoError(b, s.view(func(t txn) error {
-						return way(t, opLookup, rows, func(_ txn, _ int, _ []byte, e entry) entry { return e })
-					}))
+					require.NoError(b, s.view(func(t txn) error { return readAll(t, rows, inOrder) }))
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(ids)/oneIn), "ns/entry")
 			})
 		}
 	}
+}
+
+func readAll(t txn, ids []byte, inOrder bool) error {
+	rows := opLookup.each(ids)
+	if inOrder {
+		rows, t.cursor = opLookup.inKeyOrder(ids), t.version.Cursor()
+		defer t.cursor.Close()
+	}
+	for _, id := range rows {
+		if _, err := t.get((*vault.ChunkID)(id)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -126,26 +126,36 @@ func (s *Service) apply(o op, rows []byte) answers {
 		certainty = unsure
 	}
 	touched := refset.Set{}
-	visit := func(t txn, i int, row []byte, old entry) entry {
-		if !l.owned[partitionOf(row)] {
-			return old
-		}
-		e := old
-		if o == opNudge {
-			s.gaps.open(gapIn(row))
-		} else if o != opLookup {
-			e = o.change(old, row, touched)
-			t.set((*vault.ChunkID)(row), old, e)
-		}
-		out.set(i, certainty, e.winner, e.winningSlots)
-		return e
+	ordered := o.each(rows)
+	if o == opDrop { // other rows are mostly of new chunks, for which the disk is not read
+		ordered = o.inKeyOrder(rows)
 	}
-	run := func(t txn) error { return t.visitSingly(o, rows, visit) }
-	if o == opDrop && s.store.passPays(len(rows)/size) {
-		run = func(t txn) error { return t.visitInOnePass(o, rows, visit) }
-	} else {
-		s.store.prefetch(rows, size)
+	run := func(t txn) error {
+		if o == opDrop {
+			t.cursor = t.version.Cursor()
+			defer t.cursor.Close()
+		}
+		for i, row := range ordered {
+			if !l.owned[partitionOf(row)] {
+				continue
+			}
+			id := (*vault.ChunkID)(row)
+			old, err := t.get(id)
+			if err != nil {
+				return err
+			}
+			e := old
+			if o == opNudge {
+				s.gaps.open(gapIn(row))
+			} else if o != opLookup {
+				e = o.change(old, row, touched)
+				t.set(id, old, e)
+			}
+			out.set(i, certainty, e.winner, e.winningSlots)
+		}
+		return nil
 	}
+	s.store.prefetch(rows, size)
 	// After an error the rest of the rows stay unreached, which is all that a caller can use.
 	if o == opLookup || o == opNudge {
 		_ = s.store.view(run)

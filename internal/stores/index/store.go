@@ -100,22 +100,23 @@ type txn struct {
 	store   *store
 	version *lsm.Version
 	writer  *lsm.Writer // nil in a view
+	cursor  *lsm.Cursor // set for reads that ascend
 }
 
 func (t txn) get(id *vault.ChunkID) (e entry, err error) {
-	raw, err := t.version.Find(id[:])
+	var raw []byte
+	if t.cursor != nil {
+		raw, err = t.cursor.Find(id[:])
+	} else {
+		raw, err = t.version.Find(id[:])
+	}
 	if raw != nil {
 		e, err = parseEntry(raw)
 	}
-	return e, t.store.noteDamage(err)
-}
-
-// noteDamage takes any error of a read for damage, unless the store is only out of reach. It returns the error.
-func (s *store) noteDamage(err error) error {
 	if err != nil && !errors.Is(err, vault.Unavailable) {
-		s.damaged(err)
+		t.store.damaged(err)
 	}
-	return err
+	return e, err
 }
 
 // set replaces the entry old, which get has just returned.
@@ -162,7 +163,7 @@ func (s *store) update(write func(txn) error) (buffered int, err error) {
 		return maxBuffered, vault.Errorf(vault.Busy, "the index's disk does not keep up")
 	}
 	w := db.Begin()
-	err = write(txn{s, &w.Version, w})
+	err = write(txn{store: s, version: &w.Version, writer: w})
 	s.publish(w)
 	s.dirty.Ring()
 	return db.Unflushed(), err
@@ -226,8 +227,11 @@ func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
 		if bad {
 			err = errBadEntry
 		}
+		if err != nil && !errors.Is(err, vault.Unavailable) {
+			s.damaged(err)
+		}
 		if err != nil || between < seekAfter {
-			return s.noteDamage(err)
+			return err
 		}
 	}
 	return nil
