@@ -1,10 +1,8 @@
 package packs
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -73,26 +71,19 @@ func (s *Service) isDown(cell vault.CellID) bool {
 	return wire.Down(s.config.Peers.Cell(here, cell)) || wire.Down(s.config.Peers.Cell(here.Other(), cell)) && !s.TwinIsDown()
 }
 
-// crowdSources is how many sources make a group a crowd. Its members then have no cell in common.
-const crowdSources = 16
-
 // BatchCell picks the cell for a pack of small backups. Each later commit of a source must ask every cell that holds
-// one of its chunks (R19), so each source has a usual cell, which takes all that it saves alone. A small group's pack
-// goes to the least used of its sources' cells, and a crowd's to the cell whose stint it is. One of unknown sources
-// goes to the cells in turn.
+// one of its chunks (R19), so each source has a usual cell, which takes what it saves alone. Several sources have no
+// cell in common, and their pack goes to the cell whose stint it is. So does any pack in a rush, since the backups
+// that follow may share its chunks. One of unknown sources goes to the cells in turn.
 func (s *Service) BatchCell(sources ...string) vault.CellID {
 	candidates := s.roomyCells()
-	if len(sources) == 0 || len(candidates) == 0 {
+	switch {
+	case len(sources) == 0 || len(candidates) == 0:
 		return s.ownForCatalogs(s.chooseCell(InTurn))
+	case len(sources) == 1 && !s.clients.Busy():
+		return s.ownForCatalogs(site.PackCellFor(sources[0], candidates))
 	}
-	if len(sources) >= crowdSources {
-		return s.stint.cellAmong(candidates, s.ownForCatalogs)
-	}
-	var usual []vault.CellID
-	for _, source := range sources {
-		usual = append(usual, site.PackCellFor(source, candidates))
-	}
-	return s.ownForCatalogs(s.groupPacks.takeLeastUsed(usual))
+	return s.stint.cellAmong(candidates, s.ownForCatalogs)
 }
 
 // ownForCatalogs lets this node's cell stand in for every catalog cell, so that no source depends on two of those.
@@ -121,21 +112,4 @@ func (s *Service) roomyCells() (cells []vault.CellID) {
 		free := s.freeIn(cell)
 		return free != 0 && muchEmptier(mean, free)
 	})
-}
-
-// packCounts is how many packs this node has given to each cell.
-type packCounts struct {
-	mu     sync.Mutex
-	byCell map[vault.CellID]uint64
-}
-
-func (p *packCounts) takeLeastUsed(cells []vault.CellID) vault.CellID {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.byCell == nil {
-		p.byCell = map[vault.CellID]uint64{}
-	}
-	least := slices.MinFunc(cells, func(a, b vault.CellID) int { return cmp.Compare(p.byCell[a], p.byCell[b]) })
-	p.byCell[least]++
-	return least
 }

@@ -73,7 +73,6 @@ type Service struct {
 	pulls              pace.Turns // by pack
 	cells              sync.Map   // vault.CellID: its free bytes, as of the last pack sent to it
 	packsPlaced        atomic.Uint64
-	groupPacks         packCounts
 	stint              stint
 	gate               gate
 	notices            rate.Sometimes

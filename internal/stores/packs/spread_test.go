@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,21 +39,6 @@ func TestSmallPacksAvoidOtherCatalogCellsAndCellsThatAreJoining(t *testing.T) {
 		}
 		require.ElementsMatch(t, []vault.CellID{0, 2}, slices.Collect(maps.Keys(chosen)))
 		require.InEpsilon(t, sources/3, chosen[2], 0.1)
-	})
-}
-
-func TestSmallGroupsFillTheCellsEvenly(t *testing.T) {
-	const cells, packsEach = 10, 10
-	withPackCells(t, cells, func(t *testing.T, c *packstest.Cluster) {
-		chosen := make([]int, cells)
-		for group := range cells * packsEach {
-			var sources []string
-			for member := range 15 {
-				sources = append(sources, fmt.Sprint("laptop-", group, "-", member))
-			}
-			chosen[c.Nodes[0].BatchCell(sources...)]++
-		}
-		require.LessOrEqual(t, slices.Max(chosen), packsEach+1)
 	})
 }
 
@@ -117,5 +103,16 @@ func TestAStintEndsWithItsLastPackOrOnceItsCellIsMuchFuller(t *testing.T) {
 		}
 		node.SetFree(next, room*8/10)
 		require.Equal(t, (next+1)%cells, node.BatchCell(crowd(3)...))
+	})
+}
+
+func TestALoneSourceFollowsTheStintInARush(t *testing.T) {
+	withPackCells(t, 6, func(t *testing.T, c *packstest.Cluster) {
+		node := c.Nodes[0]
+		filling := node.BatchCell(crowd(0)...)
+		node.Disk().Clients.BusyFor(time.Second)
+		for _, source := range crowd(1) {
+			require.Equal(t, filling, node.BatchCell(source))
+		}
 	})
 }

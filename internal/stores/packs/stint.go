@@ -8,13 +8,13 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// An entry node sends the packs of its crowds to one cell for a stint, and then moves on to the next cell. One cell
+// An entry node sends the packs of its groups to one cell for a stint, and then moves on to the next cell. One cell
 // can store all that one node sends, so as many cells work as there are busy entry nodes, and the others can sleep.
 // The cells fill evenly to within a stint for each entry node. See journal/stints.md.
 
 const (
 	stintBytes = 64 * FullBytes
-	// A cell in a rush expects at least one pack in rushCells.
+	// A cell takes a rush to be over after a pause that grows with the site's cells, up to rushCells of them.
 	rushCells = 4
 )
 
