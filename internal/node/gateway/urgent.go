@@ -28,5 +28,5 @@ func (g *Gateway) newPack(how storing, chunks []pack.Chunk) vault.PackID {
 	if how.alone {
 		return g.Packs.NewLonePack(how.where, chunks)
 	}
-	return g.Packs.NewPack(how.where)
+	return g.Packs.NewPack(how.where, chunks)
 }

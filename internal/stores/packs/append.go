@@ -154,7 +154,7 @@ func (s *Service) appendOwn(where Placement, chunks []pack.Chunk, total int, pen
 		for ; count < min(len(chunks), vault.MaxSlots) && size <= target; count++ {
 			size += len(chunks[count].Sealed)
 		}
-		p := s.newPack(s.chooseCell(where))
+		p := s.newPack(s.cellForPack(where, size))
 		p.add(chunks[:count], pending)
 		chunks = chunks[count:]
 		go s.flushInTurn(p)

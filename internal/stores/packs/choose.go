@@ -51,6 +51,14 @@ func (s *Service) chooseCell(where Placement) vault.CellID {
 	return best
 }
 
+// cellForPack is chooseCell, but in a rush it wakes no further cell for a pack that is under half full.
+func (s *Service) cellForPack(where Placement, bytes int) vault.CellID {
+	if where == InTurn && bytes < FullBytes/2 && s.clients.Busy() {
+		return s.BatchCell()
+	}
+	return s.chooseCell(where)
+}
+
 // cellWithRoom returns any cell that has not lately been found full, or else the one given. Those that have failed otherwise come last.
 func (s *Service) cellWithRoom(full vault.CellID) (best vault.CellID) {
 	best = full
@@ -74,16 +82,16 @@ func (s *Service) isDown(cell vault.CellID) bool {
 // BatchCell picks the cell for a pack of small backups. Each later commit of a source must ask every cell that holds
 // one of its chunks (R19), so each source has a usual cell, which takes what it saves alone. Several sources have no
 // cell in common, and their pack goes to the cell whose stint it is. So does any pack in a rush, since the backups
-// that follow may share its chunks. One of unknown sources goes to the cells in turn.
+// that follow may share its chunks. Otherwise one of unknown sources goes to the cells in turn.
 func (s *Service) BatchCell(sources ...string) vault.CellID {
 	candidates := s.roomyCells()
 	switch {
-	case len(sources) == 0 || len(candidates) == 0:
-		return s.ownForCatalogs(s.chooseCell(InTurn))
-	case len(sources) == 1 && !s.clients.Busy():
+	case len(candidates) > 0 && (len(sources) > 1 || s.clients.Busy()):
+		return s.stint.cellAmong(candidates, s.ownForCatalogs)
+	case len(candidates) > 0 && len(sources) == 1:
 		return s.ownForCatalogs(site.PackCellFor(sources[0], candidates))
 	}
-	return s.stint.cellAmong(candidates, s.ownForCatalogs)
+	return s.ownForCatalogs(s.chooseCell(InTurn))
 }
 
 // ownForCatalogs lets this node's cell stand in for every catalog cell, so that no source depends on two of those.

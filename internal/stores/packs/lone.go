@@ -20,14 +20,10 @@ var pullMethod = wire.NewMethod[DescribeRequest, api.Empty]("packs.pull", vault.
 
 // NewLonePack names a lone pack for about these chunks.
 func (s *Service) NewLonePack(where Placement, chunks []pack.Chunk) vault.PackID {
-	size := 0
-	for i := range chunks {
-		size += len(chunks[i].Sealed)
-	}
-	if size < ownPackBytes {
+	if sealedBytes(chunks) < ownPackBytes {
 		return s.NewGroupPack(nil).Lone()
 	}
-	return s.NewPack(where).Lone()
+	return s.NewPack(where, chunks).Lone()
 }
 
 // storesAt reports whether a new pack is written at a site.

@@ -7,8 +7,17 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 )
 
-// NewPack names a pack whose chunks hold refs to each other.
-func (s *Service) NewPack(where Placement) vault.PackID { return s.newPack(s.chooseCell(where)).id }
+// NewPack names a pack for about these chunks, which hold refs to each other.
+func (s *Service) NewPack(where Placement, chunks []pack.Chunk) vault.PackID {
+	return s.newPack(s.cellForPack(where, sealedBytes(chunks))).id
+}
+
+func sealedBytes(chunks []pack.Chunk) (total int) {
+	for i := range chunks {
+		total += len(chunks[i].Sealed)
+	}
+	return total
+}
 
 // NewGroupPack names a pack for a group of small backups, whose trees hold its refs before it is stored.
 func (s *Service) NewGroupPack(sources []string) vault.PackID {
