@@ -19,6 +19,10 @@ const (
 	blockBytes      = 8 << 10
 	memTableBytes   = 4 << 20 // only a Stage uses it
 	bloomBitsPerKey = 10
+	// Each flush adds files, and most stay for good. A store keeps the openFiles open that it read last.
+	// A store of hashes reads all its files alike, so it keeps more.
+	openFiles     = 256
+	openHashFiles = 1000
 	// compactionPause follows a failure, which Pebble would repeat at once for as long as the disk is full.
 	compactionPause = time.Second
 )
@@ -41,7 +45,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	if s.config.Hashes { // every file then spans every key
 		options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		options.MaxOpenFiles = openHashFiles
 	} else {
+		options.MaxOpenFiles = openFiles
 		options.Levels[0].BlockSize, options.LBaseMaxBytes, options.DisableTableStats = blockBytes, 1<<30, true
 	}
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on the WAL
