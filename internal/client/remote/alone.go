@@ -3,6 +3,7 @@ package remote
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -28,6 +30,9 @@ const maxCellsHeard = 8
 
 // tellPatience is how long a restore waits for the other site to record it.
 const tellPatience = time.Second
+
+// reunionPatience is how long a node takes to notice that its twin is back.
+const reunionPatience = 1250 * time.Millisecond
 
 // ErrReplaced says that an answer came from a cell that is no longer the cluster's. The map now has its successor.
 var ErrReplaced = vault.Errorf(vault.Unavailable, "the nodes that answered have been replaced")
@@ -185,8 +190,10 @@ func (c *Cluster) hasMissed(ctx context.Context, node wire.Caller, id vault.Back
 	return err == nil && len(own.Live)+len(own.Removed) == 0
 }
 
+var errBehindTwin = errors.New("is behind the other site, and cannot reach it to catch up")
+
 func (c *Cluster) errBehind(s vault.Site) error {
-	return vault.Errorf(vault.Unavailable, "%s is behind the other site, and cannot reach it to catch up", c.Map().Sites[s].Name)
+	return vault.Errorf(vault.Unavailable, "%s %w", c.Map().Sites[s].Name, errBehindTwin)
 }
 
 // Unheard reports whether the last answer that a restarted cell gave alone could not be checked with the other site.
@@ -201,10 +208,19 @@ type answer interface {
 
 // ask is Call for an answer. In place of one that is known to be old it gives the other site's or, if the route may not, fails.
 func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, reply answer) error {
+	own, err := r.askOnce(ctx, method, request, reply)
+	// A cell that never stopped can seem behind a twin that has just come back, since commits go on between the two looks.
+	if own.GetCompared() && errors.Is(err, errBehindTwin) && pace.Sleep(ctx, reunionPatience) {
+		_, err = r.askOnce(ctx, method, request, reply)
+	}
+	return err
+}
+
+// askOnce also returns how far the node was, if it answered alone.
+func (r Route) askOnce(ctx context.Context, method wire.Spec, request wire.Message, reply answer) (own *api.Hearsay, _ error) {
 	var (
 		from  vault.Site
 		ours  = given{reply: reply}
-		own   *api.Hearsay
 		other *hearsay
 	)
 	err := r.Do(ctx, func(s vault.Site, node wire.Caller) (err error) {
@@ -227,11 +243,11 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		return err
 	})
 	if err != nil || own == nil {
-		return err
+		return own, err
 	}
 	mayBeOld := !own.Compared || other.outruns(own, 0) || own.LacksProtection
 	if !mayBeOld && other.holdsRevision <= own.HoldsRevision {
-		return nil
+		return own, nil
 	}
 	r.cluster.unheard.Store(!other.heard)
 	old, unsure := false, own.LacksProtection // until the other's answer shows whether that bears on this one
@@ -246,15 +262,15 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		err := r.askTwin(ctx, from.Other(), hasty, method, request, &theirs)
 		// Either is a part of its cell that went on alone, or on disks that were given up. Nodes that give no answer may only lag.
 		if err == nil && other.compared && other.accounted < own.Decided {
-			return r.cluster.errBehind(from.Other())
+			return own, r.cluster.errBehind(from.Other())
 		}
 		if err == nil && replaces && r.Reaches(from.Other()) {
 			if !other.compared && theirs.misses(ctx, request, ours) {
-				return r.cluster.errBehind(from.Other())
+				return own, r.cluster.errBehind(from.Other())
 			}
 			reply.Reset()
 			proto.Merge(reply, theirs.reply)
-			return nil
+			return own, nil
 		}
 		if replaces {
 			old, unsure = old || err == nil && protectsOtherwise(reply, theirs.reply), unsure && err != nil
@@ -262,9 +278,9 @@ func (r Route) ask(ctx context.Context, method wire.Spec, request wire.Message, 
 		old = old || err == nil && !own.Compared && ours.misses(ctx, request, theirs)
 	}
 	if old || unsure {
-		return r.cluster.errBehind(from)
+		return own, r.cluster.errBehind(from)
 	}
-	return context.Cause(ctx)
+	return own, context.Cause(ctx)
 }
 
 // holdsBeside asks the other site's other cells for their last changes to the holds on sources, if a restarted cell has answered.

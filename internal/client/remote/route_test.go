@@ -16,8 +16,8 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
-// threeNodes serves no methods at a:1 and b:1 in the east, and at c:1 in the west.
-func threeNodes(t *testing.T, network wire.Network) *Cluster {
+// threeNodes serves the methods that any registrars add at a:1 and b:1 in the east, and at c:1 in the west.
+func threeNodes(t *testing.T, network wire.Network, registrars ...func(*site.Node, *wire.Server)) *Cluster {
 	m := &site.Map{
 		Version: 1, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}, Cells: []*site.Cell{{}}, Settings: site.DefaultSettings(),
 		Nodes: []*site.Node{{Id: 1, Name: "a", Address: "a:1"}, {Id: 2, Name: "b", Address: "b:1"}, {Id: 3, Name: "c", Address: "c:1", Site: 1}},
@@ -28,6 +28,9 @@ func threeNodes(t *testing.T, network wire.Network) *Cluster {
 		own, err := secrets.Node(n.NodeID(), "unused")
 		require.NoError(t, err)
 		server := wire.NewServer(wire.ServerConfig{TLS: own.ServerTLS(), Identify: pki.Identify})
+		for _, register := range registrars {
+			register(n, server)
+		}
 		listener, err := network.Listen(n.Address)
 		require.NoError(t, err)
 		go func() { _ = server.Serve(listener) }()
