@@ -34,8 +34,10 @@ const (
 	manyCopies = 64
 	// queueTarget is the delay that a refill may add to each crossing of a short link.
 	queueTarget = 4 * time.Millisecond
-	// longQueue is far more than a true floor can cause. A link that lets bursts through can give a false one.
-	longQueue      = 25 * time.Millisecond
+	// A link that lets bursts through gives a false floor. That shows as a queue which no call escapes for standingQueue.
+	standingQueue = 500 * time.Millisecond
+	// A wait for a silent cellmate must not excuse many delays.
+	mostExcused    = 25 * time.Millisecond
 	quickestPeriod = 2 * time.Minute
 	// A new copy must connect and ask about its pack before it loads the link.
 	// So the bound does not grow again for leastSettling and so many round trips.
@@ -60,12 +62,13 @@ type window struct {
 	line    pace.Lock // held by the one copy that waits for changed
 	changed pace.Bell
 
-	mu           sync.Mutex
-	bound, floor int64
-	copies       int64
-	moved        time.Time     // when bound last did
-	narrowed     bool          // the link has shown a queue, so the bound grows slowly
-	queue        time.Duration // the mean of the latest delays
+	mu                   sync.Mutex
+	bound, floor         int64
+	copies               int64
+	moved                time.Time     // when bound last did
+	narrowed             bool          // the link has shown a queue, so the bound grows slowly
+	queue                time.Duration // the mean of the latest delays
+	lastQuick, floorFell time.Time     // when a call last met no queue, and when the floor was last found too high
 
 	// quickest has the quickest call to the twin of this period and of the last, so that a longer route is not taken for a queue.
 	quickest    [2]time.Duration
@@ -129,9 +132,12 @@ func (w *window) note(toTwin, toCellmate time.Duration) {
 	}
 	w.quickest[0] = min(w.quickest[0], toTwin)
 	trip, target := w.trip()
-	w.queue += (toTwin - trip - toCellmate - w.queue) / 8
-	if w.queue > target+longQueue {
-		w.floor = max(w.floor*15/16, leastBound)
+	delay := toTwin - trip - toCellmate
+	w.queue += (delay - w.queue) / 8
+	if delay <= target {
+		w.lastQuick = time.Now()
+	} else if time.Since(w.lastQuick) > standingQueue {
+		w.floor, w.floorFell = max(w.floor*7/8, leastBound), time.Now()
 	}
 	bindsCopies := w.bound < (w.copies+1)*mostShare && w.copies > 0
 	switch {
@@ -151,9 +157,9 @@ func (w *window) note(toTwin, toCellmate time.Duration) {
 // raiseFloor has cross time an answer of twice the floor, and reports whether that has become the floor.
 func (w *window) raiseFloor(cross func(bytes int64) (time.Duration, error)) bool {
 	w.mu.Lock()
-	bytes := 2 * w.floor
+	bytes, misleads := 2*w.floor, time.Since(w.floorFell) < quickestPeriod
 	w.mu.Unlock()
-	if bytes > mostFloor {
+	if bytes > mostFloor || misleads {
 		return false
 	}
 	took, err := cross(bytes)
@@ -221,7 +227,7 @@ func (s *Service) steerWindow(ctx context.Context, w *window) {
 		if err != nil {
 			continue
 		}
-		w.note(toTwin, min(toCellmate, toTwin+longQueue)) // a wait for a silent cellmate must not excuse many delays
+		w.note(toTwin, min(toCellmate, toTwin+mostExcused))
 		if time.Now().After(floorDue) {
 			floorPause = min(2*floorPause, longestFloorPause)
 			for w.raiseFloor(cross) {
