@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -29,6 +30,9 @@ func (n *node) admittedAfresh(route wire.Route) wire.Route {
 		}
 		if err := n.enrol.Admit(from, method); err != nil {
 			return nil, err
+		}
+		if _, changes := request.(requests.Ticketed); changes && !method.Is(wire.Upload) {
+			ctx = requests.WithAdmission(ctx, func() error { return n.enrol.Admit(from, method) })
 		}
 		return serve(ctx, from, request)
 	}

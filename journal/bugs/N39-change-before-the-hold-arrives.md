@@ -26,6 +26,8 @@ A backup's credential, or that of a change to a backup, is judged once more afte
 
 It costs ten bytes and one lookup for each batch of commands, and no round trip.
 
-**What is left.** A request that began before a site had heard may still be carried out if it changes the map, a case or a keyed record, since those judge the credential only as they arrive. The revocation itself crosses with that change.
+Changes to the map and to keyed records judge the credential again too, once they have brought the sites level. Without that, a person whom the other site had suspended could release a hold on a source, or revoke others, as the link came back.
+
+**What is left.** A request to open, change or close a case is judged only as it arrives, so one that began before its site had heard may still be carried out. It removes nothing.
 
 **Tests.** Those in `away/reunite_test.go` refuse the calls by which a site could hand anything over, so they depend on no timing.

@@ -107,6 +107,10 @@ func (s *Store) Change(ctx context.Context, request *requests.Request, edit func
 			if change, err = s.build(ctx, request, edit); err != nil {
 				return false, err
 			}
+			s.config.Replica.TakeLog()
+			if err := request.AdmitAgain(ctx); err != nil {
+				return false, err
+			}
 		}
 		result, err := changeCall.Call(ctx, home, change)
 		return result.GetMade(), err

@@ -109,6 +109,9 @@ func (s *Service) swap(ctx context.Context, sites []vault.Site, request *request
 			s.warn(s.take(base))
 			return base, nil
 		}
+		if err := request.AdmitAgain(ctx); err != nil {
+			return nil, err
+		}
 		next = base.CloneVT()
 		if err := change(next); err != nil {
 			return nil, err
@@ -154,6 +157,9 @@ func (s *Service) level(ctx context.Context, sites []vault.Site, request *reques
 	used := false
 	for i, at := range slices.Backward(sites) {
 		reply, err := fetchMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Logged: true, Request: request})
+		if err == nil && request.GetTicket() != nil { // its credential is to be judged by both sites' revocations
+			err = s.pullRecords(ctx, vault.NodeID(reply.Node), reply.Records)
+		}
 		if err != nil {
 			return nil, nil, err
 		}

@@ -91,6 +91,13 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 			_, err := thief.Backup(c.ctx, nodetest.Noise(1, 2<<20), client.BackupOptions{Source: "laptop"})
 			return err
 		},
+		"release of a source": func(c twoSites, thief *client.Client, id client.BackupID) error {
+			return holdKinds["source"].release(c.ctx, thief, id)
+		},
+		"revocation": func(c twoSites, thief *client.Client, _ client.BackupID) error {
+			_, err := thief.Revoke(c.ctx, "server")
+			return err
+		},
 		"release": func(c twoSites, thief *client.Client, id client.BackupID) error {
 			return holdKinds["backup"].release(c.ctx, thief, id)
 		},
@@ -99,11 +106,15 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withSites(t, 1, func(t *testing.T, c twoSites) {
 				role := client.RoleSource
-				if name == "release" {
+				if strings.HasPrefix(name, "release") {
 					role = client.RoleCompliance
+				} else if name == "revocation" {
+					role = client.RoleAdmin
 				}
 				thief, id := c.issue("laptop", role)[east], c.Save("east", "records")
-				require.NoError(t, holdKinds["backup"].place(c.ctx, c.Client(""), id))
+				for _, kind := range holdKinds {
+					require.NoError(t, kind.place(c.ctx, c.Client(""), id))
+				}
 				c.Steer(func(call *nodetest.HeldCall) error {
 					if call.FromSite(west) && (call.Method == "twin.touch" || c.handsOver(call)) {
 						return vault.Errorf(vault.Unavailable, "refused by the test")
@@ -117,7 +128,9 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 				_, err := c.Client("west").Revoke(c.ctx, "laptop")
 				require.ErrorIs(t, err, client.OneSite)
 				nodetest.Join(c.at(east), c.at(west))
-				require.ErrorIs(t, change(c, thief, id), client.Denied)
+				err = change(c, thief, id)
+				require.ErrorIs(t, err, client.Denied)
+				require.ErrorContains(t, err, "revoked")
 			})
 		})
 	}
