@@ -26,7 +26,8 @@ A backup's credential, or that of a change to a backup, is judged once more afte
 
 It costs ten bytes and one lookup for each batch of commands, and no round trip.
 
-Changes to the map and to keyed records judge the credential again too, once they have brought the sites level. Without that, a person whom the other site had suspended could release a hold on a source, or revoke others, as the link came back.
+Changes to the map and to keyed records judge the credential again too, once they have brought the sites level. Without that, a person whom the other site had suspended could release a hold on a source, or set a quota, as the link came back.
+The first test of that had the thief revoke someone, and failed: a site that still takes its twin for away rightly revokes alone.
 
 **What is left.** A request to open, change or close a case is judged only as it arrives, so one that began before its site had heard may still be carried out. It removes nothing.
 

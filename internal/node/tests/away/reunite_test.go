@@ -94,9 +94,8 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 		"release of a source": func(c twoSites, thief *client.Client, id client.BackupID) error {
 			return holdKinds["source"].release(c.ctx, thief, id)
 		},
-		"revocation": func(c twoSites, thief *client.Client, _ client.BackupID) error {
-			_, err := thief.Revoke(c.ctx, "server")
-			return err
+		"quota": func(c twoSites, thief *client.Client, _ client.BackupID) error {
+			return thief.SetQuota(c.ctx, client.Quota{Sources: "server", Bytes: 1})
 		},
 		"release": func(c twoSites, thief *client.Client, id client.BackupID) error {
 			return holdKinds["backup"].release(c.ctx, thief, id)
@@ -108,7 +107,7 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 				role := client.RoleSource
 				if strings.HasPrefix(name, "release") {
 					role = client.RoleCompliance
-				} else if name == "revocation" {
+				} else if name == "quota" {
 					role = client.RoleAdmin
 				}
 				thief, id := c.issue("laptop", role)[east], c.Save("east", "records")
