@@ -91,8 +91,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [One broken link](broken-links.md) | Calls between two cellmates take a detour through a third. | |
 | [Room for repair](room-for-repair.md) | Taking over a dead node's shards leaves a tenth of each disk to backups. | |
 | [Repair beside clients](repair-beside-clients.md) | Repair gets the time that clients leave free, and packs with no parity left go first. | |
-| [A refill over a thin link](refill-over-a-thin-link.md) | The bytes asked for follow the delay that they cause. Small backups miss their aim at 10 Mbit/s. | |
-| [One source's many backups](sources-take-turns.md) | Taking turns before they begin missed the aim of 1 s as a crowd starts, and was removed. | |
+| [A refill over a thin link](refill-over-a-thin-link.md) | The bytes asked for follow the delay that they cause. On a thin link they are parts of chunks. | |
+| [One source's many backups](sources-take-turns.md) | They take turns to begin while the nodes are busy. | |
 | [A node killed or paused at the peak](failover.md) | Stale index entries cost more than the election. A paused entry node missed its aim in one run of three. | |
 | [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |
 | [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | |

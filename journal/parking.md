@@ -73,7 +73,7 @@ None of the others was built.
 
 ## Three nights, measured
 
-`bench night --site-away` parks nights 2 to 4, and starts the other site as night 5 opens. The aim is to commit all within twice those nights' usual time. **It is not met.**
+`bench night --site-away` parks nights 2 to 4, and starts the other site as night 5 opens. The aim is to commit all within twice those nights' usual time. The first design missed it.
 These are single runs on three cores of a crowded machine, so the processor times say more than the windows.
 
 | | Scale 0.03, 16 nodes, both sites | The same, a site away | Scale 0.1, 32 nodes, a site away |
@@ -86,10 +86,26 @@ These are single runs on three cores of a crowded machine, so the processor time
 
 No backup failed, and the link carried about the usual 1.3 times what was sent. Night 5 sent over twice its usual bytes, probably since a two-site backup does not build on a parked one.
 
-Parked backups are not gathered in groups, so each small one has packs of its own. The twin asks for, codes, syncs and registers each pack by itself, and the profile is spread over those calls and syncs.
-The next step is to park small backups in groups, which would mend the parked nights too.
+Parked backups were not gathered in groups, so each small one had packs of its own. The twin asked for, coded, synced and registered each pack by itself, and the profile was spread over those calls and syncs.
 
 Whether parking's hooks slow a two-site night is open. Three pairs of small runs showed about 15% more processor time, but the newer build always ran second, with the earlier runs' clusters still up on the same cores. It needs an idle machine.
+
+## Parking in groups
+
+A small backup now joins a group whose steps for the twin do nothing, and whose commit parks its members. That took one flag in the log, and no second protocol.
+These are single runs at scale 0.05, on 16 nodes and three cores of a crowded machine.
+
+| | Both sites | Parked one by one | Parked in groups |
+| --- | --- | --- | --- |
+| Nights 2 to 4 | 8.5 s, 16 CPU s at the nodes | 23.0 s, 41 CPU s | 9.8 s, 14 CPU s |
+| Night 5 | 2.0 s, 3.7 CPU s | 18.9 s, 49 CPU s | 13.3 s, 32 CPU s, with profiling |
+| All 7,800 committed after | | 28.9 s | 14.3 s |
+| Sent in the four nights, and crossed the link | 78 and 95 MiB | 98 and 127 MiB | 101 and 113 MiB |
+
+The profile of night 5 is now flat. The catalog takes 9%, and the returning site's refill of its index about as much.
+
+**Chunks stored twice (N42).** If both sites park the same new file during a cut, each writes its own chunks, and its tree names them. A ref never changes, so both copies stay while those backups live.
+Only rewriting the trees could undo that, at more cost than the space. Later backups give up the second copy. This is one proven cause of the duplicates that the recorded check saw, and perhaps not the only one.
 
 ## A short cut, without parking
 

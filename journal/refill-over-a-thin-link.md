@@ -41,10 +41,34 @@ Each is one run, with a small backup every second or so.
 | Unlimited | 600 MB | 605 MB | 5.3 s, and 3.2 s before | |
 | Unlimited, 20 ms round trip | 300 MB | 304 MB | 8.6 s, and 6.4 s before | |
 
-**The aim of three times the usual wait is missed at 10 Mbit/s with no distance.** The least that can be asked for is a chunk, which holds that link for about 50 ms, and a small backup crosses it several times.
-The simulated link takes turns by 16 KiB, and there most backups meet the aim. A cure must pause the refill while a backup crosses, or read parts of chunks.
+**That design missed the aim of three times the usual wait at 10 Mbit/s with no distance.** The least that it could ask for was a chunk, which holds that link for about 50 ms, and a small backup crosses it several times.
 
-**The cost.** On a fast link a refill takes 2 s longer, which is about the time that the bound needs to grow. Whether a long one is any slower has not been measured. At 150 ms the link was 57% used over the whole run, its start included.
-While backups alone keep a queue on the link, the refill falls to one chunk for each round trip.
+## Parts of chunks
+
+Three things changed together, so their gains are not known apart.
+
+- A copy can ask for as little as 2 KiB of a chunk. The twin reads the whole chunk each time, which is cheap at such rates, and a sum covers the joined parts.
+- A running copy asks the leader for its share every 50 ms, so it can be slowed and sped up. Two always run, which keeps the link busy with small steps.
+- A busy processor looks like a queue, and would now throttle a fast link to 4 KiB a round trip. So the bound has a floor: the largest padded answer that has crossed in about 4 ms.
+
+Pausing the refill while a backup crosses was not built. It would starve under a steady night, and a backup would still wait for the chunk in flight.
+
+**A failed version.** The floor was fooled by a shaper that lets bursts of 128 KiB through, as real ones do. The floor now falls whenever no call has escaped the queue for half a second.
+
+Each row is one run of real processes on a crowded machine.
+
+| Link | Build | Data, crossed | Healthy after | Small backups: usual, median, slowest |
+| --- | --- | --- | --- | --- |
+| 10 Mbit/s | With the false floor | 36, 38.7 MB | 31 s | 0.06, 0.19 and 0.27 s |
+| 10 Mbit/s | Final | 36, 39.1 MB | 32 s | 0.05, 0.10 and 0.13 s |
+| 10 Mbit/s | With the false floor | 304, 314 MB | 262 s | |
+| 30 Mbit/s, 150 ms | Whole chunks | 90, 92 MB | 36 s | 0.86, 1.78 and 4.1 s |
+| 30 Mbit/s, 150 ms | Final | 90, 93 MB | 36 s | 0.85, 1.21 and 2.03 s |
+| Unlimited | Whole chunks | 600, 605 MB | 7.4 s | |
+| Unlimited | Final | 600, 629 MB | 6.5 s | |
+| Unlimited, 20 ms | Whole chunks | 300, 304 MB | 20 s | 0.18, 0.31 and 0.35 s |
+| Unlimited, 20 ms | Final | 300, 308 MB | 18 s | 0.17, 0.27 and 0.37 s |
+
+**The cost** is 1 to 5% more bytes on the link, for the padded answers and the smaller steps. While backups alone keep a queue on the link, the refill falls to 4 KiB for each round trip.
 
 Packs that a client needs at once, the repair of three or more lost shards, and the last copies onto nearly full disks do not go through the bound.

@@ -46,7 +46,7 @@ The tests were changed after they had failed, so someone who wrote none of them 
 
 | Change | Verdict |
 | --- | --- |
-| Smaller packs | It hid a fault. With the first workload, the test of scarce room still failed in one run of two, and the other three passed in both. The fault is open as [N28a](bugs/N28a-scarce-room-misspent.md), with a test that does not depend on chance. |
+| Smaller packs | It hid a fault. With the first workload, the test of scarce room still failed in one run of two, and the other three passed in both. That was [N28a](bugs/N28a-scarce-room-misspent.md). It is fixed, and the first workload is back. |
 | The same | The small backups were not recorded, so the last check restored 3 backups where it had restored 45. It restores all of them again. |
 | Fill is measured by shards, without the logs | It stands for filling. It reads lower than `status` does, 70% against 74%, so the disks are if anything fuller. |
 | The warning must come above 65%, where it was 70% | Loosened for no need. By the figures of `status` the warning comes at 74%, as the manual says. The bound is 70% of those again. |

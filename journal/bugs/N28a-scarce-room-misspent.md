@@ -1,6 +1,6 @@
 # N28a: Scarce room goes to packs that still have parity
 
-Open. No data is lost, since the twin has its copy, but the site can outlast no further failure although it had the room to.
+Fixed. No data was lost, since the twin has its copy, but the site could outlast no further failure although it had the room to.
 
 **Who found it.** A second reader of the tests of [the reserve](../room-for-repair.md), who ran their first workload again.
 
@@ -10,6 +10,11 @@ Open. No data is lost, since the twin has its copy, but the site can outlast no 
 If the first is full, the second steps in later, when it has no spare room left either.
 
 **What was tried.** As an experiment, takeovers that the reserve binds were limited to packs with no parity left. The test below then passed twice of twice, which shows that the room is enough.
-That is no fix, as it never repairs the other packs. A node should hold its other takeovers back until no pack of the cell that it could help is without parity.
+That is no fix, as it never repairs the other packs.
 
-**Test.** `TestKnownBug_N28a_ScarceRoomGoesToPacksThatStillHaveParity` gives one node no spare room, so that it does not depend on chance.
+**Fix.** A node adds up the shards of all packs with no parity left for which it might have to step in. Its other takeovers leave that much room. On roomy disks this holds nothing back.
+
+**Tests.** `TestScarceRoomIsKeptForPacksThatAFullNodeCannotRepair` gives one node no spare room, so that it does not depend on chance. The four tests of the reserve run their first workload again, beside the smaller packs.
+
+**That workload found another fault.** In 1 run of 10, the warning came so late that one pack could not be repaired. It counted all spare bytes, but a shard can go to only two nodes of eight.
+The warning now leaves out each node's room for two shards. A model of the placement failed in 54% of 3,000 trials without that, and in none with it. On real disks two shards are a few megabytes.

@@ -28,6 +28,9 @@ Each is one run. An emptied site copies from its twin on such disks, by the firs
 
 **Tried.** A random rest after each slow pack did not help there. A cure must bound a group by the time that it takes, from the first one on, or keep the log on another disk.
 
+A simulated disk on which the log's syncs wait behind the shards did not show the fault. At 0.3 MB/s, 24 backups of 4 MiB finished in 89 s, and 30 of 12 MiB in 398 s. At 0.1 MB/s, 24 of 2 MiB took 232 s.
+None failed, so there was nothing to judge a cure by, and none was built. Real throttled disks have not been tried again.
+
 **Tests.** `TestBackupsFinishOnDisksThatCannotTakeThemAllAtOnce`, `TestTheWindowNarrowsOnlyAfterATimeoutAndWidensAgain` and `TestAPutThatWasGivenUpInTheQueueIsNotWrittenUnlessItIsARepair`.
 `TestKnownBug_P23_NoBackupFinishesIfEachSyncOfTheLogTakesHalfAMinute` shows what is open.
 
