@@ -98,6 +98,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | |
 | [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |
 | [A thousand nodes](thousand-nodes.md) | Convoys and a lazy log for large clusters. The night missed its aim. | Wholly, by [catalog cells](catalog-cells.md) |
+| [Jobs](jobs.md) | Agents call at a pace that the nodes set, and their word is kept only in memory. | |
 | [The full stand-in](full-stand-in.md) | On 128 hosts, one index hub and then one starved host set the pace. | |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
 | [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | Its figures for one machine, by [quiet cells](quiet-cells.md) |

@@ -42,7 +42,7 @@ func (a *app) commands() []commandGroup {
 			a.dashboardCommand(),
 			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
 			a.checkCommand(),
-			a.quotaCommand(), a.s3KeyCommand(),
+			a.jobCommand(), a.agentCommand(), a.quotaCommand(), a.s3KeyCommand(),
 			a.nodeCommand(), a.cellCommand(), a.siteCommand(), a.upgradeCommand(),
 		}},
 		{"Trying and measuring:", []*cobra.Command{

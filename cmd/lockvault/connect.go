@@ -30,12 +30,18 @@ func (a *app) connect() (*client.Client, error) {
 	if a.client != nil {
 		return a.client, nil
 	}
+	c, err := a.newClient()
+	a.client = c
+	return c, err
+}
+
+// newClient reads the config afresh. The caller closes the client.
+func (a *app) newClient() (*client.Client, error) {
 	cfg, err := a.config()
 	if err != nil {
 		return nil, err
 	}
-	a.client, err = client.New(cfg, client.Options{Site: a.site})
-	return a.client, err
+	return client.New(cfg, client.Options{Site: a.site})
 }
 
 // needRole refuses early, and in plainer words than the cluster would, a credential with none of the roles.

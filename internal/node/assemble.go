@@ -23,6 +23,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/node/images"
+	"github.com/lockvault/lockvault/internal/node/jobs"
 	"github.com/lockvault/lockvault/internal/node/objects"
 	"github.com/lockvault/lockvault/internal/node/parking"
 	"github.com/lockvault/lockvault/internal/node/quota"
@@ -179,6 +180,7 @@ func (n *node) openRecords() error {
 	quotas := &quota.Admin{Store: n.records, Old: &n.oldQuotas, Spread: n.settings.Spread}
 	quotas.Register(twinChecked{n})
 	images.Flags{Store: n.records}.Register(twinChecked{n})
+	jobs.Register(jobs.Config{Peers: n.peers, Server: twinChecked{n}, Store: n.records})
 	n.moveOutOfMap(quotas.Move())
 	return nil
 }

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"go.yaml.in/yaml/v3"
 
@@ -114,13 +112,13 @@ func parse(raw []byte, now time.Time) (*Plan, error) {
 	err = planfile.Fields(top, readers{
 		"restore": func(n *yaml.Node) error { steps = n; return nil },
 		"at":      p.readTime(&usual),
-		"deadline": readText(func(text string) error {
+		"deadline": planfile.Text(func(text string) error {
 			if err := (*human.Duration)(&plan.Deadline).Set(text); err != nil || plan.Deadline > 0 {
 				return err
 			}
 			return errors.New("the deadline cannot be zero")
 		}),
-		"parallel": readText(func(text string) (err error) {
+		"parallel": planfile.Text(func(text string) (err error) {
 			if plan.Parallel, err = strconv.Atoi(text); err != nil || plan.Parallel < 1 || plan.Parallel > MaxParallel {
 				return fmt.Errorf("give a number from 1 to %d", MaxParallel)
 			}
@@ -146,16 +144,16 @@ func parse(raw []byte, now time.Time) (*Plan, error) {
 func (p *parser) readStep(entry *yaml.Node, s Step) (Step, error) {
 	mayOverwrite := true
 	overwrite := func(n *yaml.Node) error {
-		err := readSwitch(&s.Overwrite)(n)
+		err := planfile.Switch(&s.Overwrite)(n)
 		mayOverwrite = s.Overwrite
 		return err
 	}
 	err := planfile.Fields(entry, readers{
 		"sources": p.readList(&s.Sources, checkSource), "paths": p.readList(&s.Paths, func(string) error { return nil }),
-		"to":       readText(func(text string) error { s.To = text; return checkDestination(text) }),
+		"to":       planfile.Text(func(text string) error { s.To = text; return checkDestination(text) }),
 		"at":       p.readTime(&s),
-		"critical": readSwitch(&s.Critical), "overwrite": overwrite, "delete": readSwitch(&s.Delete),
-		"numeric-owner": readSwitch(&s.NumericOwners),
+		"critical": planfile.Switch(&s.Critical), "overwrite": overwrite, "delete": planfile.Switch(&s.Delete),
+		"numeric-owner": planfile.Switch(&s.NumericOwners),
 	})
 	if err == nil && s.Delete && !mayOverwrite {
 		err = planfile.Wrong(entry, `"delete" overwrites too, and cannot stand beside "overwrite: false"`)
@@ -200,47 +198,17 @@ func checkDestination(text string) error {
 	return nil
 }
 
-// readText gives read one value, without the spaces around it.
-func readText(read func(text string) error) func(*yaml.Node) error {
-	return func(n *yaml.Node) error {
-		text := strings.TrimSpace(n.Value)
-		switch {
-		case n.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(n.Tag, "!!"):
-			return planfile.Wrong(n, "YAML takes %s for a tag, and drops it: nothing can be left out with \"!\", and a name that starts with one needs quotes", n.Tag)
-		case n.Kind != yaml.ScalarNode || text == "" || n.Tag == "!!null":
-			return planfile.Wrong(n, "one value belongs here")
-		case strings.ContainsFunc(text, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Cf) }):
-			return planfile.Wrong(n, "%+q has an invisible character: type it again", text)
-		case strings.ContainsAny(string([]rune(text)[:1]), "“”‘’„«`"):
-			return planfile.Wrong(n, "%s is in typographic quotes: use plain ones", text)
-		}
-		if err := read(text); err != nil {
-			return planfile.Wrong(n, "%q: %v", text, err)
-		}
-		return nil
-	}
-}
-
 func (p *parser) readList(into *[]string, check func(string) error) func(*yaml.Node) error {
 	return func(n *yaml.Node) error {
-		items := n.Content
-		if n.Kind != yaml.SequenceNode || len(items) == 0 {
-			items = []*yaml.Node{n}
-		}
-		if p.names += len(items); p.names > maxNames {
+		if p.names += max(len(n.Content), 1); p.names > maxNames {
 			return planfile.Wrong(n, "a plan has at most %d sources and paths", maxNames)
 		}
-		for _, item := range items {
-			if err := readText(func(text string) error { *into = append(*into, text); return check(text) })(planfile.Resolve(item)); err != nil {
-				return err
-			}
-		}
-		return nil
+		return planfile.List(into, check)(n)
 	}
 }
 
 func (p *parser) readTime(into *Step) func(*yaml.Node) error {
-	return readText(func(text string) error {
+	return planfile.Text(func(text string) error {
 		moment, err := human.ParseMoment(text, p.now)
 		if err != nil {
 			return err
@@ -251,16 +219,6 @@ func (p *parser) readTime(into *Step) func(*yaml.Node) error {
 			return errNoOffset
 		}
 		into.At, into.at = moment.Last, text
-		return nil
-	})
-}
-
-func readSwitch(into *bool) func(*yaml.Node) error {
-	return readText(func(text string) error {
-		at := slices.Index([]string{"false", "true", "no", "yes", "off", "on"}, strings.ToLower(text))
-		if *into = at%2 == 1; at < 0 {
-			return errors.New("give true or false")
-		}
 		return nil
 	})
 }

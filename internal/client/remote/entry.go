@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -49,6 +50,12 @@ func (r Route) Gathered() Route {
 // Scattered returns a route whose lanes start at a random node, for a client that runs many jobs at once.
 func (r Route) Scattered() Route {
 	r.entry, r.offset = false, rand.N(math.MaxInt16)
+	return r
+}
+
+// Usual returns a route that starts at the same node for a source each time, and spreads sources over all nodes.
+func (r Route) Usual(source string) Route {
+	r.entry, r.offset = false, int(crc32.ChecksumIEEE([]byte(source))>>1)-r.cluster.spread
 	return r
 }
 

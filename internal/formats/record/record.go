@@ -36,6 +36,10 @@ const (
 	Approval Kind = 40
 	// ErasurePass has such a key, and an api.ErasurePass as its value.
 	ErasurePass Kind = 41
+	// Job has a job's name as its key, and an api.Job as its value.
+	Job Kind = 50
+	// JobRun has a source as its key, and the ID of the last request that its jobs run as its value.
+	JobRun Kind = 51
 )
 
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.

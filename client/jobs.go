@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/jobfile"
+)
+
+// Job says what some machines back up, and when.
+type Job = api.Job
+
+// ReadJob returns the job that a file describes, under a name.
+func ReadJob(name, file string) (*Job, error) { return jobfile.Read(name, file) }
+
+// SetJob adds a job, or replaces the one of its name.
+func (c *Client) SetJob(ctx context.Context, job *Job) error {
+	if err := c.checkNotGlobs(ctx, job.Sources...); err != nil {
+		return err
+	}
+	return c.changeJob(ctx, &api.JobChange{Set: job})
+}
+
+// RemoveJob removes a job, and none of its backups.
+func (c *Client) RemoveJob(ctx context.Context, name string) error {
+	return c.changeJob(ctx, &api.JobChange{Remove: name})
+}
+
+// RunJobs has a source's agent run all its jobs once, when it next calls. It does not wait for that.
+func (c *Client) RunJobs(ctx context.Context, source string) error {
+	return c.changeJob(ctx, &api.JobChange{Run: source})
+}
+
+func (c *Client) changeJob(ctx context.Context, change *api.JobChange) error {
+	_, err := judged(ctx, c.anywhere(0), mapJudge, api.ChangeJob, change, &change.Ticket)
+	return err
+}
+
+// Jobs returns all jobs, in order of name.
+func (c *Client) Jobs(ctx context.Context) ([]*Job, error) {
+	list, err := api.ListJobs.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
+	return append([]*Job{}, list.GetJobs()...), err
+}
+
+// CheckIn is an agent's call. It tells the cluster how the machine's jobs stand, and returns what they now are.
+func (c *Client) CheckIn(ctx context.Context, machine *api.Machine) (*api.Orders, error) {
+	return api.CheckIn.Call(ctx, c.anywhere(0).With(remote.Query).Usual(machine.Source), machine)
+}
+
+// Machine is what an agent last said.
+type Machine struct {
+	Source      string     `json:"source"`
+	Release     string     `json:"release"`
+	LastContact time.Time  `json:"last_contact"`
+	Jobs        []JobState `json:"jobs"`
+}
+
+// JobState is how one of a machine's jobs stands.
+type JobState struct {
+	Job       string `json:"job"`
+	Running   bool   `json:"running"`
+	DoneBytes uint64 `json:"done_bytes"`
+	// The rest is of the last run that ended. Cause is empty if that saved everything.
+	Ended time.Time `json:"ended,omitzero"`
+	Cause string    `json:"cause,omitempty"`
+	// Error may name paths, so only those who may read the source's backups get it.
+	Error string `json:"error,omitempty"`
+}
+
+// Cause says in a word why a machine's source may lack a backup. A nil Machine is one that no node has heard of.
+func (m *Machine) Cause() string {
+	switch {
+	case m == nil:
+		return "no-agent"
+	case time.Since(m.LastContact) > 3*api.LongestAgentPause:
+		return "out-of-reach"
+	case len(m.Jobs) == 0:
+		return "no-job"
+	}
+	if failed := slices.IndexFunc(m.Jobs, func(j JobState) bool { return j.Cause != "" }); failed >= 0 {
+		return m.Jobs[failed].Cause
+	}
+	if slices.ContainsFunc(m.Jobs, func(j JobState) bool { return j.Running }) {
+		return "running"
+	}
+	return "waiting"
+}
+
+// Machines returns the machines whose agents have called since the nodes started, in order of source.
+func (c *Client) Machines(ctx context.Context) ([]*Machine, error) {
+	all, request := []*Machine{}, new(api.MachinesRequest)
+	for more := true; more; {
+		page, err := api.ListMachines.Call(ctx, c.anywhere(0).With(remote.Query), request)
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range page.Machines {
+			all, request.After = append(all, machineFrom(m)), m.Source
+		}
+		more = page.More
+	}
+	return all, nil
+}
+
+func machineFrom(m *api.Machine) *Machine {
+	out := &Machine{Source: m.Source, Release: m.Release, LastContact: time.Now().Add(-time.Duration(m.SilentFor)), Jobs: []JobState{}}
+	for _, j := range m.Jobs {
+		state := JobState{Job: j.Job, Running: j.Running, DoneBytes: j.DoneBytes, Cause: j.Cause, Error: j.Error}
+		if j.Ended != 0 {
+			state.Ended = time.UnixMilli(j.Ended)
+		}
+		out.Jobs = append(out.Jobs, state)
+	}
+	return out
+}

@@ -1,0 +1,131 @@
+// Package jobs keeps the jobs, tells each machine's agent its own, and remembers what the agents say.
+//
+// Jobs and requests for a run are two-site records. An agent's word is only in the memory of the node of cell 0 that
+// it called. It repeats all of it at each call, so a node that restarts soon knows it again.
+package jobs
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/formats/record"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/records"
+	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/jobfile"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/recordstore"
+)
+
+// Config is what the calls need.
+type Config struct {
+	Peers  site.Peers
+	Server wire.Registrar
+	Store  *recordstore.Store
+}
+
+type service struct {
+	Config
+	orders orders
+	roster roster
+}
+
+// Register has a node answer the calls.
+func Register(config Config) {
+	s := &service{Config: config}
+	api.ChangeJob.Handle(s.Server, s.change)
+	api.ListJobs.Handle(s.Server, s.list)
+	api.CheckIn.Handle(s.Server, s.checkIn)
+	api.ListMachines.Handle(s.Server, s.listMachines)
+	rosterCall.Handle(s.Server, s.serveRoster)
+}
+
+// jobsIn decodes records. Of several values, a job counts before a removal.
+func jobsIn(all iter.Seq[*record.Record]) (jobs []*api.Job) {
+	for r := range all {
+		if r.Exists() {
+			values, job := r.Values(), new(api.Job)
+			_ = job.UnmarshalVT(values[len(values)-1]) // only set writes them
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+func jobsOf(source string, all []*api.Job) []*api.Job {
+	return slices.DeleteFunc(slices.Clone(all), func(j *api.Job) bool { return !policy.Matches(j.Sources, source) })
+}
+
+func (s *service) list(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.JobList, error) {
+	list := new(api.JobList)
+	err := s.Store.Read(ctx, func(state rsm.Reader) error {
+		list.Jobs = jobsIn(records.List(state, record.Job, nil))
+		return nil
+	})
+	return list, err
+}
+
+func (s *service) change(ctx context.Context, from *vault.Identity, change *api.JobChange) (*api.Empty, error) {
+	request, err := requests.For(from, change)
+	if err != nil {
+		return nil, err
+	}
+	return new(api.Empty), s.Store.Change(ctx, request, func(tx *records.Tx) (err error) {
+		event := &catalog.Event{Action: "job", By: from.Name}
+		request.Events = []*catalog.Event{event}
+		switch {
+		case change.Set != nil:
+			event.Detail, err = set(tx, change.Set)
+		case change.Remove != "":
+			event.Detail, err = fmt.Sprintf("%q: removed", change.Remove), remove(tx, change.Remove)
+		default:
+			event.Source, event.Detail, err = change.Run, "asked to run now", askToRun(tx, change.Run, change.Ticket)
+		}
+		return err
+	})
+}
+
+// set returns what the audit trail says of the job. The trail holds no paths, so a sum stands for the rest.
+func set(tx *records.Tx, job *api.Job) (detail string, _ error) {
+	if _, err := jobfile.Check(job); err != nil {
+		return "", err
+	}
+	if !tx.Get(record.Job, []byte(job.Name)).Exists() && len(jobsIn(tx.List(record.Job))) >= api.MaxJobs {
+		return "", vault.Errorf(vault.Failed, "there are already %d jobs, which is the limit: use patterns", api.MaxJobs)
+	}
+	value, err := job.MarshalVT()
+	tx.Put(record.Job, []byte(job.Name), value)
+	return fmt.Sprintf("%q: sources %.200s, window %q, keep %q, lock %q, sum %.8x",
+		job.Name, fmt.Sprintf("%q", job.Sources), job.Window, job.Keep, job.Lock, sha256.Sum256(value)), err
+}
+
+func remove(tx *records.Tx, name string) error {
+	if !tx.Get(record.Job, []byte(name)).Exists() {
+		return vault.Errorf(vault.NotFound, "there is no job %.64q", name)
+	}
+	tx.Put(record.Job, []byte(name), nil)
+	return nil
+}
+
+func askToRun(tx *records.Tx, source string, ticket *api.Ticket) error {
+	if err := catalog.CheckName("source", source); err != nil {
+		return err
+	}
+	if strings.HasSuffix(source, "*") {
+		return vault.Errorf(vault.Invalid, "a run is for one source, and %q is a pattern", source)
+	}
+	if len(jobsOf(source, jobsIn(tx.List(record.Job)))) == 0 {
+		return vault.Errorf(vault.NotFound, "no job covers source %q", source)
+	}
+	tx.Put(record.JobRun, []byte(source), ticket.GetRequest())
+	return nil
+}

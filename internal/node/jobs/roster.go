@@ -1,0 +1,146 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// A node spaces its agents' calls so that it gets callsPerSecond, however many they are.
+	callsPerSecond = 20
+	leastPause     = 2 * time.Second
+	// A node remembers up to maxMachines. When it has that many, it forgets those that have been silent for a week.
+	maxMachines = 1 << 16
+	forgetAfter = 7 * 24 * time.Hour
+	// A page of the listing ends after pageBytes.
+	pageBytes       = 512 << 10
+	rosterPatience  = 2 * time.Second
+	maxReleaseBytes = 64
+)
+
+var rosterCall = wire.NewMethod[api.MachinesRequest, api.Machines]("jobs.roster", vault.RoleNode, wire.AnyMember)
+
+// roster is what the agents that call this node last said.
+type roster struct {
+	mu       sync.Mutex
+	bySource btree.Map[string, heard]
+	swept    time.Time
+}
+
+type heard struct {
+	machine *api.Machine
+	at      time.Time
+}
+
+func checkMachine(m *api.Machine) error {
+	tooLong := func(j *api.JobState) bool { return len(j.GetError()) > api.MaxJobErrorBytes }
+	if len(m.Release) > maxReleaseBytes || len(m.Jobs) > api.MaxJobs || slices.ContainsFunc(m.Jobs, tooLong) {
+		return vault.Errorf(vault.Invalid, "the agent's report is too long")
+	}
+	return catalog.CheckName("source", m.Source)
+}
+
+// note keeps what a machine says of the jobs that it has, and returns how long it is to pause.
+func (r *roster) note(said *api.Machine, jobs []*api.Job) time.Duration {
+	kept := &api.Machine{Source: strings.Clone(said.Source), Release: strings.Clone(said.Release)}
+	for _, job := range jobs {
+		state := &api.JobState{Job: job.Name}
+		if at := slices.IndexFunc(said.Jobs, func(j *api.JobState) bool { return j.GetJob() == job.Name }); at >= 0 {
+			state = said.Jobs[at].CloneVT()
+		}
+		if state.Cause != "" && !slices.Contains(api.Causes, state.Cause) {
+			state.Cause = api.CauseOther
+		}
+		kept.Jobs = append(kept.Jobs, state)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.makeRoom()
+	if _, known := r.bySource.Get(kept.Source); known || r.bySource.Len() < maxMachines {
+		r.bySource.Set(kept.Source, heard{kept, time.Now()})
+	}
+	return min(max(time.Duration(r.bySource.Len())*time.Second/callsPerSecond, leastPause), api.LongestAgentPause)
+}
+
+func (r *roster) makeRoom() {
+	if r.bySource.Len() < maxMachines || time.Since(r.swept) < time.Hour {
+		return
+	}
+	r.swept = time.Now()
+	for _, h := range r.bySource.Values() {
+		if time.Since(h.at) > forgetAfter {
+			r.bySource.Delete(h.machine.Source)
+		}
+	}
+}
+
+func (s *service) serveRoster(_ context.Context, _ *vault.Identity, request *api.MachinesRequest) (*api.Machines, error) {
+	s.roster.mu.Lock()
+	defer s.roster.mu.Unlock()
+	page, size := new(api.Machines), 0
+	s.roster.bySource.Ascend(request.After+"\x00", func(_ string, h heard) bool {
+		if page.More = size >= pageBytes; page.More {
+			return false
+		}
+		m := h.machine.CloneVT()
+		m.SilentFor = int64(time.Since(h.at))
+		page.Machines, size = append(page.Machines, m), size+m.SizeVT()
+		return true
+	})
+	return page, nil
+}
+
+// listMachines asks all of cell 0, at both sites. The agents of a node that does not answer turn to another.
+func (s *service) listMachines(ctx context.Context, from *vault.Identity, request *api.MachinesRequest) (*api.Machines, error) {
+	ctx, cancel := context.WithTimeout(ctx, rosterPatience)
+	defer cancel()
+	nodes := slices.Concat(s.Peers.Map().Members(0, 0), s.Peers.Map().Members(1, 0))
+	pages := make([]*api.Machines, len(nodes))
+	var all sync.WaitGroup
+	for i, n := range nodes {
+		all.Go(func() { pages[i], _ = rosterCall.Call(ctx, s.Peers.Node(n.NodeID()), request) })
+	}
+	all.Wait()
+	merged := merge(pages)
+	for _, m := range merged.Machines {
+		for _, j := range m.Jobs {
+			if !from.MayRead(m.Source) {
+				j.Error = ""
+			}
+		}
+	}
+	return merged, nil
+}
+
+// merge keeps the latest word of each machine, as far as all the pages reach.
+func merge(pages []*api.Machines) *api.Machines {
+	var all []*api.Machine
+	var ends []string
+	for _, page := range pages {
+		if all = append(all, page.GetMachines()...); page.GetMore() {
+			ends = append(ends, all[len(all)-1].Source)
+		}
+	}
+	slices.SortFunc(all, func(a, b *api.Machine) int {
+		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.SilentFor, b.SilentFor))
+	})
+	merged, size := new(api.Machines), 0
+	for _, m := range slices.CompactFunc(all, func(a, b *api.Machine) bool { return a.Source == b.Source }) {
+		merged.Machines, size = append(merged.Machines, m), size+m.SizeVT()
+		if merged.More = size >= pageBytes || slices.Contains(ends, m.Source); merged.More {
+			break
+		}
+	}
+	return merged
+}

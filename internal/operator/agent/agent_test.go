@@ -1,0 +1,47 @@
+package agent
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+func agentIn(t *testing.T, dir string) (_ *agent, stop func()) {
+	a := &agent{Config: Config{Source: "a/b", StateDir: dir, Logger: slog.New(slog.DiscardHandler)}, ordered: pace.NewBell(), known: map[string]*task{}}
+	stop, err := a.open()
+	require.NoError(t, err)
+	return a, stop
+}
+
+func orders(request string) *api.Orders {
+	return &api.Orders{Run: []byte(request), Jobs: []*api.Job{{Name: "j", Sources: []string{"*"}, Window: "22:00-06:00", Paths: []string{"/a"}}}}
+}
+
+func TestOlderOrdersNeitherLoseNorRepeatARequest(t *testing.T) {
+	a, stop := agentIn(t, t.TempDir())
+	defer stop()
+	for _, next := range []*api.Orders{orders("1"), orders("2"), {}, orders("2")} {
+		a.obey(next)
+	}
+	require.True(t, a.Tasks[0].Asked)
+	a.Tasks[0].end(wallClock(), wallClock(), true)
+	a.obey(orders("1"))
+	a.obey(orders("2"))
+	require.False(t, a.Tasks[0].Asked)
+}
+
+func TestARestartedAgentKnowsItsJobsWithoutTheCluster(t *testing.T) {
+	dir := t.TempDir()
+	a, stop := agentIn(t, dir)
+	a.obey(orders("1"))
+	_, err := (&agent{Config: a.Config}).open()
+	require.ErrorContains(t, err, "already running")
+	stop()
+	a, stop = agentIn(t, dir)
+	defer stop()
+	require.Equal(t, []string{"/a"}, a.nextDue().Job.Paths)
+}

@@ -1,0 +1,150 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
+	"github.com/lockvault/lockvault/internal/protocol/jobfile"
+)
+
+// longestStall is how long a backup may get no further.
+const longestStall = 6 * time.Hour
+
+var (
+	errStalled = errors.New("the backup got no further for six hours")
+	errCommand = errors.New("the job's command is not on this machine")
+)
+
+// secretFolders are left out of every job, so that no backup hands out this machine's key or the master secret.
+var secretFolders = []string{"/etc/lockvault", "/run/credentials"}
+
+func (a *agent) run(ctx context.Context, t *task) {
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	watchdog := time.AfterFunc(longestStall, func() { stop(errStalled) })
+	defer watchdog.Stop()
+	a.mu.Lock()
+	job, began := t.Job, wallClock()
+	t.Last.Running, t.Last.DoneBytes = true, 0
+	a.mu.Unlock()
+
+	result, err := a.backUp(running, job, func(done uint64) {
+		watchdog.Reset(longestStall)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		t.Last.DoneBytes = done
+	})
+	if result == nil && ctx.Err() != nil {
+		return // it stays owed
+	}
+	if err != nil {
+		err = errors.Join(context.Cause(running), err)
+		a.Logger.Warn("the job did not save everything", "job", job.Name, "cause", causeOf(job, err), "error", err)
+	} else {
+		a.Logger.Info("saved", "job", job.Name, "backup", result.ID)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t.end(began, wallClock(), result != nil)
+	t.Last = &api.JobState{Job: job.Name, DoneBytes: t.Last.DoneBytes, Ended: time.Now().UnixMilli(), Cause: causeOf(job, err), Error: shortened(err)}
+	a.save()
+	a.ran.Ring()
+}
+
+func (a *agent) backUp(ctx context.Context, job *api.Job, progress func(uint64)) (*client.BackupResult, error) {
+	terms, err := jobfile.Check(job) // the machine does not take the cluster's word for a command's name
+	if err != nil {
+		return nil, err
+	}
+	input, err := a.inputOf(job)
+	if err != nil {
+		return nil, err
+	}
+	options := client.BackupOptions{
+		Source: a.Source, Keep: terms.Keep, Lock: terms.Lock, Park: job.Park, BytesPerSecond: int64(terms.Rate),
+		Labels: map[string]string{"job": job.Name}, Progress: progress,
+		Note: func(n client.Note) {
+			a.Logger.Warn("a note on a file", "kind", n.Kind, "path", n.Path, "reason", n.Reason)
+		},
+	}
+	if len(job.Paths) > 0 {
+		options.Filter = client.Filter{
+			Exclude: slices.Concat(job.Exclude, secretFolders), ExcludeCaches: job.ExcludeCaches, OneFileSystem: job.OneFileSystem,
+		}
+	}
+	c, err := a.Connect()
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.Backup(ctx, input, options)
+}
+
+func (a *agent) inputOf(job *api.Job) (client.Input, error) {
+	switch {
+	case job.Image != "":
+		return client.Image(job.File, job.Image), nil
+	case job.Snapshot:
+		return client.Snapshot(job.Paths[0]), nil
+	case job.Command == "":
+		return client.Paths(job.Paths...), nil
+	}
+	program, err := filepath.Abs(filepath.Join(a.CommandDir, job.Command)) // a bare name would be looked for in PATH
+	if err == nil {
+		program, err = exec.LookPath(program)
+	}
+	if err != nil {
+		return client.Input{}, errors.Join(errCommand, err)
+	}
+	command := exec.Command(program) //nolint:noctx // the backup stops it
+	command.Stderr = os.Stderr
+	return client.Command(job.File, command), nil
+}
+
+func causeOf(job *api.Job, err error) string {
+	switch kind := vault.KindOf(err); {
+	case err == nil:
+		return ""
+	case errors.Is(err, errStalled):
+		return api.CauseStalled
+	case errors.Is(err, errCommand):
+		return api.CauseCommand
+	case kind == vault.OneSite:
+		return api.CauseParked
+	case kind == vault.Incomplete:
+		return api.CauseIncomplete
+	case kind == vault.NotFound:
+		return api.CauseMissingPath
+	case kind == vault.Denied:
+		return api.CauseRefused
+	case kind == vault.Full && strings.Contains(err.Error(), "quota"): // a node's error brings only its kind and its text
+		return api.CauseQuota
+	case kind == vault.Full:
+		return api.CauseFull
+	case vault.Transient(err):
+		return api.CauseUnavailable
+	case strings.Contains(err.Error(), "--allow-empty"):
+		return api.CauseEmptied
+	case kind == vault.Failed && job.Command != "":
+		return api.CauseCommand
+	}
+	return api.CauseOther
+}
+
+func shortened(err error) string {
+	if err == nil {
+		return ""
+	}
+	text := human.Line(strings.ReplaceAll(err.Error(), "\n", ": "))
+	return strings.ToValidUTF8(text[:min(len(text), api.MaxJobErrorBytes)], "")
+}

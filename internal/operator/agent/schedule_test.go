@@ -1,0 +1,107 @@
+package agent
+
+import (
+	"fmt"
+	"testing"
+	"time"
+	_ "time/tzdata"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
+)
+
+// machine plays one task against a clock in London.
+type machine struct {
+	*task
+	window human.Hours
+	place  float64
+	now    time.Time
+}
+
+func newMachine(t *testing.T, window string, place float64, at string) *machine {
+	london, err := time.LoadLocation("Europe/London")
+	require.NoError(t, err)
+	now, err := time.ParseInLocation("2006-01-02 15:04", at, london)
+	require.NoError(t, err)
+	hours, ok := human.ParseHours(window)
+	require.True(t, ok)
+	return &machine{newTask(new(api.Job), hours, now), hours, place, now}
+}
+
+// awake returns when runs start. The first so many fail.
+func (m *machine) awake(length time.Duration, failures int) (starts []string) {
+	for end := m.now.Add(length); m.now.Before(end); m.now = m.now.Add(longestSleep) {
+		if m.plan(m.window, m.place, m.now); m.isDue(m.now) {
+			starts = append(starts, m.now.Format("02 15:04"))
+			m.end(m.now, m.now, len(starts) > failures)
+		}
+	}
+	return starts
+}
+
+const day = 24 * time.Hour
+
+func TestAJobRunsOnceInEachWindow(t *testing.T) {
+	m := newMachine(t, "22:00-06:00", 0.5, "2027-01-04 12:00")
+	require.Equal(t, []string{"05 01:00", "06 01:00"}, m.awake(2*day, 0))
+}
+
+func TestAChangeOfSummerTimeNeitherSkipsNorRepeatsANight(t *testing.T) {
+	for _, eve := range []string{"2027-03-26 12:00", "2027-10-29 12:00"} {
+		for _, window := range []string{"01:10-01:50", "00:30-01:30", "01:30-02:10", "22:00-06:00"} {
+			for _, place := range []float64{0, 0.5, 0.99} {
+				require.Len(t, newMachine(t, window, place, eve).awake(4*day, 0), 4, "%s from %s at %v", window, eve, place)
+			}
+		}
+	}
+}
+
+func TestAMachineThatSleptCatchesUpOnce(t *testing.T) {
+	m := newMachine(t, "22:00-06:00", 0.8, "2027-01-04 12:00")
+	m.now = m.now.Add(3 * day)
+	require.Equal(t, []string{"07 12:09", "08 02:48"}, m.awake(day, 0))
+}
+
+func TestAMachineThatIsNeverAwakeAtItsStartIsStillSaved(t *testing.T) {
+	m := newMachine(t, "18:00-06:00", 0.8, "2027-01-04 19:00")
+	require.Empty(t, m.awake(time.Hour, 0))
+	for range 3 {
+		m.now = m.now.Add(23 * time.Hour)
+		require.Len(t, m.awake(time.Hour, 0), 1)
+	}
+}
+
+func TestAFailedRunIsTriedAgainUntilItSaves(t *testing.T) {
+	m := newMachine(t, "22:00-22:10", 0, "2027-01-04 12:00")
+	require.Equal(t, []string{"04 22:00", "04 22:05", "04 22:15", "04 22:35"}, m.awake(day, 3))
+}
+
+func TestAClockThatIsSetBackPutsOffNoNight(t *testing.T) {
+	m := newMachine(t, "22:00-06:00", 0, "2028-01-04 12:00")
+	require.Len(t, m.awake(day, 0), 1)
+	m.now = m.now.AddDate(-1, 0, 0)
+	require.Equal(t, []string{"05 22:00"}, m.awake(day, 0))
+}
+
+func TestStartsAreSpreadEvenly(t *testing.T) {
+	var tenths [10]int
+	for i := range 52_000 {
+		tenths[int(10*placeOf(fmt.Sprint("laptop-", i)))]++
+	}
+	for _, count := range tenths {
+		require.InDelta(t, 5200, count, 300)
+	}
+}
+
+func TestTheClusterCannotNameAProgramOutsideTheFolderOfCommands(t *testing.T) {
+	a := &agent{Config: Config{CommandDir: "/tmp"}}
+	for _, command := range []string{"../bin/true", "/bin/true", "true; true"} {
+		job := &api.Job{Name: "j", Sources: []string{"*"}, Window: "22:00-06:00", Command: command, File: "out"}
+		_, err := a.backUp(t.Context(), job, nil)
+		require.ErrorContains(t, err, "no folder or arguments")
+	}
+	_, err := new(agent).inputOf(&api.Job{Command: "true"})
+	require.ErrorIs(t, err, errCommand)
+}

@@ -1,0 +1,92 @@
+package agent
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/gofrs/flock"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+)
+
+const stateVersion = 1
+
+// state is what an agent keeps across restarts. Losing it costs at most the catching up of one night.
+type state struct {
+	Version int     `json:"version"`
+	Tasks   []*task `json:"jobs"`
+	// Requests are the last few requests for a run that it has taken.
+	Requests [][]byte `json:"requests"`
+}
+
+func (a *agent) stateFile() string {
+	return filepath.Join(a.StateDir, url.QueryEscape(a.Source)+".json")
+}
+
+// open takes the state for this process alone.
+func (a *agent) open() (unlock func(), _ error) {
+	if err := os.MkdirAll(a.StateDir, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(a.stateFile() + ".lock")
+	alone, err := lock.TryLock()
+	if err != nil {
+		return nil, err
+	}
+	if !alone {
+		return nil, vault.Errorf(vault.Failed, "an agent is already running for source %q", a.Source)
+	}
+	if a.state, err = readState(a.stateFile()); err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			a.Logger.Warn("starting afresh, since the saved jobs cannot be read", "error", err)
+		}
+		a.state = &state{Version: stateVersion}
+	}
+	a.save()
+	return func() { _ = errors.Join(a.setCovered(false), lock.Unlock()) }, nil
+}
+
+func readState(file string) (*state, error) {
+	raw, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	s := new(state)
+	if err := json.Unmarshal(raw, s); err != nil {
+		return nil, err
+	}
+	if s.Version != stateVersion || slices.ContainsFunc(s.Tasks, func(t *task) bool { return t == nil || t.Job == nil || t.Last == nil }) {
+		return nil, errors.New("the file is of another version")
+	}
+	for _, t := range s.Tasks {
+		t.Last.Running = false
+	}
+	return s, nil
+}
+
+// save only warns, since a full disk must not stop the backups. The caller holds mu.
+func (a *agent) save() {
+	covered := slices.ContainsFunc(a.Tasks, func(t *task) bool { return len(t.Job.Paths) > 0 })
+	if err := errors.Join(config.WriteJSON(a.stateFile(), a.state), a.setCovered(covered)); err != nil {
+		a.Logger.Warn("cannot save how the jobs stand", "error", err)
+	}
+}
+
+func (a *agent) setCovered(covered bool) error {
+	switch {
+	case a.CoveredFile == "":
+		return nil
+	case covered:
+		return os.WriteFile(a.CoveredFile, nil, 0o600)
+	}
+	if err := os.Remove(a.CoveredFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

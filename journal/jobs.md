@@ -1,0 +1,30 @@
+# Jobs, and how agents are heard
+
+## The problem
+
+A trial as a buyer found that the store worked and the fleet could not be run. Each machine had its own timer, and a missing path, a failed dump and a full quota all showed as "missed".
+The aim is that 52,000 idle agents cost the cluster under one core.
+
+## How an agent gets its orders
+
+| Option | Verdict |
+| --- | --- |
+| A held connection for each agent | A request would arrive at once, but 52,000 connections need their pings, and all return together after a restart. Not built. |
+| A call at a fixed interval | One that suits 52,000 machines makes a trial with three feel dead. Not built. |
+| **A call, with the pause set by the node** | Each node of cell 0 aims at 20 calls a second, so the cost is the same for any fleet up to 96,000. Kept. |
+
+## Where its word is kept
+
+A two-site record takes 0.2 s, one change at a time, so reports cannot be records. A log of their own would put paths from errors on disk, where no erasure reaches them.
+So they stay in one node's memory, and the agent repeats everything at each call. The price is that a restart forgets the machines that are off.
+
+## The schedule
+
+Two cron libraries were weighed. One skips a 02:30 job in spring, and both run a 01:30 job twice in autumn. The agent instead remembers when its last good run began, and owes a run
+while a window has opened since. That one rule covers summer time, sleep, restarts and failures.
+
+## A wrong guess
+
+A node answers agents from a copy that is up to a second old, which seemed harmless. One run in eight of the test on real programs then waited for ever.
+The likely cause is that the agent finished a new job within that second, called another node, was told that it had no jobs, and forgot the outcome.
+Older orders could also have repeated a request. The agent now remembers removed jobs and recent requests, and `TestOlderOrdersNeitherLoseNorRepeatARequest` has both.
