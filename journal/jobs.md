@@ -28,3 +28,9 @@ while a window has opened since. That one rule covers summer time, sleep, restar
 A node answers agents from a copy that is up to a second old, which seemed harmless. One run in eight of the test on real programs then waited for ever.
 The likely cause is that the agent finished a new job within that second, called another node, was told that it had no jobs, and forgot the outcome.
 Older orders could also have repeated a request. The agent now remembers removed jobs and recent requests, and `TestOlderOrdersNeitherLoseNorRepeatARequest` has both.
+
+## Five thousand agents
+
+`go test ./e2e/fleet -run xxx -bench Agents -benchtime 1x`, once, on 16 nodes of a machine with a load of about 150. The agents were goroutines of one process, with a new connection for each call.
+While they idled the nodes used 0.43 cores in all. Their jobs' window was then moved to the next four minutes. Every agent ran once, the last with 55 s to spare, and the 150 planted faults each showed under their own cause.
+52,000 agents would make as many calls a second, but that has not been run.
