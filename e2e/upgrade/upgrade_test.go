@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,7 @@ const (
 )
 
 // buildOldRelease links this source as a release that does not know the level of wide packs.
-func buildOldRelease(t *testing.T) string {
+func buildOldRelease(t testing.TB) string {
 	const variables = "github.com/lockvault/lockvault/internal/base/vault."
 	path := filepath.Join(t.TempDir(), "lockvault")
 	flags := fmt.Sprintf("-ldflags=-w -X %sRelease=%s -X %[1]slinkedLevel=%[3]d", variables, oldRelease, oldLevel)
@@ -56,19 +57,31 @@ func hosts(c *e2e.Cluster, cellNodes int) (all [][]string) {
 	return all
 }
 
-// nights backs up a small fleet, night after night, until ending is set. Any backup that fails ends it.
-func nights(ctx context.Context, s *stage.Stage, ending *atomic.Bool) (saved []stage.Saved, err error) {
+// traffic is the load under which a cluster is upgraded.
+type traffic struct {
+	scale  float64
+	atOnce int
+
+	slowest time.Duration
+}
+
+func light() *traffic { return &traffic{scale: 0.004, atOnce: backupsAtOnce} }
+
+// nights backs up a fleet, night after night, until ending is set. Any backup that fails ends it.
+func (l *traffic) nights(ctx context.Context, s *stage.Stage, ending *atomic.Bool) (saved []stage.Saved, err error) {
 	for ; !ending.Load() && err == nil; s.Fleet.Advance() {
 		turns := s.Fleet.Schedule()
-		night := make([]stage.Saved, len(turns))
-		err = stage.Each(ctx, turns, backupsAtOnce, func(ctx context.Context, i int, turn fleet.Turn) error {
+		night, took := make([]stage.Saved, len(turns)), make([]time.Duration, len(turns))
+		err = stage.Each(ctx, turns, l.atOnce, func(ctx context.Context, i int, turn fleet.Turn) error {
+			began := time.Now()
 			result, err := s.BackUp(ctx, turn)
+			took[i] = time.Since(began)
 			if err == nil {
 				night[i] = stage.Saved{ID: result.ID, Machine: turn.Machine, Digest: turn.Machine.Digest()}
 			}
 			return err
 		})
-		saved = append(saved, night...)
+		saved, l.slowest = append(saved, night...), max(l.slowest, slices.Max(took))
 	}
 	return saved, err
 }
@@ -82,16 +95,25 @@ func healthyStatus(c *e2e.Cluster) (status client.Status) {
 	return status
 }
 
-func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) { upgradeHostByHost(t, 32, 8) }
+func TestAClusterIsUpgradedHostByHostUnderLoad(t *testing.T) { upgradeHostByHost(t, 32, 8, light()) }
 
-func TestWidePacksAreWrittenOnlyOnceTheUpgradeIsFinished(t *testing.T) { upgradeHostByHost(t, 24, 12) }
+func TestWidePacksAreWrittenOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+	upgradeHostByHost(t, 24, 12, light())
+}
 
-func upgradeHostByHost(t *testing.T, nodes, cellNodes int) {
+// BenchmarkUpgrade reports the longest that a backup takes while hosts are killed and upgraded. Run it with -benchtime 1x.
+func BenchmarkUpgrade(b *testing.B) {
+	night := &traffic{scale: 0.1, atOnce: 256}
+	upgradeHostByHost(b, 32, 8, night)
+	b.ReportMetric(night.slowest.Seconds(), "slowest-s")
+}
+
+func upgradeHostByHost(t testing.TB, nodes, cellNodes int, under *traffic) {
 	old, next := buildOldRelease(t), e2e.Binary(t)
 	c, ctx := e2e.StartBusyClusterOf(t, old, "--nodes", fmt.Sprint(nodes), "--chunk-size", "4KiB"), t.Context()
 	cluster, err := stage.Local(c.Handle())
 	require.NoError(t, err)
-	s, err := stage.New(ctx, cluster, fleet.New(1, 0.004, fleet.Laptops, fleet.Servers, fleet.Databases))
+	s, err := stage.New(ctx, cluster, fleet.New(1, under.scale, fleet.Laptops, fleet.Servers, fleet.Databases))
 	require.NoError(t, err)
 	defer s.Close()
 	var (
@@ -100,7 +122,7 @@ func upgradeHostByHost(t *testing.T, nodes, cellNodes int) {
 		saved  []stage.Saved
 	)
 	load.Go(func() (err error) {
-		saved, err = nights(ctx, s, &ending)
+		saved, err = under.nights(ctx, s, &ending)
 		return err
 	})
 
