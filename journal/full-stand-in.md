@@ -66,3 +66,5 @@ That run was stopped before its restores.
 | --- | --- | --- | --- |
 | Backup, GB/s, until the last had ended | 1.03 | 2.93 | 71% |
 | `cat` of each, compared with its source | 1.42 | 4.26 | 75% |
+
+The quarter's 560,000 restores took three minutes. 8% of the nodes' CPU then went to `CountUndecided`, which steps over the deleted intents of the night in Pebble for each restore. That has not been mended.

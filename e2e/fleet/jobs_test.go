@@ -119,6 +119,9 @@ func TestEachFailureShowsUnderItsOwnCause(t *testing.T) {
 	}
 	require.Contains(t, c.OK("job", "status"), "/no/such/patient")
 	require.NotContains(t, auditor.OK("job", "status"), "patient", "an auditor may read no paths")
+	var seen []client.Machine
+	c.As(vault.Identity{Name: "dba", Roles: vault.RoleRestore, Source: "db-*"}).JSON(&seen, "job", "status")
+	require.Len(t, seen, 3)
 	require.Equal(t, "rows\n", c.OK("cat", "latest", "db.sql", "--source", "db-good"))
 	require.Empty(t, c.List("--source", "db-bad"))
 }

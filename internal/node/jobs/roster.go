@@ -89,7 +89,10 @@ func (s *service) serveRoster(_ context.Context, _ *vault.Identity, request *api
 	s.roster.mu.Lock()
 	defer s.roster.mu.Unlock()
 	page, size := new(api.Machines), 0
-	s.roster.bySource.Ascend(request.After+"\x00", func(_ string, h heard) bool {
+	s.roster.bySource.Ascend(request.After+"\x00", func(source string, h heard) bool {
+		if !vault.SourceMatches(request.Sources, source) {
+			return true
+		}
 		if page.More = size >= pageBytes; page.More {
 			return false
 		}
@@ -105,6 +108,9 @@ func (s *service) serveRoster(_ context.Context, _ *vault.Identity, request *api
 func (s *service) listMachines(ctx context.Context, from *vault.Identity, request *api.MachinesRequest) (*api.Machines, error) {
 	ctx, cancel := context.WithTimeout(ctx, rosterPatience)
 	defer cancel()
+	if request.Sources = vault.AnySource; !from.Has(vault.RoleAuditor|vault.RoleAdmin) && !from.MayRead(vault.AnySource) {
+		request.Sources = from.Source
+	}
 	nodes := slices.Concat(s.Peers.Map().Members(0, 0), s.Peers.Map().Members(1, 0))
 	pages := make([]*api.Machines, len(nodes))
 	var all sync.WaitGroup

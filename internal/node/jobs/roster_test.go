@@ -22,7 +22,7 @@ func TestAListingHasEachMachinesLatestWordOnce(t *testing.T) {
 				nodes[at].roster.note(&api.Machine{Source: fmt.Sprintf("laptop-%05d", i), Release: release}, nil)
 			}
 		}
-		listed, request := 0, new(api.MachinesRequest)
+		listed, request := 0, &api.MachinesRequest{Sources: "*"}
 		for more := true; more; {
 			pages := make([]*api.Machines, len(nodes)+1) // the last does not answer
 			for i := range nodes {

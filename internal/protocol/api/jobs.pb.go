@@ -519,7 +519,9 @@ func (x *Orders) GetPause() int64 {
 type MachinesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The page starts after this source.
-	After         string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Between nodes: the pattern of those that the client may see.
+	Sources       string `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (*MachinesRequest) Descriptor() ([]byte, []int) {
 func (x *MachinesRequest) GetAfter() string {
 	if x != nil {
 		return x.After
+	}
+	return ""
+}
+
+func (x *MachinesRequest) GetSources() string {
+	if x != nil {
+		return x.Sources
 	}
 	return ""
 }
@@ -660,9 +669,10 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x06Orders\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12\x14\n" +
-	"\x05pause\x18\x03 \x01(\x03R\x05pause\"'\n" +
+	"\x05pause\x18\x03 \x01(\x03R\x05pause\"A\n" +
 	"\x0fMachinesRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\tR\x05after\"R\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
+	"\asources\x18\x02 \x01(\tR\asources\"R\n" +
 	"\bMachines\x122\n" +
 	"\bmachines\x18\x01 \x03(\v2\x16.lockvault.api.MachineR\bmachines\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04moreB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
