@@ -113,6 +113,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Certificates](credentials.md) | The cluster's own date judges expiry, so no clock stops a restore. | |
 | [A second person](approvals.md) | An approval is a keyed record, used before the act that it allows. | |
 | [Noticing ransomware](ransomware.md) | The gateway counts what a backup replaces, and compares that with its habit. | |
+| [Changing the master secret](master-secret.md) | Not built: rewrapping keys alone would leave the old file able to make credentials. | |
 | [Resumed sessions](resumption.md) | Ticket keys are random, one site's own, and only in memory. | |
 | [Monitoring](monitoring.md) | The report is made from listings, so a commit pays nothing for it. | |
 | [The package](package.md) | What installing it and running its units found. | |
