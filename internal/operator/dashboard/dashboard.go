@@ -139,6 +139,7 @@ func (d *Dashboard) handler() http.Handler {
 	routes.Handle("GET /source", d.door.guard(d.source))
 	routes.Handle("GET /backups/{kind}", d.door.guard(d.list(protected)))
 	routes.Handle("GET /erasures", d.door.guard(d.list(erasures)))
+	routes.Handle("GET /jobs", d.door.guard(d.list(jobs)))
 	routes.Handle("GET /holds", d.door.guard(d.list(holds)))
 	routes.Handle("GET /approvals", d.door.guard(d.list(approvals)))
 	routes.Handle("GET /backups/parked", d.door.guard(d.list(parked)))

@@ -46,10 +46,15 @@ type listPage struct {
 	Holds     []report.NamedHold
 	Approvals []client.Approval
 	Parked    []*client.Listing
+	Jobs      []*report.JobSummary
+
+	// Causes is set on the list of missed sources.
+	Causes []report.Cause
 
 	// Name is set on a source's page, with Source if the last report knew it.
 	Name    string
 	Source  *report.Summary
+	Agent   *client.Machine
 	Failure error
 }
 
@@ -140,6 +145,13 @@ func sources(page *listPage, made *report.Report, r *http.Request) bool {
 		page.Title, all = findings[at].Title, summaries(made, findings[at].Sources)
 	}
 	page.SearchedBy = "source's name"
+	if kind == "missed" {
+		page.Causes = made.Causes
+		if cause := r.FormValue("cause"); cause != "" {
+			page.Title += ": " + human.Name(cause)
+			all = slices.DeleteFunc(all, func(s report.Summary) bool { return s.Cause != cause })
+		}
+	}
 	if kind == "unusual" {
 		page.Alarms = turn(page, r, search(page, made.Unusual, func(s report.Source) []string { return []string{s.Name} }))
 		return true
@@ -183,6 +195,12 @@ func erasures(page *listPage, made *report.Report, r *http.Request) bool {
 	return true
 }
 
+func jobs(page *listPage, made *report.Report, r *http.Request) bool {
+	page.Title, page.SearchedBy = "Jobs", "job's name"
+	page.Jobs = turn(page, r, search(page, made.Catalogue.Jobs, func(j *report.JobSummary) []string { return []string{j.Name} }))
+	return true
+}
+
 // sourceLink has the name in the query, where no slash or dot means anything.
 func sourceLink(name string) string { return "/source?" + url.Values{"name": {name}}.Encode() }
 
@@ -194,6 +212,7 @@ func (d *Dashboard) source(w http.ResponseWriter, r *http.Request) {
 	}
 	if page.Title = human.Name(page.Name); page.Report.Value != nil {
 		page.Source = page.Report.Value.Catalogue.Source(page.Name)
+		page.Agent = page.Report.Value.Catalogue.Machines[page.Name]
 	}
 	var all []report.Backup
 	all, page.Failure = d.backupsOf(r.Context(), page.Name, page.Now())

@@ -22,6 +22,9 @@ type Catalogue struct {
 	Holds     []NamedHold
 	Parked    []*client.Listing
 	Approvals []client.Approval
+	Jobs      []*JobSummary
+	// Machines has what each source's agent last said.
+	Machines map[string]*client.Machine
 	// Unread says which of those could not be read, and why.
 	Unread []string
 }

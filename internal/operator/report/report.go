@@ -33,6 +33,8 @@ type Cluster interface {
 	Backups(context.Context, client.ListOptions) iter.Seq2[*client.Listing, error]
 	SourceHolds(context.Context) ([]client.Hold, error)
 	Approvals(context.Context) ([]client.Approval, error)
+	Jobs(context.Context) ([]*client.Job, error)
+	Machines(context.Context) ([]*client.Machine, error)
 	LapsedSources(context.Context) (map[string]time.Time, error)
 	LocksLeft(context.Context, []client.BackupID) (map[client.BackupID]time.Duration, error)
 }
@@ -53,6 +55,8 @@ type Report struct {
 	Incomplete []Source `json:"incomplete"`
 	Damaged    []Source `json:"damaged"`
 	Retired    []Source `json:"retired"`
+	// Causes groups Missed, the commonest first.
+	Causes []Cause `json:"causes"`
 	// Shrunk are the sources whose newest backup, or a series' newest since the window began, has shrunk.
 	Shrunk []Source `json:"shrunk"`
 	// Unusual are the sources with an unusual backup since the window began, or in the last three days. The row is the first.
@@ -102,6 +106,8 @@ type Source struct {
 	GrowthBytes int64 `json:"growth_bytes"`
 	// CaughtUp means that it missed the window, and has backed up since.
 	CaughtUp bool `json:"caught_up,omitempty"`
+	// Cause is set only for a source that missed the window.
+	Cause string `json:"cause,omitempty"`
 	// Alarm is set only under Unusual.
 	Alarm *Alarm `json:"alarm,omitempty"`
 }
@@ -196,6 +202,7 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 		catalogue.readWaiting(ctx, cluster, t.Parked > 0)
 	}
 	r := t.finish()
+	r.explainMisses(ctx, cluster)
 	r.Space.compare(status)
 	if r.Erasures, err = erasures(ctx, cluster); err != nil {
 		return nil, fmt.Errorf("list the erasure requests: %w", err)

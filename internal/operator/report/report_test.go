@@ -274,3 +274,7 @@ func (*fake) Approvals(context.Context) ([]client.Approval, error) { return nil,
 func (*fake) Backups(context.Context, client.ListOptions) iter.Seq2[*client.Listing, error] {
 	return func(func(*client.Listing, error) bool) {}
 }
+
+func (*fake) Jobs(context.Context) ([]*client.Job, error) { return nil, nil }
+
+func (*fake) Machines(context.Context) ([]*client.Machine, error) { return nil, nil }

@@ -51,26 +51,27 @@ func (c *Catalogue) countHolds(holds []client.Hold) {
 
 // readWaiting adds what no listing of saved backups shows. A site that is alone may refuse these, and the rest is then needed most.
 func (c *Catalogue) readWaiting(ctx context.Context, cluster Cluster, anyParked bool) {
-	note := func(what string, err error) {
-		if err != nil {
-			c.Unread = append(c.Unread, fmt.Sprintf("%s cannot be listed: %v", what, err))
-		}
-	}
 	holds, err := cluster.SourceHolds(ctx)
-	note("The holds on sources", err)
+	c.noteUnread("The holds on sources", err)
 	for _, hold := range holds {
 		c.holdNamed(hold)
 	}
 	c.Approvals, err = cluster.Approvals(ctx)
-	note("The approvals", err)
+	c.noteUnread("The approvals", err)
 	if !anyParked {
 		return
 	}
 	for l, err := range cluster.Backups(ctx, client.ListOptions{Parked: true}) {
-		note("The parked backups", err)
+		c.noteUnread("The parked backups", err)
 		if err != nil || len(c.Parked) == MaxProtected {
 			return
 		}
 		c.Parked = append(c.Parked, l)
+	}
+}
+
+func (c *Catalogue) noteUnread(what string, err error) {
+	if err != nil {
+		c.Unread = append(c.Unread, fmt.Sprintf("%s cannot be listed: %v", what, err))
 	}
 }

@@ -53,6 +53,11 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		rows = append(rows, []string{e.Reference, human.Time(e.Deadline), state})
 	}
 	section(w, "Open erasure requests", []string{"CASE", "DEADLINE", "STATE"}, rows)
+	rows = nil
+	for _, c := range r.Causes {
+		rows = append(rows, []string{c.Cause, comma(c.Sources)})
+	}
+	section(w, "Why sources missed the window", []string{"CAUSE", "SOURCES"}, rows)
 	for _, finding := range r.Findings() {
 		rows = nil
 		header := []string{"SOURCE", "BACKUP", "CREATED", "SIZE", "GROWTH"}
@@ -65,6 +70,9 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 				rows = append(rows, []string{s.Name, "none", "-", "-", "-"})
 			default:
 				rows = append(rows, []string{s.Name, s.Backup, human.Time(s.Created.Time), human.Bytes(s.LogicalBytes), s.Growth()})
+			}
+			if s.Cause != "" {
+				header[4], rows[len(rows)-1][4] = "CAUSE", s.Cause
 			}
 		}
 		section(w, finding.Title, header, rows)
@@ -153,6 +161,9 @@ func (r *Report) WriteCSV(w io.Writer) error {
 		for _, s := range finding.Sources {
 			rows = append(rows, []string{finding.Kind, cell(s.Name), stamp(s.Created.Time), s.Backup, "", fmt.Sprint(s.LogicalBytes), fmt.Sprint(s.GrowthBytes)})
 		}
+	}
+	for _, c := range r.Causes {
+		rows = append(rows, []string{"cause", cell(c.Cause), "", "", strconv.Itoa(c.Sources), "", ""})
 	}
 	for _, day := range r.Days {
 		total("day", day.Date, day.Backups, day.LogicalBytes)
