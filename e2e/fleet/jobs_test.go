@@ -108,6 +108,7 @@ func TestEachFailureShowsUnderItsOwnCause(t *testing.T) {
 		"large":     {"paths: " + e2e.MakeTree(t, 3, 5, 100_000), "quota-full"},
 	}
 	for source, p := range planted {
+		c.OK("credential", "invite", source) // so that the report expects it
 		setJob(c, source, "sources: %s\n%s\n", source, p.job)
 		c.OK("job", "run", source)
 		startAgent(c, source, dir)
@@ -117,6 +118,10 @@ func TestEachFailureShowsUnderItsOwnCause(t *testing.T) {
 		state := awaitRun(c.User, source, client.JobState{})
 		require.Equal(t, p.cause, state.Cause, "%s: %s", source, state.Error)
 	}
+	report := auditor.OK("report")
+	require.Regexp(t, `command-failed +2\nmissing-path +1\nquota-full +1\n`, report)
+	require.Regexp(t, `typo .* missing-path`, report)
+	require.Contains(t, auditor.OK("report", "--csv"), "cause,command-failed,,,2,,")
 	require.Contains(t, c.OK("job", "status"), "/no/such/patient")
 	require.NotContains(t, auditor.OK("job", "status"), "patient", "an auditor may read no paths")
 	var seen []client.Machine

@@ -111,7 +111,7 @@ func TestMonitoring(t *testing.T) {
 	working.Wait()
 	var made report.Report
 	auditor.JSON(&made, "report")
-	require.Equal(t, []report.Source{{Name: "silent"}}, made.Missed)
+	require.Equal(t, []report.Source{{Name: "silent", Cause: "no-agent"}}, made.Missed)
 	require.Equal(t, sources+1, made.Sources)
 	require.Equal(t, sources, made.Window.Backups)
 	require.Equal(t, "near", made.Erasures[0].State)
