@@ -259,3 +259,21 @@ It has a cost: with the link cut, `lock` took 10 s to exit 5 on the real program
 
 `TestAHubBoundsTheCallsForAPack` allowed 45 calls a pack at any size. It now allows 20 on one cell and 65 on eight, where there are 15 and 61. That is looser on eight cells:
 it is the price of [four hubs](full-stand-in.md), each of which a pack calls.
+
+## Changes with approvals, jobs, split chunks and stints
+
+A reader who wrote none of them read each removed or replaced line in the tests, the simulation, the recorded check and `.ci/run` since 6974e1e0.
+The verdicts come from reading. New cases and new signatures are left out.
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `TestAHubBoundsTheCallsForAPack` | See above. | **Looser on eight cells,** as the cost of a chosen design, and stricter on one. It still fails if each owner is called. |
+| The known bugs N28a, N29a, N34a and N38 | They are plain tests. | Each demands at least what it expected. N34a's edit is the first row of its new test. |
+| `TestGroupsFillTheCellsEvenly` | `TestCrowdsFillOneCellAtATimeAndAllEvenly` replaces it. | Another rule. It demands exactly equal shares, but only after whole stints, so a young store may be uneven. |
+| `TestACellsUpkeepGivesWayToTheClientsOfOtherCells` | It no longer times a compaction. | The wait has moved to the node that runs the cleanup, where `TestGCCompactsNoCellDuringARush...` demands it. No test has a rush that this node does not see. |
+| The tests of restarts | Each mount follows udev's copy of the superblock. | As strict. A new row leaves the copy out. |
+| `TestMonitoring`, the history check and the recorded check | Their restore credentials are made before the first officer, with an approval, or by the development credential. | As strict. Otherwise the revocations that follow would not have been tried. |
+| The recorded check's excuses for damaged parked backups and for a slow countdown | The first now covers only the named backup at its site, and the second has a bound on its sum. | Stricter. |
+| The recorded check, before a site must do without two nodes | Rot must first be found and repaired. | Sound, since that was a third lost shard. Rot beside one dead node, which is promised, is not tried at a lone site. |
+| The simulation's `checkParked` | A parked backup or a lone hold may be gone if its site has since lost its log. | Sound for backups, and needed only by the new kinds of fault. For a hold it accepts a loss at either site, which is more than the manual does. |
+| The short recorded check in CI | It leaves out two more clients. | As strict. Both are new. |
