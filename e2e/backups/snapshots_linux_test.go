@@ -58,10 +58,8 @@ func TestR28_Snapshots(t *testing.T) {
 	}
 }
 
-func btrfsGenerations(t *testing.T, c *e2e.Cluster) {
-	m := newMachine(t, c, newBtrfs+`touch m/srv/1 m/srv/2; chattr +C m/srv/1 m/srv/2; `+fillSrv)
-	require.Equal(t, volumeFiles, m.night("m/srv", "m/srv", "--snapshot"))
-	random := rand.New(rand.NewPCG(38, 1))
+// editTwice changes up to four files.
+func (m machine) editTwice(random *rand.Rand) {
 	edits := []string{
 		`head -c 16K /dev/urandom >$a`,
 		`touch -r $a ../times; head -c 99 /dev/urandom | dd of=$a conv=notrunc status=none; touch -r ../times $a`,
@@ -70,11 +68,54 @@ func btrfsGenerations(t *testing.T, c *e2e.Cluster) {
 		`fallocate --punch-hole -l 8K $a`,
 		`chmod 600 $a`,
 	}
-	for night := range 40 {
-		for range 2 {
-			pair := random.Perm(volumeFiles)
-			m.sh(fmt.Sprintf(`cd m/srv; a=%d b=%d; %s`, pair[0]+1, pair[1]+1, edits[random.IntN(len(edits))]))
+	for range 2 {
+		pair := random.Perm(volumeFiles)
+		m.sh(fmt.Sprintf(`cd m/srv; a=%d b=%d; %s`, pair[0]+1, pair[1]+1, edits[random.IntN(len(edits))]))
+	}
+}
+
+// The next backup must then find what changed since an earlier one.
+func TestR28_SnapshotsRestoreAsTheyWereAfterFailedAndExpiredParents(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t, e2e.StartCluster(t, "--max-skew", "2s", "--upload-timeout", "10s"), newBtrfs+fillSrv)
+	m.night("m/srv", "m/srv", "--snapshot")
+	random, snapshot := rand.New(rand.NewPCG(38, 3)), append(m.backup("m/srv"), "--snapshot")
+	for night := range 6 {
+		m.editTwice(random)
+		if night < 2 {
+			var saved e2e.Saved
+			m.JSON(&saved, append(snapshot, "--keep", "1s")...)
+			e2e.Eventually(t, "the expiry", func() bool {
+				m.OK("gc", "--wait")
+				return m.Run("ls", saved.ID).Code == 4
+			})
+		} else {
+			m.sh(`head -c 8M /dev/urandom >m/srv/large`)
+			slow := m.Command(append(snapshot, "--limit-rate", "1KiB")...)
+			require.NoError(t, slow.Start())
+			e2e.Eventually(t, "the snapshot", func() bool { return m.snapshots() == 1 })
+			require.NoError(t, slow.Process.Kill())
+			require.Error(t, slow.Wait())
+			e2e.Eventually(t, "its removal", func() bool { return m.snapshots() == 0 })
+			m.sh(`rm m/srv/large`)
 		}
+		m.editTwice(random)
+		m.sh(`sleep 0.05`) // stamps that are as new as the backup prove nothing
+		require.LessOrEqual(t, m.night("m/srv", "m/srv", "--snapshot"), 4+4+mostInTurn, "night %d", night)
+	}
+}
+
+// snapshots counts those that backups have taken.
+func (m machine) snapshots() int {
+	return len(must(filepath.Glob(m.dir + "/m/.lockvault-snapshot-*/files")))
+}
+
+func btrfsGenerations(t *testing.T, c *e2e.Cluster) {
+	m := newMachine(t, c, newBtrfs+`touch m/srv/1 m/srv/2; chattr +C m/srv/1 m/srv/2; `+fillSrv)
+	require.Equal(t, volumeFiles, m.night("m/srv", "m/srv", "--snapshot"))
+	random := rand.New(rand.NewPCG(38, 1))
+	for night := range 40 {
+		m.editTwice(random)
 		// Tonight's edits, last night's if its backup is erased, and the two files that are overwritten in place.
 		read, most := 0, 4+4+2+mostInTurn
 		if night%9 == 8 {
@@ -195,20 +236,19 @@ func snapshotGaps(t *testing.T, c *e2e.Cluster) {
 
 func snapshotRemoval(t *testing.T, c *e2e.Cluster) {
 	m := newMachine(t, c, newBtrfs+fillSrv)
-	snapshots := func() int { return len(must(filepath.Glob(m.dir + "/m/.lockvault-snapshot-*/files"))) }
 	start := func() (pid int, wait func() error) {
 		slow := m.Command(append(m.backup("m/srv"), "--snapshot", "--limit-rate", "1KiB", "--source", "slow")...)
 		slow.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		m.sh(`head -c 8M /dev/urandom >m/srv/large`)
 		require.NoError(t, slow.Start())
-		e2e.Eventually(t, "the snapshot", func() bool { return snapshots() == 1 })
+		e2e.Eventually(t, "the snapshot", func() bool { return m.snapshots() == 1 })
 		m.sh(`rm m/srv/large`)
 		return slow.Process.Pid, slow.Wait
 	}
 
 	pid, wait := start()
 	m.night("m/srv", "m/srv", "--snapshot")
-	require.Equal(t, 1, snapshots(), "one that is in use is left alone")
+	require.Equal(t, 1, m.snapshots(), "one that is in use is left alone")
 	require.Contains(t, m.names(0, append(m.backup("m"), "--source", "whole")...), "it is a snapshot")
 	require.NoError(t, unix.Kill(-pid, unix.SIGKILL))
 	require.Error(t, wait())
@@ -220,7 +260,7 @@ func snapshotRemoval(t *testing.T, c *e2e.Cluster) {
 	require.NoError(t, unix.Kill(-pid, unix.SIGKILL))
 	require.Error(t, wait())
 	m.sh(`flock m/.lockvault-snapshot-* true`)
-	require.Equal(t, 1, snapshots())
+	require.Equal(t, 1, m.snapshots())
 	m.night("m/srv", "m/srv", "--snapshot")
 	require.Equal(t, "out srv", m.sh(`ls -A m`))
 }
