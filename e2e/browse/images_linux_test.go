@@ -280,6 +280,7 @@ func TestARunningMachineIsBackedUpAsTheManualSays(t *testing.T) {
 	}
 	const little = diskBytes/30 + 5*granule*5/2
 	h.sh(startMachine)
+	defer h.sh(`flock -n running true || kill $(cat pid)`) // a daemon outlives the shell's group
 	require.Equal(t, diskDataBytes, night(":", "write 1"))
 	require.Less(t, night("write 2", "write 20"), little)
 	for i, failure := range []string{"false", "kill -KILL $$"} {

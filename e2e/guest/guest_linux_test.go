@@ -22,6 +22,7 @@ AS_GO_TEST_BUILDS=1 VERSION=1 ../../packaging/build-deb $root
 install -D $LOCKVAULT_CONFIG $root/etc/lockvault/client.json
 chroot $root sh -c 'dpkg -i /lockvault_*.deb' # for the initramfs, which QEMU loads from outside
 cp $root/initrd.img $dir
+chroot $root dpkg --no-triggers --purge lockvault
 cp testdata/steps $root
 echo '/dev/vda / ext4 defaults 0 1' >$root/etc/fstab`
 
