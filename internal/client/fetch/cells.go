@@ -65,3 +65,9 @@ func (d *demand) add(refs []vault.Ref, bytes uint64) (direct bool) {
 	d.bytes[cell] += bytes
 	return d.bytes[cell] >= earnBytes
 }
+
+func (d *demand) of(cell vault.CellID) uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.bytes[cell]
+}

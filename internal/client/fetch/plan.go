@@ -51,10 +51,8 @@ type Step struct {
 
 // copied is a chunk with memory of its own.
 type copied struct {
-	ref    vault.Ref
-	sealed []byte
-	from   vault.Site
-	second bool
+	ref   vault.Ref
+	chunk fetched
 }
 
 // NewPlan returns a plan with no steps, which keeps at most so many bytes for later ones.
@@ -140,12 +138,12 @@ func (s *Step) Get(ctx context.Context) (*Batch, error) {
 		return b, nil
 	}
 	for i := range b.refs {
-		all = append(all, copied{b.refs[i], b.sealed[i], b.from[i], b.second[i]})
+		all = append(all, copied{b.refs[i], b.chunks[i]})
 	}
 	slices.SortFunc(all, func(a, b copied) int { return a.ref.Compare(b.ref) })
 	whole := s.reader.newBatch(make([]vault.Ref, len(all)))
 	for i, c := range all {
-		whole.refs[i], whole.sealed[i], whole.from[i], whole.second[i] = c.ref, c.sealed, c.from, c.second
+		whole.refs[i], whole.chunks[i] = c.ref, c.chunk
 	}
 	whole.loans = b.loans
 	return whole, nil
@@ -163,7 +161,7 @@ func (s *Step) fetch(ctx context.Context) error {
 		for _, u := range s.handOn {
 			b := s.fetched
 			at, _ := slices.BinarySearchFunc(b.refs, u.Ref, vault.Ref.Compare)
-			c := copied{u.Ref, b.sealed[at], b.from[at], b.second[at]}
+			c := copied{u.Ref, b.chunks[at]}
 			u.step.mu.Lock()
 			u.step.given = append(u.step.given, c)
 			u.step.mu.Unlock()

@@ -16,10 +16,10 @@ var (
 // missing is Damaged even where the other site did not answer, so that a reader goes on with the rest.
 func (b *Batch) missing(at int) error {
 	where := errMayBeSafe
-	switch {
-	case b.second[at]:
+	switch c := b.chunks[at]; {
+	case c.second:
 		where = errAtBoth
-	case !b.reader.Route.Reaches(b.from[at].Other()) && !api.IsOutOfReach(b.sealed[at]):
+	case !b.reader.Route.Reaches(c.from.Other()) && !api.IsOutOfReach(c.sealed):
 		where = errNotAsked
 	}
 	return vault.Errorf(vault.Damaged, "chunk %d of pack %s is lost or damaged at %w", b.refs[at].Slot, b.refs[at].Pack, where)

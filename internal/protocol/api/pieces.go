@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -13,6 +15,8 @@ var ServeRead = wire.NewMethod[ReadRequest, Chunks](Read.Name, Read.Roles, Read.
 // Chunks encodes as a ReadReply. It saves joining the chunks before they are sent.
 type Chunks struct {
 	Sealed [][]byte
+	// Head, if set, is the rest of the reply. Sealed may then be divided in any way.
+	Head *ReadReply
 	// Release gives up their memory.
 	Release func()
 }
@@ -22,11 +26,11 @@ func (c *Chunks) Spent() { c.Release() }
 
 func (c *Chunks) head() (head []byte, sealedBytes int) {
 	const sealedField = 2
-	reply := ReadReply{Lengths: make([]uint32, len(c.Sealed))}
+	reply := &ReadReply{Lengths: make([]uint32, len(c.Sealed))}
 	for i, sealed := range c.Sealed {
 		reply.Lengths[i], sealedBytes = uint32(len(sealed)), sealedBytes+len(sealed)
 	}
-	head, _ = reply.MarshalVT() // it cannot fail
+	head, _ = cmp.Or(c.Head, reply).MarshalVT() // it cannot fail
 	return protowire.AppendVarint(protowire.AppendTag(head, sealedField, protowire.BytesType), uint64(sealedBytes)), sealedBytes
 }
 

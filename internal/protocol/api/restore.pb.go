@@ -303,7 +303,8 @@ type ReadRequest struct {
 	// Goes ahead of other restores.
 	Critical bool `protobuf:"varint,3,opt,name=critical,proto3" json:"critical,omitempty"`
 	// The chunks may come from the other site, if the client could not get them there itself.
-	EitherSite    bool `protobuf:"varint,140,opt,name=either_site,json=eitherSite,proto3" json:"either_site,omitempty"`
+	EitherSite    bool     `protobuf:"varint,140,opt,name=either_site,json=eitherSite,proto3" json:"either_site,omitempty"`
+	Part          ReadPart `protobuf:"varint,660,opt,name=part,proto3,enum=lockvault.api.ReadPart" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,13 +367,22 @@ func (x *ReadRequest) GetEitherSite() bool {
 	return false
 }
 
+func (x *ReadRequest) GetPart() ReadPart {
+	if x != nil {
+		return x.Part
+	}
+	return ReadPart_WHOLE_CHUNKS
+}
+
 // ReadReply holds the chunks in the order asked. It stops early, after at least
 // one, rather than pass MaxBatchBytes.
 type ReadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for a chunk that this site has lost.
-	Lengths       []uint32 `protobuf:"varint,1,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
-	Sealed        []byte   `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Lengths []uint32 `protobuf:"varint,1,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Sealed  []byte   `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// For each pack that was named, unless whole chunks were asked for.
+	Holders       []*Holders `protobuf:"bytes,660,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +427,13 @@ func (x *ReadReply) GetLengths() []uint32 {
 func (x *ReadReply) GetSealed() []byte {
 	if x != nil {
 		return x.Sealed
+	}
+	return nil
+}
+
+func (x *ReadReply) GetHolders() []*Holders {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -939,7 +956,7 @@ var File_internal_protocol_api_restore_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\"{\n" +
+	"#internal/protocol/api/restore.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/holders.proto\"{\n" +
 	"\vOpenRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x1a\n" +
 	"\bcritical\x18\x02 \x01(\bR\bcritical\x12\x1d\n" +
@@ -959,16 +976,18 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\n" +
 	"LeaseReply\x12\x1b\n" +
 	"\tlease_for\x18\x01 \x01(\x03R\bleaseFor\x12\x14\n" +
-	"\x05alone\x18n \x01(\bR\x05alone\"w\n" +
+	"\x05alone\x18n \x01(\bR\x05alone\"\xa5\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x12\n" +
 	"\x04refs\x18\x02 \x01(\fR\x04refs\x12\x1a\n" +
 	"\bcritical\x18\x03 \x01(\bR\bcritical\x12 \n" +
 	"\veither_site\x18\x8c\x01 \x01(\bR\n" +
-	"eitherSite\"=\n" +
+	"eitherSite\x12,\n" +
+	"\x04part\x18\x94\x05 \x01(\x0e2\x17.lockvault.api.ReadPartR\x04part\"p\n" +
 	"\tReadReply\x12\x18\n" +
 	"\alengths\x18\x01 \x03(\rR\alengths\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xcc\x02\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x121\n" +
+	"\aholders\x18\x94\x05 \x03(\v2\x16.lockvault.api.HoldersR\aholders\"\xcc\x02\n" +
 	"\tRehearsal\x12\x1a\n" +
 	"\bfinished\x18\x01 \x01(\x03R\bfinished\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
@@ -1039,20 +1058,24 @@ var file_internal_protocol_api_restore_proto_goTypes = []any{
 	(*StreamReply)(nil),    // 12: lockvault.api.StreamReply
 	(*Backup)(nil),         // 13: lockvault.api.Backup
 	(*Manifest)(nil),       // 14: lockvault.api.Manifest
+	(ReadPart)(0),          // 15: lockvault.api.ReadPart
+	(*Holders)(nil),        // 16: lockvault.api.Holders
 }
 var file_internal_protocol_api_restore_proto_depIdxs = []int32{
 	13, // 0: lockvault.api.OpenReply.backup:type_name -> lockvault.api.Backup
 	14, // 1: lockvault.api.OpenReply.manifest:type_name -> lockvault.api.Manifest
-	6,  // 2: lockvault.api.Rehearsals.own:type_name -> lockvault.api.Rehearsal
-	6,  // 3: lockvault.api.Rehearsals.twin:type_name -> lockvault.api.Rehearsal
-	10, // 4: lockvault.api.DetailsReply.details:type_name -> lockvault.api.Details
-	14, // 5: lockvault.api.Details.manifest:type_name -> lockvault.api.Manifest
-	13, // 6: lockvault.api.StreamReply.backup:type_name -> lockvault.api.Backup
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 2: lockvault.api.ReadRequest.part:type_name -> lockvault.api.ReadPart
+	16, // 3: lockvault.api.ReadReply.holders:type_name -> lockvault.api.Holders
+	6,  // 4: lockvault.api.Rehearsals.own:type_name -> lockvault.api.Rehearsal
+	6,  // 5: lockvault.api.Rehearsals.twin:type_name -> lockvault.api.Rehearsal
+	10, // 6: lockvault.api.DetailsReply.details:type_name -> lockvault.api.Details
+	14, // 7: lockvault.api.Details.manifest:type_name -> lockvault.api.Manifest
+	13, // 8: lockvault.api.StreamReply.backup:type_name -> lockvault.api.Backup
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_restore_proto_init() }
@@ -1061,6 +1084,7 @@ func file_internal_protocol_api_restore_proto_init() {
 		return
 	}
 	file_internal_protocol_api_backup_proto_init()
+	file_internal_protocol_api_holders_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

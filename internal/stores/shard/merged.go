@@ -18,6 +18,11 @@ type Place interface {
 // Fetch fills in the wants with one request to each node. It turns to parity where a node fails,
 // lags or lacks a piece. Wants that lie in one merged pack share one read. It fails only if ctx ends.
 func (c *Cell) Fetch(ctx context.Context, wants []*Want, depth Depth) error {
+	return fetchMerged(wants, func(stored []*Want) error { return c.fetchStored(ctx, stored, depth) })
+}
+
+// fetchMerged fills in the wants from those that it gives to fetch, which name the packs that the nodes know.
+func fetchMerged(wants []*Want, fetch func(stored []*Want) error) error {
 	stored := make([]*Want, 0, len(wants))
 	wholes := make([]*Want, len(wants))
 	var merged map[vault.PackID]*Want
@@ -38,7 +43,7 @@ func (c *Cell) Fetch(ctx context.Context, wants []*Want, depth Depth) error {
 		merged[whole.Pack], merged[w.Pack], wholes[i] = whole, whole, whole
 		whole.Slots = whole.Slots.Or(w.In.Inward(w.Slots))
 	}
-	if err := c.fetchStored(ctx, stored, depth); err != nil {
+	if err := fetch(stored); err != nil {
 		return err
 	}
 	for i, w := range wants {
