@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/client/recovery"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
@@ -82,7 +83,7 @@ func (c *Client) Rehearse(ctx context.Context, plan *RecoveryPlan, options Recov
 func (c *Client) atOneSite(ctx context.Context) (alone *Client, site vault.Site, err error) {
 	for _, site = range c.cluster.Sites() {
 		alone = new(*c)
-		alone.cache = NoCache{}
+		alone.cache = cache.WithoutValues(c.cache)
 		if alone.cluster, err = remote.New(c.pool, c.cluster.Map(), alone.cache, c.cluster.Map().Sites[site].Name); err != nil {
 			break
 		}

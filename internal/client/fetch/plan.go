@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -22,6 +23,7 @@ type Plan struct {
 	uses   map[vault.PackID][]use // that no step has taken on, in order
 	// early is the plain size of the chunks that wait in memory for a later step.
 	early, mostEarly int64
+	scratch          *scratch // nil until memory has run short
 }
 
 // use is one step's need of a chunk.
@@ -38,6 +40,7 @@ type Step struct {
 
 	wants  []Want // what it fetches
 	handOn []use
+	relays []relay // what it fetches after those, by pack
 	givers []*Step
 	early  int64 // of what it is given
 
@@ -45,8 +48,14 @@ type Step struct {
 	fetched  *Batch
 	err      error
 
-	mu    sync.Mutex
-	given []copied
+	scratch   *scratch    // set if it has a region
+	unspilled atomic.Bool // it has finished with that
+
+	mu           sync.Mutex // guards the rest
+	given        []copied
+	spilled      []spilled
+	spilledBytes int
+	missed       []Want // were to spill, and did not
 }
 
 // copied is a chunk with memory of its own.
@@ -82,25 +91,55 @@ func (p *Plan) Fix(s *Step) {
 		if len(uses) == 0 || uses[0].step != s {
 			continue // an earlier step brings all that it needs of this one
 		}
-		// A pack that only runs on into the next step is still in the nodes' memory then, and not worth a copy.
-		spread := uses[len(uses)-1].step.number > s.number+1
-		left := uses[:0]
-		for len(uses) > 0 {
-			share, bytes := firstShare(uses)
-			for _, u := range share {
-				switch {
-				case u.step == s:
-					s.wants = append(s.wants, u.Want)
-				case spread && bytes < ownReadBytes && p.early+int64(u.Size) <= p.mostEarly:
-					p.fetchEarly(s, u)
-				default:
-					left = append(left, u)
-				}
-			}
-			uses = uses[len(share):]
-		}
+		left := p.fixPack(s, uses)
 		if p.uses[pack] = left; len(left) == 0 {
 			delete(p.uses, pack)
+		}
+	}
+}
+
+// fixPack has a step take on its own uses of a pack and those later ones for which there is room. It returns the others.
+func (p *Plan) fixPack(s *Step, uses []use) (left []use) {
+	// A pack that only runs on into the next step is still in the nodes' memory then, and not worth a copy.
+	spread := uses[len(uses)-1].step.number > s.number+1
+	var taken []relay
+	for left = uses[:0]; len(uses) > 0; {
+		share, bytes := firstShare(uses)
+		early := spread && bytes < ownReadBytes
+		for _, u := range share {
+			switch {
+			case u.step == s:
+				taken = append(taken, relay{use: u})
+			case early && p.early+int64(u.Size) <= p.mostEarly:
+				p.early += int64(u.Size)
+				u.step.early += int64(u.Size)
+				taken = append(taken, relay{use: u})
+			case early && len(s.packs) >= scatteredPacks && u.step.number < s.number+regions && p.takeRegion(u.step):
+				taken = append(taken, relay{u, true})
+			default:
+				left = append(left, u)
+			}
+		}
+		uses = uses[len(share):]
+	}
+	s.takeOn(taken)
+	return left
+}
+
+// takeOn has the step fetch some uses of one pack.
+func (s *Step) takeOn(taken []relay) {
+	spills := slices.ContainsFunc(taken, func(r relay) bool { return r.spills })
+	for _, r := range taken {
+		if r.step != s && !slices.Contains(r.step.givers, s) {
+			r.step.givers = append(r.step.givers, s)
+		}
+		switch {
+		case spills:
+			s.relays = append(s.relays, r)
+		case r.step == s:
+			s.wants = append(s.wants, r.Want)
+		default:
+			s.wants, s.handOn = append(s.wants, r.Want), append(s.handOn, r.use)
 		}
 	}
 }
@@ -114,15 +153,6 @@ func firstShare(uses []use) (share []use, bytes int64) {
 	return uses[:count], bytes
 }
 
-func (p *Plan) fetchEarly(s *Step, later use) {
-	p.early += int64(later.Size)
-	later.step.early += int64(later.Size)
-	s.wants, s.handOn = append(s.wants, later.Want), append(s.handOn, later)
-	if !slices.Contains(later.step.givers, s) {
-		later.step.givers = append(later.step.givers, s)
-	}
-}
-
 // Get returns the chunks of a step that is fixed. It is called once, and with the same ctx for all steps.
 func (s *Step) Get(ctx context.Context) (*Batch, error) {
 	if err := s.fetch(ctx); err != nil {
@@ -132,6 +162,9 @@ func (s *Step) Get(ctx context.Context) (*Batch, error) {
 		if err := giver.fetch(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.unspill(ctx, s.fetched); err != nil {
+		return nil, err
 	}
 	b, all := s.fetched, s.given
 	if s.fetched, s.given, s.givers = nil, nil, nil; len(all) == 0 {
@@ -145,7 +178,7 @@ func (s *Step) Get(ctx context.Context) (*Batch, error) {
 	for i, c := range all {
 		whole.refs[i], whole.chunks[i] = c.ref, c.chunk
 	}
-	whole.loans = b.loans
+	whole.loans, whole.unspilled = b.loans, b.unspilled
 	return whole, nil
 }
 
@@ -159,14 +192,16 @@ func (s *Step) fetch(ctx context.Context) error {
 			return
 		}
 		for _, u := range s.handOn {
-			b := s.fetched
-			at, _ := slices.BinarySearchFunc(b.refs, u.Ref, vault.Ref.Compare)
-			c := copied{u.Ref, b.chunks[at]}
-			u.step.mu.Lock()
-			u.step.given = append(u.step.given, c)
-			u.step.mu.Unlock()
+			u.step.give(u.Ref, s.fetched.chunks[s.fetched.find(u.Ref)])
 		}
-		s.wants, s.handOn = nil, nil
+		s.err = s.fetchRelays(ctx)
+		s.wants, s.handOn, s.relays = nil, nil, nil
 	})
 	return s.err
+}
+
+func (s *Step) give(ref vault.Ref, chunk fetched) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.given = append(s.given, copied{ref, chunk})
 }

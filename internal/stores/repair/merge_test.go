@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/repair"
 	"github.com/lockvault/lockvault/internal/stores/shard"
@@ -208,5 +209,30 @@ func TestWrongBytesInAMergedPackAreMended(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, bad)
 		c.MustBeWhole(0, live)
+	})
+}
+
+func TestTheHoldersOfAMergedPackGiveTheirPiecesOfItsMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1)
+		live := mergedAtEast(c).Only(func(i int) bool { return i%4 != 0 })
+		refs := slices.SortedFunc(slices.Values(live.Refs), vault.Ref.Compare)
+		found, err := c.Nodes[0].ReadPart(t.Context(), api.ReadPart_HOLDERS_ONLY, refs, packs.Restore)
+		require.NoError(t, err)
+		chunks := make([][]byte, len(refs))
+		for _, holder := range found.Head.Holders[0].Nodes[:vault.PackDataShards] {
+			reply, err := c.Nodes[holder-1].ReadPart(t.Context(), api.ReadPart_OWN_PIECES, refs, packs.Restore)
+			require.NoError(t, err)
+			pieces := bytes.NewBuffer(slices.Concat(reply.Sealed...))
+			for i, length := range reply.Head.Lengths {
+				chunks[i] = append(chunks[i], pieces.Next(pack.Narrow.PieceBytes(int(length)))...)
+				chunks[i] = chunks[i][:min(len(chunks[i]), int(length))]
+			}
+		}
+		for i, ref := range refs {
+			require.Equal(t, live.Chunks[slices.Index(live.Refs, ref)].Sealed, chunks[i])
+		}
+		_, err = c.Nodes[0].ReadPart(t.Context(), api.ReadPart_OWN_PIECES, append(refs, refs[0]), packs.Restore)
+		require.ErrorIs(t, err, vault.Invalid)
 	})
 }
