@@ -95,6 +95,8 @@ type packRead struct {
 
 func (p *packRead) at(s vault.Site) packAt { return packAt{s, p.refs[0].Pack} }
 
+func (p *packRead) isComplete() bool { return geometryOf(p.holders).Suffices(p.arrived) }
+
 // holderCall asks one node for its pieces in some packs.
 type holderCall struct {
 	node   vault.NodeID
@@ -131,6 +133,11 @@ func (r *Reader) gather(ctx context.Context, into *Batch, size uint64) error {
 			late = time.After(lagAllowance + max(time.Since(began), usualAnswers*time.Duration(r.usualAnswer.Load())))
 		case <-late:
 			g.giveUpOnLastCalls()
+		}
+	}
+	for _, p := range g.packs {
+		if !p.isComplete() { // its shards may have moved
+			r.holders.set(p.at(g.site), nil)
 		}
 	}
 	return context.Cause(ctx)
@@ -217,12 +224,11 @@ func (g *gathering) take(call *holderCall) {
 	lengths, bytes := call.reply.Lengths, call.reply.Sealed
 	for i, p := range call.packs {
 		if !slices.Equal(call.reply.Holders[i].Nodes, p.holders.Nodes) || len(lengths) < len(p.refs) {
-			g.reader.holders.set(p.at(g.site), nil)
 			return
 		}
 		used := p.addShard(slices.Index(p.holders.Nodes, uint32(call.node)), lengths[:len(p.refs)], bytes)
 		lengths, bytes = lengths[len(p.refs):], bytes[used:]
-		if geometryOf(p.holders).Suffices(p.arrived) {
+		if p.isComplete() {
 			for j := range p.chunks {
 				p.chunks[j] = fetched{pieces: &p.pieces[j], from: g.site}
 			}
