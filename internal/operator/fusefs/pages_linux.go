@@ -31,7 +31,8 @@ func (d *pageDropper) Read(cancel <-chan struct{}, in *fuse.ReadIn, into []byte)
 	if direct := in.ReadFlags&fuse.READ_LOCKOWNER != 0; !direct { // the cache's own reads have no owner
 		d.dropSoon(in.NodeId)
 	}
-	return d.RawFileSystem.Read(cancel, in, into)
+	result, status := d.RawFileSystem.Read(cancel, in, into)
+	return tryOn(in, result), status
 }
 
 // dropSoon may come before the reply: the kernel waits for the pages that are on their way.
