@@ -75,4 +75,4 @@ Those pages are therefore copies outside the store, as mapped pages are. They ar
 
 - A process that is frozen between its check and its reply still sends that reply, as [a restore does](bugs/X2-frozen-restore.md).
 - The mount has been run only as root. Mounting through `fusermount3` as another user is untested.
-- The manual's two recipes were run as printed, but no test in the project runs them.
+- CI runs the manual's recipe for PostgreSQL. That for booting is in `e2e/guest`, which passes but is too slow for CI.

@@ -36,5 +36,5 @@ there and noted. The `fsck` at boot had added 3 KiB. The count may now be up to 
 `TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean` changes a file's bytes on the raw disk in eleven doubtful histories, and each must be read whole.
 `e2e/guest` installs the package in an emulated Debian, and restarts and crashes that.
 
-That test has yet to pass whole. In its last run the root volume was proved, and the one on LVM was read whole, which is the safe side. The likely cause is that
-`blk-availability` unmounted it before the first hook. That hook is now ordered before it, which has not been run.
+For a while the volume on LVM was read whole there, probably since `blk-availability` unmounted it before the first hook. With that hook ordered before it, the test passes:
+after two orderly restarts, the root volume and the one on LVM each had 1 of 90 files read, and after a crash all 90.

@@ -60,6 +60,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N28a | [Scarce room goes to packs that still have parity](N28a-scarce-room-misspent.md) | Fixed |
 | N29a | [A refill over a thin link slows small backups over threefold](N29a-refill-slows-small-backups.md) | Fixed |
 | P90 | [A wholly scattered restore from spinning disks misses the hour](P90-scattered-restore-misses-the-hour.md) | Open |
+| N28a | [Scarce room goes to packs that still have parity](N28a-scarce-room-misspent.md) | Open |
+| N29a | [A refill over a thin link slows small backups over threefold](N29a-refill-slows-small-backups.md) | Open |
+| P90 | [A wholly scattered restore from spinning disks misses the hour](P90-scattered-restore-misses-the-hour.md) | Partly fixed |
 
 ## Old, empty and mistaken disks
 
