@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -61,7 +60,6 @@ func Serve(ctx context.Context, c *client.Client, dir string, options Options) e
 		Options:          []string{"ro", "nosuid", "nodev"},
 		MaxReadAhead:     noReadAhead,
 		MaxWrite:         mostReadBytes, DisableSplice: true, ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-		MaxInflightRequestBytes: strings.Count(trial, "single"),
 	})
 	if err != nil {
 		return vault.Errorf(vault.Failed, "mount on %s, which needs /dev/fuse, and root or fusermount3: %w", dir, err)

@@ -31,8 +31,7 @@ func (d *pageDropper) Read(cancel <-chan struct{}, in *fuse.ReadIn, into []byte)
 	if direct := in.ReadFlags&fuse.READ_LOCKOWNER != 0; !direct { // the cache's own reads have no owner
 		d.dropSoon(in.NodeId)
 	}
-	result, status := d.RawFileSystem.Read(cancel, in, into)
-	return tryOn(in, result), status
+	return d.RawFileSystem.Read(cancel, in, into)
 }
 
 // dropSoon may come before the reply: the kernel waits for the pages that are on their way.
