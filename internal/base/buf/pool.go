@@ -5,11 +5,8 @@
 package buf
 
 import (
-	"cmp"
 	"math/bits"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -56,14 +53,7 @@ const (
 var smallSpares [smallPower + 1]sync.Pool
 
 // Take returns size bytes that hold anything. Unless they are few, their capacity is at most a quarter more.
-func Take(size int) *Buffer { return take(size, size+size/4) }
-
-// TakeRoomy is Take for sizes that vary widely, and so would seldom find a spare. It accepts one of up to four times the size.
-func TakeRoomy(size int) *Buffer { return take(size, F*size/4) }
-
-var F, _ = strconv.Atoi(cmp.Or(os.Getenv("F"), "2"))
-
-func take(size, mostCapacity int) *Buffer {
+func Take(size int) *Buffer {
 	if size <= smallBytes {
 		power := bits.Len(uint(max(size, 1) - 1))
 		b, ok := smallSpares[power].Get().(*Buffer)
@@ -73,7 +63,7 @@ func take(size, mostCapacity int) *Buffer {
 		b.Bytes = b.Bytes[:size]
 		return b
 	}
-	if b := takeSpare(size, mostCapacity); b != nil {
+	if b := takeSpare(size); b != nil {
 		b.Bytes = b.Bytes[:size]
 		return b
 	}
@@ -81,10 +71,10 @@ func take(size, mostCapacity int) *Buffer {
 	return &Buffer{Make((size + step - 1) / step * step)[:size]}
 }
 
-func takeSpare(size, mostCapacity int) *Buffer {
+func takeSpare(size int) *Buffer {
 	spares.Lock()
 	defer spares.Unlock()
-	for at := firstHolding(size); at < len(spares.list) && spares.list[at].capacity <= mostCapacity; {
+	for at := firstHolding(size); at < len(spares.list) && spares.list[at].capacity <= size+size/4; {
 		b := spares.list[at].buffer.Value()
 		if spares.list = slices.Delete(spares.list, at, at+1); b != nil {
 			return b

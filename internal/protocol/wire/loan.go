@@ -64,9 +64,5 @@ func (c *outbound) replyBody(h header) body {
 	c.mu.Lock()
 	p := c.waiting[h.call]
 	c.mu.Unlock()
-	if p == nil || !p.borrows {
-		return newBody(h.size, false)
-	}
-	pooled := buf.TakeRoomy(h.size)
-	return body{pooled.Bytes[:h.size:h.size], pooled}
+	return newBody(h.size, p != nil && p.borrows)
 }
