@@ -12,7 +12,7 @@ import (
 )
 
 // MaxWorkers bounds Workers.
-const MaxWorkers = 6 * GroupBatches
+const MaxWorkers = 4 * GroupBatches
 
 // Workers is how many batches a restore works on at once, which bounds its memory. About half
 // of them wait for the network, and even one core needs several to keep that busy.
