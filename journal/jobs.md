@@ -34,3 +34,8 @@ Older orders could also have repeated a request. The agent now remembers removed
 `go test ./e2e/fleet -run xxx -bench Agents -benchtime 1x`, once, on 16 nodes of a machine with a load of about 150. The agents were goroutines of one process, with a new connection for each call.
 While they idled the nodes used 0.43 cores in all. Their jobs' window was then moved to the next four minutes. Every agent ran once, the last with 55 s to spare, and the 150 planted faults each showed under their own cause.
 52,000 agents would make as many calls a second, but that has not been run.
+
+## What a tester found
+
+An administrator alone could set `keep: 1s` for every source, which overrides their policies for all new backups (N59). A new `keep` now needs the approval that a policy would.
+A machine with two jobs reads all its files each night (N60), since a backup's parent is the source's last and not that of its series. That is open.

@@ -130,3 +130,25 @@ func TestEachFailureShowsUnderItsOwnCause(t *testing.T) {
 	require.Equal(t, "rows\n", c.OK("cat", "latest", "db.sql", "--source", "db-good"))
 	require.Empty(t, c.List("--source", "db-bad"))
 }
+
+func TestN59_AJobsKeepNeedsASecondPerson(t *testing.T) {
+	c := e2e.StartCluster(t)
+	dir := t.TempDir()
+	for _, name := range []string{"alice", "bob"} {
+		c.OK("credential", "issue", name, "--role", "compliance", "--out", filepath.Join(dir, name))
+	}
+	admin, alice := c.As(vault.Identity{Name: "admin", Roles: vault.RoleAdmin}), e2e.NewUser(t, filepath.Join(dir, "alice"))
+	set := func(terms string) []string {
+		file := filepath.Join(dir, "job.yaml")
+		e2e.WriteFile(t, file, []byte("sources: '*'\npaths: /home\nwindow: 22:00-06:00\n"+terms))
+		return []string{"job", "set", "all", "--file", file}
+	}
+	admin.OK(set("")...)
+	admin.Fails(2, set("lock: 99y")...)
+	admin.Fails(8, set("keep: 1s")...)
+	var waiting []struct{ ID string }
+	alice.JSON(&waiting, "approval", "list")
+	alice.OK("approval", "grant", waiting[0].ID)
+	admin.OK(set("keep: 1s")...)
+	admin.OK(set("keep: 1s\npark: yes")...)
+}

@@ -180,7 +180,6 @@ func (n *node) openRecords() error {
 	quotas := &quota.Admin{Store: n.records, Old: &n.oldQuotas, Spread: n.settings.Spread}
 	quotas.Register(twinChecked{n})
 	images.Flags{Store: n.records}.Register(twinChecked{n})
-	jobs.Register(jobs.Config{Peers: n.peers, Server: twinChecked{n}, Store: n.records})
 	n.moveOutOfMap(quotas.Move())
 	return nil
 }
@@ -376,6 +375,7 @@ func (n *node) openGateway() error {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, Keys: n.keys, Compared: n.rebuild.Compared,
 	})
 	n.start(n.objects.Run)
+	jobs.Register(jobs.Config{Peers: n.peers, Server: twinChecked{n}, Store: n.records, Guard: n.guard, CheckLock: n.twin.CheckLockOf})
 	buckets.Register(buckets.Config{
 		Server: twinChecked{n}, Store: n.records, Map: n.peers.Map, Date: n.twin.OwnDate, CheckLock: n.twin.CheckLockOf,
 		Secret: n.config.Derive(s3Keys), Guard: n.guard,

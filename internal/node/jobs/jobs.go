@@ -31,6 +31,9 @@ type Config struct {
 	Peers  site.Peers
 	Server wire.Registrar
 	Store  *recordstore.Store
+	Guard  api.Guard
+	// CheckLock refuses a lock that is too long for a credential.
+	CheckLock func(*vault.Identity, *api.Span) error
 }
 
 type service struct {
@@ -84,7 +87,9 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 		request.Events = []*catalog.Event{event}
 		switch {
 		case change.Set != nil:
-			event.Detail, err = set(tx, change.Set)
+			if err = s.allow(ctx, from, request, tx, change.Set); err == nil {
+				event.Detail, err = set(tx, change.Set)
+			}
 		case change.Remove != "":
 			event.Detail, err = fmt.Sprintf("%q: removed", change.Remove), remove(tx, change.Remove)
 		default:
@@ -94,14 +99,31 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 	})
 }
 
+// allow judges a job that is to be set. Its keep overrides any policy, so a new one needs a second person as a policy would (R29).
+func (s *service) allow(ctx context.Context, from *vault.Identity, request *requests.Request, tx *records.Tx, job *api.Job) error {
+	terms, err := jobfile.Check(job)
+	if err == nil && job.Lock != "" {
+		err = s.CheckLock(&vault.Identity{Roles: vault.RoleSource}, terms.Lock.API())
+	}
+	if err != nil {
+		return vault.Rekind(vault.Invalid, err)
+	}
+	all := jobsIn(tx.List(record.Job))
+	at := slices.IndexFunc(all, func(old *api.Job) bool { return old.Name == job.Name })
+	switch {
+	case at < 0 && len(all) >= api.MaxJobs:
+		return vault.Errorf(vault.Failed, "there are already %d jobs, which is the limit: use patterns", api.MaxJobs)
+	case job.Keep == "", at >= 0 && all[at].Keep == job.Keep && slices.Equal(all[at].Sources, job.Sources):
+		return nil
+	}
+	return s.Guard.Check(ctx, &api.GuardedAct{
+		By: api.CallerOf(from), FromOfficers: 2, Ticket: request.Ticket, Digest: request.Digest,
+		Text: fmt.Sprintf("have the job %q keep new backups of %q for %s, whatever their policies say", job.Name, job.Sources, job.Keep),
+	})
+}
+
 // set returns what the audit trail says of the job. The trail holds no paths, so a sum stands for the rest.
 func set(tx *records.Tx, job *api.Job) (detail string, _ error) {
-	if _, err := jobfile.Check(job); err != nil {
-		return "", err
-	}
-	if !tx.Get(record.Job, []byte(job.Name)).Exists() && len(jobsIn(tx.List(record.Job))) >= api.MaxJobs {
-		return "", vault.Errorf(vault.Failed, "there are already %d jobs, which is the limit: use patterns", api.MaxJobs)
-	}
 	value, err := job.MarshalVT()
 	tx.Put(record.Job, []byte(job.Name), value)
 	return fmt.Sprintf("%q: sources %.200s, window %q, keep %q, lock %q, sum %.8x",

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -123,6 +124,9 @@ func checkName(name string) error {
 func checkPath(path string) error {
 	if !absolutePath.MatchString(path) {
 		return errors.New("a path must be absolute")
+	}
+	if strings.Contains(path, ", /") {
+		return errors.New("several paths go in brackets, as in [/etc, /home]")
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ var mistakes = map[string]string{
 	head:                                      `exactly one of "paths"`,
 	head + "paths: /a\nimage: /b\n":           `exactly one of "paths"`,
 	head + "path: /a\n":                       `line 3: unknown key "path"`,
+	head + "paths: /a, /b\n":                  "in brackets",
+	head + "paths: /a\nexclude: *.tmp\n":      "line 4: a value that starts with * needs quotes",
 	head + "paths: home\n":                    "line 3",
 	head + "paths: /a\nkeep: 6m\n":            "line 4",
 	head + "command: pg_dump db\nfile: a\n":   "no folder or arguments",

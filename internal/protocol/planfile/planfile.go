@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -48,6 +49,8 @@ func Parse(raw []byte) (*yaml.Node, error) {
 	return document.Content[0], nil
 }
 
+var bareStar = regexp.MustCompile(`[ \[]\*(\W|$)`)
+
 // locate mends some of the YAML library's messages: it leaves out the line if that is the
 // first, names no character, and blames a later line for a space that was pasted from a web page.
 func locate(err error, raw []byte) error {
@@ -56,6 +59,9 @@ func locate(err error, raw []byte) error {
 	}
 	if at := bytes.Index(raw, []byte("\n\t")); at >= 0 && strings.Contains(err.Error(), "character") {
 		return fmt.Errorf("line %d: it starts with a tab: indent with spaces", config.LineAt(raw, at+1))
+	}
+	if at := bareStar.FindIndex(raw); at != nil && strings.Contains(err.Error(), "alphabetic or numeric") {
+		return fmt.Errorf("line %d: a value that starts with * needs quotes", config.LineAt(raw, at[0]))
 	}
 	if bytes.HasPrefix(raw, []byte("```")) {
 		return errors.New("line 1: leave out the lines with ```")
