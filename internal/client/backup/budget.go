@@ -9,6 +9,8 @@ type budget struct {
 	mu                sync.Mutex
 	freed             sync.Cond
 	held, limit, most int
+	// excused is held bytes that count only against most, as they are not expected to be sent.
+	excused int
 }
 
 func newBudget(limit int) *budget {
@@ -24,9 +26,19 @@ func (b *budget) add(bytes int) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.held += bytes; b.held < b.limit {
+	b.held += bytes
+	if b.hasRoom() {
 		b.freed.Broadcast()
 	}
+}
+
+func (b *budget) hasRoom() bool { return b.held < min(b.limit+b.excused, b.most) }
+
+// excuse adds to the excused bytes, or takes from them.
+func (b *budget) excuse(bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.excused += bytes
 }
 
 // resize moves the limit by some bytes, but not under least or over the most that it may be.
@@ -58,6 +70,13 @@ func (b *budget) ceiling() int {
 	return b.most
 }
 
+// unused returns how far what is held lies below the ceiling.
+func (b *budget) unused() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.most - b.held
+}
+
 // awaitRoom needs no context, since every holder gives its bytes back soon after a failure.
 func (b *budget) awaitRoom() {
 	if b == nil {
@@ -65,7 +84,7 @@ func (b *budget) awaitRoom() {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.held >= b.limit {
+	for !b.hasRoom() {
 		b.freed.Wait()
 	}
 }

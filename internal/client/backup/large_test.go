@@ -95,6 +95,22 @@ func TestALongBackupAsksAboutManyBlocksAtOnce(t *testing.T) {
 	require.Less(t, g.count(api.Query.Name), size/maxBlockBytes*2/3)
 }
 
+func TestQueriesAreLargeOnlyWhileTheyFindAllAndMemoryIsIdle(t *testing.T) {
+	p := (&run{Job: new(Job)}).newPacker(sendBudget)
+	q, large := &p.queries, sendBudget/largeQueryShare
+	q.askedBytes = 1 << 30
+	require.False(t, q.mayBeLarge(large))
+	q.foundAll.Store(true)
+	require.True(t, q.mayBeLarge(large))
+	require.False(t, q.mayBeLarge(large+1))
+	for _, hasRoom := range []bool{true, false} {
+		p.budget.excuse(large)
+		p.budget.add(large)
+		require.Equal(t, hasRoom, p.budget.hasRoom())
+		require.Equal(t, hasRoom, q.mayBeLarge(large))
+	}
+}
+
 func TestPutsAreLargeOnlyWhileTheyAreQuickAndUnthrottled(t *testing.T) {
 	r := &run{Job: new(Job)}
 	p := r.newPacker(sendBudget)

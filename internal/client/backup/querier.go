@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // A query holds up to one part in queryShare of what has been asked before, and of the most that the budget may be.
-const queryShare = 4
+// While queries find all their chunks, no put needs that budget, and they hold up to one part in largeQueryShare.
+const queryShare, largeQueryShare = 4, 2
 
 // querier asks about several groups of plain chunks at once, since a query costs the nodes a round of calls whatever
 // its size. Queries grow as the backup goes on, so a small one sends its first chunks early. Each group is then sealed
@@ -23,6 +26,7 @@ type querier struct {
 	waitingBytes, waitingChunks int
 	askedBytes                  int
 	packed                      chan struct{} // closed once the last group that was asked about is in the puts
+	foundAll                    atomic.Bool   // said the last answer
 }
 
 func (q *querier) add(g *group) {
@@ -34,9 +38,16 @@ func (q *querier) add(g *group) {
 	q.waitingBytes += size
 	q.waitingChunks += len(g.wants)
 	q.budget.add(-size)
-	if q.waitingBytes+size > min(q.askedBytes, q.budget.ceiling())/queryShare {
+	if grown := q.waitingBytes + size; grown > q.usualBytes() && !q.mayBeLarge(grown) {
 		q.dispatch()
 	}
+}
+
+func (q *querier) usualBytes() int { return min(q.askedBytes, q.budget.ceiling()) / queryShare }
+
+// mayBeLarge reports whether a query of so many bytes fits in the memory that puts have left idle.
+func (q *querier) mayBeLarge(bytes int) bool {
+	return q.foundAll.Load() && bytes <= min(q.budget.unused(), q.askedBytes, q.budget.ceiling()/largeQueryShare)
 }
 
 // finish returns once every chunk that was added is settled or sealed.
@@ -50,6 +61,11 @@ func (q *querier) dispatch() {
 	if len(groups) == 0 {
 		return
 	}
+	excused := 0 // so that the walk goes on while it waits for the answer
+	if q.foundAll.Load() {
+		excused = q.waitingBytes
+	}
+	q.budget.excuse(excused)
 	q.budget.add(q.waitingBytes)
 	q.askedBytes += q.waitingBytes
 	q.waiting, q.waitingBytes, q.waitingChunks = nil, 0, 0
@@ -59,11 +75,16 @@ func (q *querier) dispatch() {
 		q.packed = make(chan struct{})
 		turns = append(turns, q.packed)
 	}
-	q.running.Go(func() { q.ask(groups, turns) })
+	q.running.Go(func() {
+		q.splitter.query(groups)
+		q.foundAll.Store(!slices.ContainsFunc(groups, func(g *group) bool { return len(g.wants) > 0 }))
+		q.budget.excuse(-excused)
+		q.pack(groups, turns)
+	})
 }
 
-func (q *querier) ask(groups []*group, turns []chan struct{}) {
-	q.splitter.query(groups)
+// pack seals what is left in the groups, and adds it to the puts.
+func (q *querier) pack(groups []*group, turns []chan struct{}) {
 	for i, g := range groups {
 		q.running.Go(func() {
 			defer close(turns[i+1])
