@@ -22,11 +22,14 @@ type host struct {
 	dir string
 }
 
-func newHost(t *testing.T) host {
+// newHost has small chunks, so that the disk's list of them needs nodes of its own.
+func newHost(t *testing.T) host { return newHostWith(t, "8KiB") }
+
+func newHostWith(t *testing.T, chunkSize string) host {
 	needTools(t, "qemu-img", "qemu-io", "qemu-nbd")
 	t.Parallel()
-	// With small chunks, the disk's list of them needs nodes of its own. Cleanup waits out the skew and killed uploads.
-	h := host{e2e.StartCluster(t, "--chunk-size", "8KiB", "--max-skew", "2s", "--upload-timeout", "10s"), e2e.ShortTempDir(t)}
+	// Cleanup waits out the skew and killed uploads.
+	h := host{e2e.StartCluster(t, "--chunk-size", chunkSize, "--max-skew", "2s", "--upload-timeout", "10s"), e2e.ShortTempDir(t)}
 	e2e.WriteFile(t, h.dir+"/first.img", e2e.RandomBytes(1, diskDataBytes))
 	h.sh(`truncate -s %d first.img; qemu-img convert -O qcow2 first.img disk.qcow2`, diskBytes)
 	return h
@@ -193,6 +196,25 @@ func TestDiffFindsABitmapsImageEqualToAFullReadOfIt(t *testing.T) {
 	byBitmap := h.night(first).ID
 	require.Contains(t, h.OK("diff", first, byBitmap, "--json"), `"modified"`)
 	require.NotContains(t, h.OK("diff", byBitmap, h.night("").ID, "--json"), `"modified"`)
+}
+
+func TestABitmapsImageKeepsAndSamplesSplitChunks(t *testing.T) {
+	const writes = 20
+	h := newHostWith(t, "64KiB")
+	h.sh(`qemu-img bitmap --add disk.qcow2 nightly`)
+	last := h.night("")
+	least := last.NewBytes // an edit may happen to move a cut
+	for night := range 7 {
+		h.sh(`for i in $(seq %d); do echo "write -P %d $((i * 800))K 16"; done | qemu-io disk.qcow2`, writes, night)
+		last = h.night(last.ID)
+		least = min(least, last.NewBytes)
+	}
+	require.Less(t, int(least), writes*granule*3/4)
+	require.NotContains(t, h.OK("list"), "suspect")
+	h.restores(last.ID, "disk.qcow2")
+	require.NotContains(t, h.OK("diff", last.ID, h.night("").ID, "--json"), `"modified"`)
+	h.sh(`qemu-io -c 'write -P 9 800K 16' disk.qcow2`)
+	require.Contains(t, h.OK("diff", last.ID, h.night("").ID, "--json"), `"modified"`)
 }
 
 func TestR17_ADiskThatCannotBeReadWholeCommitsNothing(t *testing.T) {

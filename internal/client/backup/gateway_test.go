@@ -37,8 +37,9 @@ type gateway struct {
 	// These are set between backups. around, if set, makes each call.
 	around     func(ctx context.Context, node vault.NodeID, method string, serve func() error) error
 	renewEvery time.Duration
-	takesSaves bool // if not, every backup needs an upload
-	losesRaces bool // and so completes no drafts
+	takesSaves bool   // if not, every backup needs an upload
+	losesRaces bool   // and so completes no drafts
+	duplicates []byte // the parent's, encoded
 
 	mu             sync.Mutex // guards the rest
 	wantCheckpoint bool
@@ -168,7 +169,7 @@ func (g *gateway) begin(_ context.Context, _ *vault.Identity, request *api.Begin
 	g.serial++
 	id, u := vault.NewBackupID(0, 0, 1, g.serial), &openUpload{rights: refset.Set{}}
 	g.uploads[id] = u
-	reply := &api.BeginReply{Upload: id[:], RenewEvery: int64(g.renewEvery)}
+	reply := &api.BeginReply{Upload: id[:], RenewEvery: int64(g.renewEvery), Duplicates: g.duplicates}
 	if len(g.backups) > 0 && !request.NoParent {
 		parent := g.backups[len(g.backups)-1]
 		reply.Parent, reply.ParentManifest = parent.id[:], parent.manifest

@@ -3,11 +3,14 @@ package backup
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -114,6 +117,22 @@ func TestAnEditedChunkThatTheClusterHasIsNotSplit(t *testing.T) {
 	d.folder.write("clone", string(d.data))
 	require.Less(t, int(d.backUp(d.folder).SentBytes), 20<<10)
 	require.Zero(t, d.count(api.Put.Name))
+}
+
+func TestASecondCopyOfAFragmentIsNotInherited(t *testing.T) {
+	d := newDatabase(t, vault.SplitLevel)
+	d.night()
+	d.night()
+	extents := d.extents(d.entries()["db"])
+	fragment := extents[slices.IndexFunc(extents, func(x tree.Extent) bool { return x.Length == 2*pageBytes })]
+	first := vault.Ref{Pack: vault.NewPackID(0, 2, 0)}
+	d.index[fragment.Key.ID()], d.sealed[first] = first, d.sealed[fragment.Ref]
+	d.duplicates = refset.Of(fragment.Ref).Encode()
+
+	d.backUp(d.folder)
+	reached := d.backups[len(d.backups)-1].summary.Refs
+	require.True(t, reached.Has(first))
+	require.False(t, reached.Has(fragment.Ref))
 }
 
 func TestSomeFilesHoldNoSplitChunks(t *testing.T) {
