@@ -12,13 +12,29 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
-// A Memo holds between one and two times this many bytes, and counts memoOverhead for each subtree.
+// A Memo holds between one and two times this many bytes of each kind, and counts memoOverhead for each subtree.
 const memoBytes, memoOverhead = 32 << 20, 320
 
 // Memo surveys trees that share most of their nodes, and reads a node that it remembers only once.
 // It keeps what each subtree reaches, which is far smaller than the subtree. The zero value is ready.
 // It shares no counting with Resurvey, and so can be used to check the refsets that come from that.
 type Memo struct {
+	// Lists of fragments are kept apart, since they are so many that they would push all else out.
+	nodes, fragmentLists generations
+}
+
+func (m *Memo) shelf(key subtree) *generations {
+	if key.level == aboveFragments {
+		return &m.fragmentLists
+	}
+	return &m.nodes
+}
+
+func (m *Memo) recall(key subtree) *digest          { return m.shelf(key).recall(key) }
+func (m *Memo) keep(key subtree, d *digest) *digest { return m.shelf(key).keep(key, d) }
+
+// generations holds the digests that were used last.
+type generations struct {
 	mu         sync.Mutex
 	now, older map[subtree]*digest
 	bytes      int
@@ -31,6 +47,9 @@ type subtree struct {
 	level  int   // the parent's: negative above extents, and zero for a root
 }
 
+// aboveFragments is the level in the subtree of a list of fragments. Those of nodes of extents are lower.
+const aboveFragments = -1
+
 // digest is what a subtree holds, its top node left out.
 type digest struct {
 	first, last  position // of its entries
@@ -38,7 +57,7 @@ type digest struct {
 	files, bytes uint64
 }
 
-func (m *Memo) recall(key subtree) *digest {
+func (m *generations) recall(key subtree) *digest {
 	m.mu.Lock()
 	d, old := m.now[key], m.older[key]
 	m.mu.Unlock()
@@ -48,7 +67,7 @@ func (m *Memo) recall(key subtree) *digest {
 	return d
 }
 
-func (m *Memo) keep(key subtree, d *digest) *digest {
+func (m *generations) keep(key subtree, d *digest) *digest {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.now == nil || m.bytes > memoBytes {
@@ -144,20 +163,20 @@ func (d *digest) follow(next *digest) error {
 
 // content adds all that c reaches to refs.
 func (r *recount) content(ctx context.Context, c Content, refs refset.Set) error {
+	nodes := c.Extents
 	if c.Level == 0 {
-		addRefs(refs, c.Extents)
-		stored, err := expand(ctx, r.fetch, c.Extents)
-		if slices.ContainsFunc(c.Extents, isSplit) {
-			addRefs(refs, stored)
+		var whole []Extent
+		whole, nodes = partSplit(c.Extents)
+		addRefs(refs, whole)
+		if r.visit != nil {
+			if err := r.visit(whole); err != nil {
+				return err
+			}
 		}
-		if err != nil || r.visit == nil {
-			return err
-		}
-		return r.visit(stored)
 	}
-	keys := make([]subtree, len(c.Extents))
-	for i, e := range c.Extents {
-		keys[i] = subtree{child: child{pointer: e.Pointer}, length: e.Length, level: -c.Level}
+	keys := make([]subtree, len(nodes))
+	for i, e := range nodes {
+		keys[i] = subtree{child: child{pointer: e.Pointer}, length: e.Length, level: aboveFragments - c.Level}
 	}
 	return r.each(keys, func(unread []subtree) ([]*digest, error) {
 		list := make([]Extent, len(unread))
@@ -179,7 +198,10 @@ func (r *recount) content(ctx context.Context, c Content, refs refset.Set) error
 // each adds the subtrees to refs, and gives take their digests in order. read works out those that are not remembered.
 func (r *recount) each(keys []subtree, read func([]subtree) ([]*digest, error), refs refset.Set, take func(*digest) error) error {
 	for len(keys) > 0 {
-		some := keys[:fetchLength(len(keys), func(i int) uint32 { return keys[i].pointer.Size })]
+		some := keys[:min(len(keys), maxFetchLists)]
+		if keys[0].level != aboveFragments {
+			some = keys[:fetchLength(len(keys), func(i int) uint32 { return keys[i].pointer.Size })]
+		}
 		keys = keys[len(some):]
 		found, unread := map[subtree]*digest{}, []subtree(nil)
 		for _, key := range some {

@@ -33,6 +33,21 @@ func (x *Extent) IsSplit() bool { return x.Whole != nil }
 
 func isSplit(x Extent) bool { return x.IsSplit() }
 
+// partSplit parts the split chunks from the other extents.
+func partSplit(extents []Extent) (others, split []Extent) {
+	if !slices.ContainsFunc(extents, isSplit) {
+		return extents, nil
+	}
+	for _, x := range extents {
+		if x.IsSplit() {
+			split = append(split, x)
+		} else {
+			others = append(others, x)
+		}
+	}
+	return others, split
+}
+
 // ChunkKey returns the key of the extent's bytes, whether it is split or not.
 func (x *Extent) ChunkKey() vault.ChunkKey {
 	if x.IsSplit() {
@@ -46,12 +61,7 @@ func IsFragmentList(node []byte) bool { return len(node) > 1 && node[1] == fragm
 
 // Fragments returns the fragments of each split chunk among some extents.
 func Fragments(ctx context.Context, fetch Fetch, extents []Extent) (lists []Content, err error) {
-	var split []Extent
-	for _, x := range extents {
-		if x.IsSplit() {
-			split = append(split, x)
-		}
-	}
+	_, split := partSplit(extents)
 	for some := range slices.Chunk(split, maxFetchLists) {
 		loaded, err := loadExtents(ctx, fetch, some, 0)
 		if err != nil {

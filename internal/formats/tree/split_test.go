@@ -79,9 +79,27 @@ func TestR2_EverySurveyReachesTheFragmentsAndTheirLists(t *testing.T) {
 	want, err := tree.Survey(t.Context(), root, s.Fetch)
 	require.NoError(t, err)
 	require.Equal(t, encoded(want), encoded(summary))
-	recounted, err := new(tree.Memo).Survey(t.Context(), root, s.Fetch, nil)
+	var memo tree.Memo
+	_, err = memo.Survey(t.Context(), earlier, s.Fetch, nil)
+	require.NoError(t, err)
+	recounted, err := memo.Survey(t.Context(), root, s.Fetch, nil)
 	require.NoError(t, err)
 	require.Equal(t, want.Refs.Encode(), recounted.Refs.Encode())
+}
+
+func TestAMemoVisitsOnlyTheFragmentsOfNewLists(t *testing.T) {
+	s, data, memo := newStore(), counting(0, 2*9), new(tree.Memo)
+	for _, want := range []int{2 * 9, 2} {
+		data[0]++
+		_, root := splitTree(t, s, data)
+		visited := 0
+		_, err := memo.Survey(t.Context(), root, s.Fetch, func(extents []tree.Extent) error {
+			visited += len(extents)
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, want, visited)
+	}
 }
 
 func TestASplitChunkThatDisagreesWithItsListIsRefused(t *testing.T) {
