@@ -3,7 +3,6 @@ package node
 import (
 	"os"
 	"runtime"
-	"strconv"
 
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -12,9 +11,7 @@ import (
 func shareCores() func(*site.Map, *site.Node) {
 	cores := runtime.GOMAXPROCS(0)
 	return func(m *site.Map, self *site.Node) {
-		if trial, _ := strconv.Atoi(os.Getenv("TRIAL_THREADS")); trial > 0 { // see journal/cost-of-a-byte.md
-			runtime.GOMAXPROCS(trial)
-		} else if os.Getenv("GOMAXPROCS") == "" {
+		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(threadsFor(cores, m, self))
 		}
 	}
