@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 
+	"github.com/lockvault/lockvault/internal/base/lab"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -101,7 +102,9 @@ func (m *machine) hearSettled(s *Settled) error {
 	if len(s.Committed)%idSize+len(s.Removed)%idSize != 0 {
 		return malformed("settled")
 	}
-	m.confirmCommits(s.Committed)
+	if !lab.OneRecord || len(s.Committed) == idSize {
+		m.confirmCommits(s.Committed)
+	}
 	for id := range idsIn(s.Removed) {
 		m.used = 0
 		m.endDoubt(id)
