@@ -7,9 +7,6 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
-
-	"github.com/lockvault/lockvault/internal/base/buf"
-	"github.com/lockvault/lockvault/internal/base/lab"
 )
 
 // A busy node turns hundreds of megabytes a second into garbage, and keeps little. By default it would then collect
@@ -24,16 +21,6 @@ const (
 
 // paceCollector acts once for the process, and not if the operator has set GOGC.
 var paceCollector = sync.OnceFunc(func() {
-	if lab.HugePages {
-		percent := debug.SetGCPercent(-1)
-		steps := make([][]byte, 64)
-		for i := range steps {
-			steps[i] = buf.Make(32 << 20)
-		}
-		clear(steps)
-		debug.FreeOSMemory() // the advice stays
-		debug.SetGCPercent(percent)
-	}
 	if os.Getenv("GOGC") == "" {
 		afterCollection(collection{at: time.Now()})
 	}

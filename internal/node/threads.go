@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/lockvault/lockvault/internal/base/lab"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/peers"
 )
@@ -31,13 +30,6 @@ func threadsFor(cores int, m *site.Map, self *site.Node) int {
 	for _, n := range m.Nodes {
 		if n.Id != self.Id && n.Host() == self.Host() && (m.Cells[self.Cell].Joining || !m.Cells[n.Cell].Joining) {
 			sharing++
-		}
-	}
-	if members := m.Members(self.SiteID(), self.CellID()); !m.Cells[self.Cell].Joining {
-		if entry := members[1].Id == self.Id; entry && lab.EntryThreads {
-			return min(16, cores)
-		} else if !entry && lab.FewThreads {
-			return 2
 		}
 	}
 	if sharing > crowded*cores {

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/lab"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -68,9 +67,6 @@ func (r Route) Aside() Route {
 
 // start returns where in a cell's list of nodes the route begins.
 func (r Route) start(nodes []*site.Node) int {
-	if lab.FewAppliers {
-		return 1
-	}
 	if r.aside {
 		r.aside = false
 		return (r.start(nodes) + entryNodes) % len(nodes)
@@ -78,7 +74,7 @@ func (r Route) start(nodes []*site.Node) int {
 	if r.lane > 0 || !r.entry || len(nodes) == 1 {
 		return (r.cluster.spread + r.offset + r.lane) % len(nodes)
 	}
-	if !lab.FourEntries && nodes[1].Host() == nodes[min(entryNodes, len(nodes)-1)].Host() {
+	if nodes[1].Host() == nodes[min(entryNodes, len(nodes)-1)].Host() {
 		return 1
 	}
 	return 1 + r.cluster.spread%min(cmp.Or(r.entries, entryNodes), len(nodes)-1)

@@ -3,7 +3,6 @@ package catalog
 import (
 	"bytes"
 
-	"github.com/lockvault/lockvault/internal/base/lab"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -102,9 +101,7 @@ func (m *machine) hearSettled(s *Settled) error {
 	if len(s.Committed)%idSize+len(s.Removed)%idSize != 0 {
 		return malformed("settled")
 	}
-	if !lab.OneRecord || len(s.Committed) == idSize {
-		m.confirmCommits(s.Committed)
-	}
+	m.confirmCommits(s.Committed)
 	for id := range idsIn(s.Removed) {
 		m.used = 0
 		m.endDoubt(id)

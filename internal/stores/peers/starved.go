@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/lab"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -118,9 +117,7 @@ func (p *Peers) tellCellmates(word *Starved) {
 	}
 }
 
-func (p *Peers) onAnotherHost(node *site.Node) bool {
-	return lab.OwnHosts || node.Host() != p.Self().Host()
-}
+func (p *Peers) onAnotherHost(node *site.Node) bool { return node.Host() != p.Self().Host() }
 
 func (p *Peers) serveStarved(_ context.Context, from *vault.Identity, word *Starved) (*Ping, error) {
 	node := p.Map().Node(from.Node)

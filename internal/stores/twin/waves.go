@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
-	"github.com/lockvault/lockvault/internal/base/lab"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -23,9 +22,6 @@ var (
 )
 
 func newWaves() *batch.Batcher[struct{}, struct{}] {
-	if lab.NoWaves {
-		waveLimits.Gap, waveCallLimits.BatchWeight = 0, 1
-	}
 	return batch.New(waveLimits, func(wave []struct{}) ([]struct{}, error) { return wave, nil })
 }
 
