@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, objects, officers, once
 from checker.clients import one_site, own_case, patients, policies, restores, settings, snapshots, streams, views
-from checker.clients import approvals, watchers
+from checker.clients import approvals, ransomware, watchers
 from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -13,7 +13,7 @@ from checker.rig.source import Source
 CROWD = 12
 # --no-removals leaves these out: the last three only for their size.
 REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late images
-    objects lookalikes mounted exported limited governed repeated large_tree big resumed database""".split()
+    objects ransomware lookalikes mounted exported limited governed repeated large_tree big resumed database""".split()
 
 
 class Client(NamedTuple):
@@ -124,6 +124,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
             ward.sources.append(source)
             add(patients.database, ward, source)
 
+    add(ransomware.ransomware)
     if "approvals" not in left_out:
         for client in (approvals.approved_invitation, approvals.revoked_approver, approvals.approved_release):
             add(client)

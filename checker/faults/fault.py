@@ -25,7 +25,6 @@ class Stage:
         self.retired: set[Node] = set()  # nodes that were replaced or removed
         self.image_dir = f"{run.cluster.dir}.images"
         self.images: dict[str, list[str]] = {site: [] for site in SITES}  # older copies of each site's folders
-        self.cell_added = False
         self.rotted: set[str] = set()  # the sites with rot that nothing may have read yet
 
 

@@ -48,6 +48,6 @@ def add_and_remove_node(f: Fault) -> None:
 
 def add_cell(f: Fault) -> None:
     """Happens once in a run. It is not mild, since the manual says that cleanup and `check` wait for a new cell."""
-    if not f.stage.cell_added:
-        f.stage.cell_added = f.cuts = True
+    if not f.run.cell_added:
+        f.run.cell_added = f.cuts = True
         reshape(f, "cell", "add")

@@ -51,6 +51,7 @@ class Run:
         self.healthy_at = 0.0  # when the cluster last healed
         self.tidy_up: Callable[[], None] = lambda: None  # what clients have left to do once all have stopped
         self.skewed = False  # whether any clock has been wrong yet
+        self.cell_added = False
         self.record.note("begin", wall=time.time(), args=vars(args), machine=describe_machine(work))
 
     def age(self) -> int:
