@@ -7,7 +7,7 @@ from checker.rig.record import SITES, Event
 
 # The changes that need both sites.
 CHANGES = """backup save twice lock hold release erase redact hold-source release-source issue revoke case-open
-    case-close policy-set policy-remove policy-reg quota-set grant""".split()
+    case-close policy-set policy-remove policy-reg quota-set grant job""".split()
 
 
 def check_found_only_parked_damage(h: History, e: Event) -> bool:
@@ -94,6 +94,13 @@ def demands(h: History) -> None:
     h.figures.append(f"demands: {dict(sorted(counts.items()))}")
 
 
+def jobs(h: History) -> None:
+    """After a worse fault, an agent may wait five minutes before it tries again."""
+    for e in h.by["job-run"]:
+        if not e["saved"] and h.only_mild_during(e):
+            h.violation("job-not-run", e, e["source"])
+
+
 def late_copies(h: History) -> None:
     """Shows that the calls which were held up include the changes themselves."""
     for found in h.by["changes"]:
@@ -107,4 +114,4 @@ def late_copies(h: History) -> None:
             h.figures.append(f"{way}: {len(held)} calls were held up, and {itself} were the change itself (call {nth})")
 
 
-CHECKS = (exits, status, changes_need_both_sites, demands, late_copies)
+CHECKS = (exits, status, changes_need_both_sites, demands, jobs, late_copies)
