@@ -46,3 +46,15 @@ The last column says how [the recorded check](recorded-check.md) judges each pro
 | F27 | Of two puts with `If-None-Match` at both sites, one succeeds. | `s3-condition-broken` |
 | F28 | A version under a compliance lock cannot be deleted. A deleted one is never read again. | `lock-broken`, `erased-data-restored`. Only until a run's first wrong clock. |
 | F29 | Legal holds and default retention hold. A key cannot lift an officer's hold. No policy expires an object. | No |
+
+## Upgrades and the fleet
+
+| ID | Promise | Judged under load |
+| --- | --- | --- |
+| F30 | Hosts upgrade and go back one at a time, with no error. No new format is written until `upgrade finish`, which needs every node and is final. | `needless-error`, `new-format-before-finish` (wide packs only), `upgrade-finished-too-soon`, `old-release-runs-after-upgrade`. The older release is this source, limited to level 1. |
+| F31 | A guarded act waits for another officer. An approval serves once, and ends with its officer's credential. | `acted-without-approval`, `approved-own-request`, `approval-used-twice`, `approval-forgotten`, `approval-outlives-officer`, for restore credentials and releases |
+| F32 | Erasures beyond the day's limit, policies that keep less and S3 keys need approval too. | No |
+| F33 | Both sites show a changed job, and an agent follows it at `job run`. | `job-differs`, and `job-not-run` under mild faults |
+| F34 | An agent keeps to its window, catches up, and reports causes. | No |
+| F35 | A backup that replaces a source's files is unusual, and `last-normal` is the one before it, even once it has been erased. | `wrong-alarm`, `wrong-last-normal`. Only until a run's first wrong clock or new cell. |
+| F36 | A file that is overwritten in place restores whole after its older backups have gone, and after redaction and parking. | `wrong-bytes`, `restore-called-damaged` |

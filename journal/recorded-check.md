@@ -385,5 +385,71 @@ The author of those fixes made two more runs, with `--only cut,kill_site,flap,cu
 
 The duplicates were not traced. Two sites that park the same chunk each store it, and [the index's hubs](index-hubs.md) are new too.
 
-A second reader judged two of the checker's own changes to be loosenings, and they have yet to be undone. One damaged parked backup excuses every report of damage in its round, at either site.
-And the last look's second wait for the pause in expiry allows 20% more time, where 6% was measured.
+A second reader judged two of the checker's own changes to be loosenings, which have since been undone. One damaged parked backup excused every report of damage in its round, at either site.
+And the last look's second wait for the pause in expiry allowed 20% more time, where 6% was measured.
+
+## Dates, upgrades, approvals and jobs
+
+### The short run failed in CI again
+
+`cat latest --at` was given a backup's listed date, 18:35:03Z, and read the next backup. The first guess was that dates are listed in whole seconds. They have milliseconds,
+but JSON dropped a fraction of .000, and a time without a fraction stands for its whole second. So one date in a thousand named the wrong backup. The product was wrong (N70), and the check stayed.
+A first 4,000 small backups had no such date. A second trial met one, which gave backup 43 for 35, and the right one with `.000` added.
+
+Every client and judge of the short run was then read for assumptions about time, speed, ports, process IDs and midnight.
+
+| Doubt | Outcome |
+| --- | --- |
+| The image client gave its server 0.1 s to listen. | It now waits until it can connect. |
+| A killed restore's hidden folder might outlast a second try that exits 4. | Tried by hand. The product removes it. |
+| A killed node's port or process ID might be taken meanwhile. | The ports lie below those of outgoing calls, and `dev` asks twice who holds the node. |
+| The report and the policies might change at midnight. | The report's window is the last 24 hours, and a new day only keeps more. This was read, not run. |
+| Two killed backups of one unchanged folder cannot be told apart, so the judge may take the wrong one's keep. | Still so. It has not been seen. |
+| A snapshot's client may be frozen before its first call while two cases close. The judge would then blame the second case. | Still so. It has not been seen. |
+| S16, L36 and X2 are open, and the judge assumes that the machine's clock does not step. | Still so. |
+
+CI's command then ran 24 times without a violation, on ext4 as root, each time on the newest commit: 16 times with its own seed, and otherwise with new ones.
+Those runs dealt 135 faults and made 2,856 to 4,599 requests each, where CI's failing run made 5,058. That cannot rule out a failure in one run of twenty.
+One more never started, since by a mistake its checker gave `dev up` a flag that its product lacked.
+
+### Changes to the judge and the rig
+
+| Change | Why |
+| --- | --- |
+| A damaged parked backup excuses only exit 1 of a `check` that names just such backups at their sites, and lost packs at those sites. | It had excused every complaint of its round. |
+| The two waits for a pause in expiry stay within the run's age together, and the second is at most a tenth of the first. | The countdown runs 6% slow, as measured again over 60 s on 48 nodes. |
+| After `rot_node`, a site runs `check --read-data` and heals before it must do without the other site and two nodes. | The test was wrong. Unread rot and two dead nodes are three lost shards, and the manual says that `status` cannot know of such rot. The demand itself is the same, and a second reader accepted the change. Seed 12106 dealt only that fault. |
+| The officers' daily limit of erasures is 65,535, and restore credentials for the test of revocation come from the credential that needs no approval. | Otherwise they would wait for a second person. The limit itself is therefore not judged under load. |
+| There are clients for approvals, jobs, unusual backups and a file that is overwritten in place, and a judge of the upgrade from level 1 to 2. | They are [new promises](promises-0.6.0.md#upgrades-and-the-fleet). CI's run leaves those clients out. |
+
+### Every other run
+
+Violations are as first judged. Runs have 16 nodes unless stated, and nearly all had `--bulk 16`. Upgrades went from format level 1 to 2. `WIDE` stands for twelve faults that make a cell of twelve mix 8+2 and 4+2 packs, such as `empty_four`, `replace_cell` and `limit_writes_many`.
+
+| Seed | Commit | Options | Faults | Requests | Violations | They were |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12100 | 6974e1e0 | `--seconds 200 --only cut,kill_site,flap,cut_one_way,kill_leader,kill_entry --pace 3 --prove 0 --just-saved 0.1` | 15 | 8,783 | 1 | read-refused-in-doubt (L42) |
+| 12302 | 781a3031 | CI's, and `--seconds 240 --pace 2` | 20 | 12,473 | 0 |  |
+| 12101 | f772339c | `--seconds 200 --only cut,kill_site,flap,cut_one_way,kill_leader,kill_entry --pace 3 --prove 0 --just-saved 0.1 --without parker,parked_records` | 18 | 8,693 | 0 |  |
+| 12303 | a branch | CI's, and `--seconds 150 --pace 2 --without mounted,objects` | 16 | 12,210 | 20 | The loser of a race for one approval exited 1 and not 8. Fixed before approvals landed. |
+| 12102 | 0f0fa090 | `--nodes 24 --seconds 420 --overlap 1 --pace 3 --prove 0.1 --upgrade-to` | 36 | 18,772 | 5 | N71 1. **The checker's:** it looked for `lockvault-s3` under the wrong name, and **did not finish** (4). |
+| 12103 | cfce0015 | `--nodes 64 --catalog-cells 3 --seconds 330 --overlap 1 --pace 5 --prove 0.1 --just-saved 0.15` | 18 | 8,721 | 4 | read-refused-in-doubt 2; duplicates 2 |
+| 12306 | cfce0015 | `--seconds 330 --overlap 2 --network --pace 4 --prove 0.05 --just-saved 0.15` | 12 | 8,303 | 3 | duplicates 2; stall-in-refill 1 |
+| 12104 | c020c6e6 | `--nodes 24 --seconds 400 --overlap 1 --pace 3 --prove 0.1 --without approvals --upgrade-to` | 18 | 15,091 | 2 | duplicates 2 |
+| 12307 | c020c6e6 | `--nodes 24 --seconds 330 --only WIDE --pace 4 --prove 0.2 --just-saved 0.15 --without approvals` | 13 | 7,304 | 10 | **The checker's:** unread rot and two dead nodes |
+| 12308 | 862f2140 | `--seconds 330 --overlap 2 --network --pace 4 --prove 0.05 --just-saved 0.15` | 19 | 12,796 | 36 | **The checker's:** unread rot and two dead nodes (34); duplicates 2 |
+| 12105 | b1cd66ff | `--nodes 32 --catalog-cells 2 --seconds 330 --only disks,cut,kill_site --key-dir --overlap 1 --pace 4 --prove 0.1 --just-saved 0.15` | 9 | 8,043 | 3 | duplicates 2; stall-in-refill 1 |
+| 12150 | 25ddae3a | `--nodes 256 --catalog-cells 6 --seconds 200 --overlap 1 --pace 4 --prove 0 --just-saved 0.15` | 11 | 7,460 | 5 | L54 1; date-changed 1; expiry-put-off-too-long 1; duplicates 2 |
+| 12309 | eb352584 | `--nodes 24 --seconds 330 --only WIDE --pace 4 --prove 0.2 --just-saved 0.15` | 17 | 11,254 | 2 | duplicates 2 |
+| 12106 | b1205a44 | `--nodes 24 --seconds 120 --only rot_node --pace 4 --prove 1 --just-saved 0.3` | 6 | 4,841 | 0 |  |
+| 12107 | 60ea660a | `--seconds 330 --only mild --network --pace 6 --prove 0 --just-saved 0 --tree 300` | 22 | 13,310 | 1 | stall-on-slow-node: one backup took 2.5 s, where 2.4 s were allowed, with the cores 80% busy |
+| All | | | 250 | 158,054 | 92 | |
+
+No run lost a saved backup, broke a lock or a hold, or served erased or wrong bytes.
+
+| Seen | What it is |
+| --- | --- |
+| `duplicates` | S16 or N42: the record cannot tell which. N42 was reproduced by hand: two sites that park one new file during a cut each store it. Two sources at one site do not. Its faults gave no duplicate in 12100, nor without parking in 12101, so another cause is not ruled out. |
+| N71 | Just after an emptied site served again, a listing at the untouched site exited 5 as "behind the other site". The client now asks again. The cause was found by reading. |
+| `date-changed` | A backup was parked under a clock that was ten minutes fast, and its commit corrected the date, [as designed](parking.md#smaller-decisions). The judge still reports that. |
+| `expiry-put-off-too-long` | On 256 starved nodes the pause fell from 15.2 to only 12.0 s in 16 s. One silence of 6 s between twins would explain it, but the logs show none. It was not reproduced on 48 nodes. |
