@@ -39,6 +39,7 @@ var whoMayCall = map[string]string{
 	"buckets.change": "s", "buckets.read": "s", "objects.change": "s", "objects.find": "sr", "objects.finish": "s", "objects.list": "sr",
 	"approval.erasures": "c", "approval.grant": "c", "approval.list": "cua",
 	"s3keys.change": "a", "s3keys.list": "ua",
+	"job.change": "a", "job.list": "ua", "agent.checkIn": "s", "agent.list": "rua",
 	"policy.change": "a", "policy.preview": "cua", "quota.list": "srcua", "quota.set": "a", "quota.usage": "sua",
 	"image.flag": "s", "image.flagged": "sr",
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
