@@ -44,7 +44,7 @@ const withParking = "+park"
 
 // afterAnAbsence returns the kind with a cut before it, and with clients that park all the while.
 func (k kindOfFault) afterAnAbsence() kindOfFault {
-	const longest = 6 * time.Second
+	const longest = 12 * time.Second
 	strike := k.strike
 	k.lasts = max(k.lasts, stormFor) + longest
 	k.strike = func(s *striker, at vault.Site) {
