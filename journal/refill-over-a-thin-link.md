@@ -55,6 +55,10 @@ Pausing the refill while a backup crosses was not built. It would starve under a
 
 **A failed version.** The floor was fooled by a shaper that lets bursts of 128 KiB through, as real ones do. The floor now falls whenever no call has escaped the queue for half a second.
 
+**A failed run.** The test then failed in 1 run of 10: one backup took 3.4 times its usual time. A trace showed steps of one chunk that was four times the average, and a padded answer every four seconds.
+With room in each step for two more chunks, and those answers up to a minute apart, the worst of 12 runs was 2.6 times. The delay had also been lowered by a cellmate's whole round trip, and not only by its lag.
+With that mended, the worst of 12 was 2.2 times, and the refill took 2 to 6% longer. The rows marked "Final" below are from before these three changes.
+
 Each row is one run of real processes on a crowded machine.
 
 | Link | Build | Data, crossed | Healthy after | Small backups: usual, median, slowest |

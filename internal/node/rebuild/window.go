@@ -45,7 +45,7 @@ const (
 	// echoGap is the pause between two timings, and shareLife how long a copy goes by the share that it last heard.
 	echoGap, shareLife = 20 * time.Millisecond, 50 * time.Millisecond
 	// The pause after a try at a higher floor doubles up to longestFloorPause.
-	longestFloorPause = 4 * time.Second
+	longestFloorPause = time.Minute
 )
 
 var (
@@ -123,7 +123,7 @@ func (w *window) trip() (trip, target time.Duration) {
 	return trip, max(queueTarget, trip/4) // a long way has more jitter
 }
 
-// note takes the time of a call to the twin, and of one to a cellmate. The second is how long any call waits for a processor.
+// note takes the time of a call to the twin, and the lag of one to a cellmate. The second is how long any call waits for a processor.
 func (w *window) note(toTwin, toCellmate time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -221,13 +221,15 @@ func (s *Service) steerWindow(ctx context.Context, w *window) {
 	}
 	_, _ = cross(0) // it may have to connect
 	var floorDue time.Time
+	quickestCellmate := callTimeout
 	for floorPause, live := echoGap, true; live; live = pace.Sleep(ctx, echoGap) {
 		toCellmate, _ := timed(wire.Failover(cellmates...), 0)
 		toTwin, err := cross(0)
 		if err != nil {
 			continue
 		}
-		w.note(toTwin, min(toCellmate, toTwin+mostExcused))
+		quickestCellmate = min(quickestCellmate, toCellmate)
+		w.note(toTwin, min(toCellmate-quickestCellmate, toTwin+mostExcused))
 		if time.Now().After(floorDue) {
 			floorPause = min(2*floorPause, longestFloorPause)
 			for w.raiseFloor(cross) {

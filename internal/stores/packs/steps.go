@@ -19,6 +19,9 @@ import (
 // Step returns about how many bytes a copy may ask the twin for next.
 type Step = func() int64
 
+// spareChunks is the room that a step leaves for chunks that are larger than the average. One can take four times that.
+const spareChunks = 2
+
 func oneStep() int64 { return math.MaxInt64 }
 
 var sliceMethod = wire.NewMethod[SliceRequest, SliceReply]("packs.slice", vault.RoleNode, wire.Ordinary)
@@ -28,8 +31,8 @@ func (s *Service) recoverInSteps(
 	ctx context.Context, w *shard.Want, all refset.Slots, chunkBytes int64, step Step,
 ) (slots refset.Slots, chunks []pack.Chunk, _ error) {
 	for rest := slices.Collect(all.All()); len(rest) > 0; {
-		count := int(min(step()/chunkBytes, int64(len(rest))))
-		if count == 0 {
+		count := int(min(step()/chunkBytes-spareChunks, int64(len(rest))))
+		if count <= 0 {
 			if chunk, ok := s.readInSlices(ctx, s.RefsOf(w.Pack, refset.Slots(nil).With(rest[0])), step); ok {
 				slots, chunks, rest = slots.With(rest[0]), append(chunks, chunk), rest[1:]
 				continue
