@@ -67,3 +67,7 @@ func TestLinuxBootsFromABackupAsTheManualSays(t *testing.T) {
 	recipe := e2e.Recipe(t, "mount.md", "qemu-system-x86_64", "/run/", g.dir+"/", "-nic none", "-nic none "+loadKernel)
 	require.Contains(t, g.Shell("step=idle; "+recipe), "step passed")
 }
+
+func TestTheInstalledPackageRunsAFleetThroughRansomwareDay(t *testing.T) {
+	require.Contains(t, newGuest(t).Shell("step=fleet; "+boot), "step passed")
+}
