@@ -28,3 +28,21 @@ Only the last was built.
 
 The night after an attack is quiet again, and putting the files back raises a second alarm. So "the newest unmarked backup" and "the one before the last alarm" can both be encrypted.
 `last-normal` goes back before the first alarm of 30 days. The price is that a false alarm sends it back too far, for which there is `--alarms-since`. There is no way to dismiss an alarm for good.
+
+## False alarms
+
+One run each, on 16 nodes. `bench night` prints any false alarms under each night, and has them as `false_alarms` in its JSON.
+
+| Workload | Backups compared | False alarms | Without the floors of 25 files and 16 MiB |
+| --- | --- | --- | --- |
+| `bench night`, nights 2 to 5, with patch day | 208,000 | 0 | At a twentieth of the scale: 130, 126, 20 and 20 a night, of 2,600 |
+| `bench night --real --scale 0.1`, nights 2 to 30 | 1,856 | 0 | 40 in each of nights 2 and 3, and none later |
+
+The first row says little about the habit. Its machines have 2 to 30 files, and too few change to pass the floors, which is what those are for.
+In the second, 40 is the number of images and dumps, whose one file changes every night. `--real` was not run at full scale, and no real machines have been measured.
+The full night's closing check of restores did not finish, since its cluster's folder was deleted by mistake. A run at a fifth of the scale passed it, also with no alarm.
+
+## What is still missed
+
+If one backup finds encrypted copies beside the originals, and the next finds the originals gone, neither has replaced anything. Carrying last night's additions forward would catch that,
+but would also raise an alarm for every large folder that is added one day and removed the next.
