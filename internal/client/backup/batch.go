@@ -92,7 +92,7 @@ func (p *pipeline) read(b *batch) (wants []want) {
 		}
 		awaited, isNew := p.recent.adopt(&one.Pointer, one.hint)
 		if one.pending = awaited; isNew {
-			awaited.offset = one.offset
+			awaited.offset, awaited.edits = one.offset, one.edits
 			wants = append(wants, want{awaited, b.buffer.Bytes[one.at:one.end()]})
 		}
 	}
@@ -106,6 +106,7 @@ type file struct {
 	image    *Image
 	handle   source.File
 	settled  bool
+	edits    editCounts
 	readers  atomic.Int32 // steps that have yet to read; the last step counts from the start
 
 	mu            sync.Mutex // guards the rest until readers is 0

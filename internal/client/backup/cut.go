@@ -13,7 +13,8 @@ type piece struct {
 	vault.Pointer
 	at      int32 // in its batch's buffer
 	hint    splitHint
-	offset  int64 // in its file, if it has a hint
+	offset  int64       // in its file, if it has a hint
+	edits   *editCounts // its file's, likewise
 	pending *pending
 	split   *tree.Extent // the parent's, if that is split
 }
@@ -48,8 +49,8 @@ func (p *pipeline) cut(b *batch, s *step, from, to int) {
 	s.endPiece = len(b.pieces)
 	for i := s.firstPiece; i < s.endPiece && s.splittable; i++ {
 		if one := &b.pieces[i]; one.Ref.IsZero() && int(one.Size) > p.cutter.Min() {
-			one.offset = bufferOffset + int64(one.at)
-			one.hint = c.before.hintFor(one.offset, int64(one.Size))
+			one.offset, one.edits = bufferOffset+int64(one.at), &s.file.edits
+			one.hint = c.before.hintFor(one.offset, int64(one.Size), one.edits)
 		}
 	}
 }

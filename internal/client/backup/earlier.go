@@ -73,8 +73,9 @@ func (n *nearby) find(key *vault.ChunkKey) place {
 	return place{}
 }
 
-// hintFor returns what the earlier version suggests about a new chunk at a place in the file.
-func (n *nearby) hintFor(offset, length int64) splitHint {
+// hintFor returns what the earlier version suggests about a new chunk at a place in the file, and counts the edit.
+func (n *nearby) hintFor(offset, length int64, edits *editCounts) splitHint {
+	hint, replaces := unknownPast, false
 	for _, set := range n {
 		if set == nil {
 			continue
@@ -82,14 +83,21 @@ func (n *nearby) hintFor(offset, length int64) splitHint {
 		set.once.Do(set.prepare)
 		i, _ := slices.BinarySearch(set.ends, offset+1)
 		for ; i < len(set.extents) && set.ends[i]-set.extents[i].Length < offset+length; i++ {
-			if old := &set.extents[i]; old.IsSplit() {
-				return overSplit
-			} else if !old.IsHole() && old.Length == length && set.ends[i] == offset+length {
-				return firstEdit
+			old := &set.extents[i]
+			replaces = replaces || !old.IsHole()
+			if !old.IsHole() && old.Length == length && set.ends[i] == offset+length {
+				hint = firstEdit
+				edits.small.Add(1)
+			}
+			if old.IsSplit() {
+				hint = overSplit
 			}
 		}
 	}
-	return unknownPast
+	if replaces {
+		edits.all.Add(1)
+	}
+	return hint
 }
 
 // earlier follows a file's earlier version as the new one is read.

@@ -36,7 +36,8 @@ type pending struct {
 	// These are for a chunk that may be split.
 	hint      splitHint
 	form      atomic.Int32
-	offset    int64 // in its file
+	offset    int64       // in its file
+	edits     *editCounts // its file's
 	fragments []*pending
 	// isFragment marks one of those.
 	isFragment bool

@@ -24,9 +24,15 @@ const (
 	unknownPast
 	// overSplit lies where the parent has a split chunk. It is split if any of its fragments is found.
 	overSplit
-	// firstEdit begins and ends where a whole chunk of the parent does. It is split.
+	// firstEdit begins and ends where a whole chunk of the parent does. It is split if its file's edits are often so small.
 	firstEdit
 )
+
+// editCounts counts a file's new chunks that replace old ones, as far as it has been cut. A small edit leaves the cuts as they were.
+type editCounts struct{ all, small atomic.Int64 }
+
+// oftenSmall is false for a file that is rewritten in long runs. The next edit would replace most of a chunk's fragments too.
+func (e *editCounts) oftenSmall() bool { return 3*e.small.Load() >= e.all.Load() }
 
 // The states of pending.form. A chunk that is undecided becomes one or the other, once.
 const (
@@ -79,6 +85,11 @@ func (s *splitter) query(groups []*group) {
 	found := slices.ContainsFunc(asked, want.isStored)
 	s.finding.Store(found)
 	lacking := slices.DeleteFunc(all, want.isStored)
+	for _, w := range lacking {
+		if w.hint == firstEdit && !w.edits.oftenSmall() {
+			w.hint = unknownPast
+		}
+	}
 	if found || len(probes) == 0 {
 		for _, c := range s.lookForFragments(lacking, 1, unknownPast) {
 			if c.partlyStored() {

@@ -135,6 +135,16 @@ func TestASecondCopyOfAFragmentIsNotInherited(t *testing.T) {
 	require.False(t, reached.Has(fragment.Ref))
 }
 
+func TestAFileThatIsMostlyRewrittenInLongRunsIsNotSplit(t *testing.T) {
+	d := newDatabase(t, vault.SplitLevel)
+	d.hot = []int{500, 600}
+	d.night()
+	_, _ = d.random.Read(d.data[:1<<20])
+	d.night()
+	_, split := d.chunksOf("db")
+	require.Zero(t, split)
+}
+
 func TestSomeFilesHoldNoSplitChunks(t *testing.T) {
 	d := newDatabase(t, vault.FirstLevel)
 	d.night()
