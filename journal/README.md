@@ -44,6 +44,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Restore speed](restore-speed.md) | One writer at a time in each file. | For large files, by [direct writes](large-file-limits.md#the-restore-missed-narrowly) |
 | [The restore storm](restore-storm.md) | No restore asks the index, and critical ones hold the others back. | Its way of reading, by [restoring by pack](restore-by-pack.md) |
 | [Restoring by pack](restore-by-pack.md) | The client plans by pack, and disks read whole shards. | |
+| [Reading pieces from their holders](reading-by-pieces.md) | A large restore joins its chunks itself, so each byte travels once. | |
 | [Using a backup without restoring it](mount.md) | One open backup under `mount` and `nbd`, with direct I/O, and read-ahead in the tree's order. | |
 | [Outage day](outage-day.md) | The client runs a recovery plan, and rolls back in place. | |
 

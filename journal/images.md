@@ -21,6 +21,9 @@ A disk of 16 GiB, which repeats 256 MiB of random bytes, got 2,621 new random wr
 backups by bitmap between them 3.9, 3.1 and 4.0 s. That is a fifth, and misses the aim of a sixth. The client used 1.9 to 2.5 CPU-seconds, against 18 to 20.
 Both kinds store about 400 MB, on 16 nodes that shared the client's three cores. An earlier series, whose full reads had almost nothing to store, gave 5.3, 4.6 and 5.1 s against 21.5, 21.4 and 26.9.
 
+On an idle machine of 32 cores, full reads took 14.9, 15.2 and 15.1 s, and the backups by bitmap between them 2.53, 2.51 and 2.67 s, which read 900 to 907 MiB.
+That is 5.9, 6.0 and 5.7 times as fast: just short of the aim.
+
 ## A wrong bitmap
 
 A chunk's key is a hash of its bytes, so a sample needs nothing from the cluster. Regions take their turns by steps of the golden ratio. A hash, as for files, would

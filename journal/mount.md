@@ -56,6 +56,22 @@ have expired, so such reads should stop with the lease even in a pause; that was
 restic's speed) and 7.3 s for the file (1.7 times). It was not chosen. The timeout starts only when the reply arrives and stands still
 in a suspend, so a freeze would allow a second of new reads. And all that was read ahead would be open to `sendfile`, which checks no timeout.
 
+Following the caller was then tried (commit 18816269): the thread that answers pins itself to the processor on which the caller last ran. These are seconds for `tar` of 1 GiB.
+The 32 cores waited long for their host, and that run was stopped before it came to restic, so neither column is precise.
+
+| Trial | Three busy cores | 32 cores |
+| --- | --- | --- |
+| As shipped | 13.9 | 13.5, 8.8 |
+| One reader that polls | | 9.6, 8.6 |
+| One reader that follows | 5.9 | 11.4, 11.9 |
+| The same, in the idle scheduling class | 8.9 | 10.0, 10.2 |
+| All readers follow | | 13.8, 13.3 |
+| restic | 6.2, 6.0 | |
+| A local file | 1.2 | 0.9 |
+
+At best it equals restic, and only with no core to spare. We suppose that Linux otherwise wakes the caller on another, idle one. It was removed.
+Twice restic's speed seems out of reach while each read of 10 KiB must wake this process and then its caller.
+
 ## Direct I/O does not cover every read
 
 We assumed that it did. But a second `sendfile` on an open file was answered in 0.1 ms while the mount was paused: like `mmap` and `splice`,

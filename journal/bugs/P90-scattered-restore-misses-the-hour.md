@@ -17,8 +17,11 @@ These are the chunks that the average read of a pack brings. The hour needs 2 in
 | 365, 0.2% | 2.9 | 3.3 | 26 | 47 |
 | 2,555, 0.1% | 1.3 | 1.4 | 2.8 | 11 |
 
-A client has 64 to 96 MiB for them. So wide packs did cost a year-old image the hour. Now the chunks that memory cannot hold spill, still sealed, into a file on the cache's disk.
+A client had 32 to 96 MiB for them. So wide packs did cost a year-old image the hour. Now the chunks that memory cannot hold spill, still sealed, into a file on the cache's disk.
 It has a region for each of the next 128 steps, which is read back in one call. What cannot be written or read there is fetched again.
+
+On real nodes with everything in memory, a file of 300 MiB after 150 nights of 1% spilled 3,464 chunks in a `cat`. Its restore took 1.06 to 1.12 s, against 0.94 to 1.08 with no scratch file.
+So spilling costs a little where nothing seeks. Its gain has been counted, and not timed on disks that do.
 
 | Other option | Verdict |
 | --- | --- |

@@ -44,3 +44,15 @@ func TestALostOrUnusableFolderIsOnlyAMiss(t *testing.T) {
 	folder.Put(key, []byte("value"))
 	require.Nil(t, folder.Get(key))
 }
+
+func TestAScratchFileLeavesNothingAndNeverFillsTheDisk(t *testing.T) {
+	folder := Folder{Path: t.TempDir()}
+	_, err := folder.Scratch(1 << 60)
+	require.Error(t, err)
+	file, err := folder.Scratch(1)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	left, err := os.ReadDir(folder.Path)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}

@@ -19,7 +19,7 @@ const (
 	// That starts at firstRecords, so that many small files need not all be listed before one is written.
 	firstRecords, aheadRecords = 6 << 10, 32 << 10
 	// heldBytes is the plain size of the workers' batches and of the chunks that have come early, together.
-	heldBytes = 128 << 20
+	heldBytes = 104 << 20
 )
 
 // A batch is one worker's job. It ends at any of these.
