@@ -24,11 +24,13 @@ import (
 const (
 	// A question for up to fewCells goes straight to them.
 	fewCells = 4
-	// Rounds start gapPerCell apart for each cell of the site, which bounds the calls that they make in a second.
-	// With over manyCells, where rounds would take much of all the nodes' time, they start twice as far apart.
-	gapPerCell = time.Millisecond
-	manyCells  = 20
-	longestGap = 100 * time.Millisecond
+	// Rounds start gapPerCell apart for each cell that the last one asked, which bounds their calls in a second. Cells
+	// that answer slowly are short of processors, so every cellsPerAnswer cells add at least the time of a usual answer.
+	gapPerCell     = time.Millisecond
+	cellsPerAnswer = 3
+	longestGap     = 150 * time.Millisecond
+	// timedAnswers is how many of the last answers count for that.
+	timedAnswers = 64
 	// roundsAtOnce start without a gap after a pause, so that a lone backup waits for nobody.
 	roundsAtOnce = 4
 	// A round waits cellPatience for the cells, and an asker collectorPatience for the round. That leaves a group's
@@ -91,6 +93,24 @@ type collector struct {
 
 	mu   sync.Mutex
 	next *round // it has not started
+	// These set the gap.
+	lastCells int
+	took      [timedAnswers]time.Duration
+	answers   int
+}
+
+// noteAnswer takes the time in which a cell of this site has polled its nodes.
+func (c *collector) noteAnswer(took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.took[c.answers%timedAnswers] = took
+	c.answers++
+}
+
+// gap returns the time between two rounds. The caller holds mu.
+func (c *collector) gap() time.Duration {
+	median := slices.Sorted(slices.Values(c.took[:]))[timedAnswers/2]
+	return min(time.Duration(c.lastCells)*max(gapPerCell, median/cellsPerAnswer), longestGap)
 }
 
 // round is one question to each cell, for each purpose.
@@ -104,12 +124,15 @@ type round struct {
 	deadline time.Time
 }
 
-func gapFor(cells int) time.Duration {
-	gap := time.Duration(cells) * gapPerCell
-	if cells > manyCells {
-		gap *= 2
+// cells returns how many the round asks.
+func (r *round) cells() int {
+	asked := map[vault.CellID]bool{}
+	for _, refs := range r.refs {
+		for pack := range refs {
+			asked[pack.Cell()] = true
+		}
 	}
-	return min(gap, longestGap)
+	return len(asked)
 }
 
 // join adds a question to the next round.
@@ -119,7 +142,7 @@ func (s *Service) join(request *Request, refs refset.Set) (*round, error) {
 	defer c.mu.Unlock()
 	if c.next == nil {
 		c.next = &round{refs: map[Purpose]refset.Set{}, started: make(chan struct{}), asked: map[target]question{}}
-		c.pace.SetLimit(rate.Every(gapFor(len(s.peers.Map().Cells))))
+		c.pace.SetLimit(rate.Every(c.gap()))
 		time.AfterFunc(c.pace.Reserve().Delay(), s.startRound)
 	}
 	r := c.next
@@ -137,7 +160,7 @@ func (s *Service) join(request *Request, refs refset.Set) (*round, error) {
 func (s *Service) startRound() {
 	s.collector.mu.Lock()
 	r := s.collector.next
-	s.collector.next = nil
+	s.collector.next, s.collector.lastCells = nil, r.cells()
 	s.collector.mu.Unlock()
 	here := s.peers.Self().SiteID()
 	for purpose, refs := range r.refs {

@@ -78,6 +78,22 @@ func TestR19_GroupsShareRounds(t *testing.T) {
 	})
 }
 
+func TestRoundsComeLessOftenWhileCellsAnswerSlowly(t *testing.T) {
+	inWideWorld(t, func(w *wideWorld) {
+		for cell := range w.delay {
+			w.delay[cell] = 15 * time.Millisecond
+		}
+		var all sync.WaitGroup
+		for range 1000 {
+			all.Go(func() { assert.Empty(w, w.confirm(w.refs)) })
+			time.Sleep(time.Millisecond)
+		}
+		all.Wait()
+		const pollsInRound = 2 * (manyCells - 1)
+		require.Less(w, w.polls.Load()/pollsInRound, int64(25), "quick cells get over 50 rounds in that second")
+	})
+}
+
 func TestR19_ALoneQuestionWaitsForNoRound(t *testing.T) {
 	inWideWorld(t, func(w *wideWorld) {
 		began := time.Now()
