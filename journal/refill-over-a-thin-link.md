@@ -57,7 +57,9 @@ Pausing the refill while a backup crosses was not built. It would starve under a
 
 **A failed run.** The test then failed in 1 run of 10: one backup took 3.4 times its usual time. A trace showed steps of one chunk that was four times the average, and a padded answer every four seconds.
 With room in each step for two more chunks, and those answers up to a minute apart, the worst of 12 runs was 2.6 times. The delay had also been lowered by a cellmate's whole round trip, and not only by its lag.
-With that mended, the worst of 12 was 2.2 times, and the refill took 2 to 6% longer. The rows marked "Final" below are from before these three changes.
+With that mended, the worst of 12 was 2.2 times, and the refill took 2 to 6% longer. The rows marked "Final" below are from before these changes, and the next.
+
+**Another.** A test of parking saw 9.7 MB cross for 1.1 MB of chunks: the padded answers had doubled up to 4 MiB. They may now take 24 KiB, and a hundredth of what has been copied.
 
 Each row is one run of real processes on a crowded machine.
 
@@ -72,6 +74,9 @@ Each row is one run of real processes on a crowded machine.
 | Unlimited | Final | 600, 629 MB | 6.5 s | |
 | Unlimited, 20 ms | Whole chunks | 300, 304 MB | 20 s | 0.18, 0.31 and 0.35 s |
 | Unlimited, 20 ms | Final | 300, 308 MB | 18 s | 0.17, 0.27 and 0.37 s |
+
+A later build took 0.08 s usually and 0.24 s at most at 10 Mbit/s, which is at the aim's very edge.
+On the unlimited link, it twice sent 800 MB or more for 600. In the run that was traced, the cell's leader was demoted as slow and changed twice, and each change gave up the copies under way.
 
 **The cost** is 1 to 5% more bytes on the link, for the padded answers and the smaller steps. While backups alone keep a queue on the link, the refill falls to 4 KiB for each round trip.
 

@@ -46,6 +46,8 @@ const (
 	echoGap, shareLife = 20 * time.Millisecond, 50 * time.Millisecond
 	// The pause after a try at a higher floor doubles up to longestFloorPause.
 	longestFloorPause = time.Minute
+	// Padded answers may take firstPadding bytes, and one part in paddingPart of what has been copied.
+	firstPadding, paddingPart = 6 * leastBound, 100
 )
 
 var (
@@ -64,6 +66,7 @@ type window struct {
 
 	mu                   sync.Mutex
 	bound, floor         int64
+	padding              int64 // what padded answers may still take
 	copies               int64
 	moved                time.Time     // when bound last did
 	narrowed             bool          // the link has shown a queue, so the bound grows slowly
@@ -77,7 +80,8 @@ type window struct {
 
 func newWindow() *window {
 	return &window{
-		changed: pace.NewBell(), bound: leastBound, floor: leastBound, moved: time.Now(), quickest: [2]time.Duration{callTimeout, callTimeout},
+		changed: pace.NewBell(), bound: leastBound, floor: leastBound, padding: firstPadding, moved: time.Now(),
+		quickest: [2]time.Duration{callTimeout, callTimeout},
 	}
 }
 
@@ -103,10 +107,11 @@ func (w *window) tryEnter() bool {
 	return true
 }
 
-func (w *window) leave() {
+func (w *window) leave(copied int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.copies--
+	w.padding += copied / paddingPart
 	w.changed.Ring()
 }
 
@@ -154,17 +159,26 @@ func (w *window) note(toTwin, toCellmate time.Duration) {
 	w.changed.Ring()
 }
 
-// raiseFloor has cross time an answer of twice the floor, and reports whether that has become the floor.
-func (w *window) raiseFloor(cross func(bytes int64) (time.Duration, error)) bool {
+// nextFloor returns twice the floor, or 0 if that may not be tried now.
+func (w *window) nextFloor() int64 {
 	w.mu.Lock()
-	bytes, misleads := 2*w.floor, time.Since(w.floorFell) < quickestPeriod
-	w.mu.Unlock()
-	if bytes > mostFloor || misleads {
+	defer w.mu.Unlock()
+	if 2*w.floor > min(mostFloor, w.padding) || time.Since(w.floorFell) < quickestPeriod {
+		return 0
+	}
+	return 2 * w.floor
+}
+
+// raiseFloor has cross time an answer of the next floor, and reports whether that has become the floor.
+func (w *window) raiseFloor(cross func(bytes int64) (time.Duration, error)) bool {
+	bytes := w.nextFloor()
+	if bytes == 0 {
 		return false
 	}
 	took, err := cross(bytes)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.padding -= bytes
 	if trip, target := w.trip(); err != nil || took > trip+target {
 		return false
 	}
@@ -230,7 +244,7 @@ func (s *Service) steerWindow(ctx context.Context, w *window) {
 		}
 		quickestCellmate = min(quickestCellmate, toCellmate)
 		w.note(toTwin, min(toCellmate-quickestCellmate, toTwin+mostExcused))
-		if time.Now().After(floorDue) {
+		if time.Now().After(floorDue) && w.nextFloor() > 0 {
 			floorPause = min(2*floorPause, longestFloorPause)
 			for w.raiseFloor(cross) {
 				floorPause = echoGap
