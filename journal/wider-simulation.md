@@ -81,6 +81,11 @@ The code changed between the runs, and only the last row has nearly all the fixe
 
 `forward` 20 and 182 passed twice more at a64773c.
 
+## Parking under every kind
+
+Only `away` had clients that park. Each other kind but `mild` now has a variant that begins with a cut and parks throughout. All 65 seeds passed with a cut of up to 6 s, but they parked only 74 backups.
+With up to 12 s, all 52 passed. They parked 248 backups and took 63 holds alone, and 10 of those backups were lost with their site's disks, as the manual allows. `mild` now fails if a backup takes over 2 s: all 26 seeds passed.
+
 ## Two mends of the rig
 
 **`reshape` 327454** failed 5 times of 5. Before the rig destroys a third node of a cell, it now waits until the cluster has dismissed one of the first two, while the other faults go on.
