@@ -68,3 +68,7 @@ That run was stopped before its restores.
 | `cat` of each, compared with its source | 1.42 | 4.26 | 75% |
 
 The quarter's 560,000 restores took three minutes. 8% of the nodes' CPU then went to `CountUndecided`, which steps over the deleted intents of the night in Pebble for each restore. That has not been mended.
+
+## The second visit
+
+Question 2 was still open at full size. There was also a new one: does the night keep its pace once a node that is starved of CPU is demoted?
