@@ -15,7 +15,7 @@ import (
 const probeFile = "probe"
 
 func (n *node) slowness() *peers.Slowness {
-	return &peers.Slowness{TryDisk: n.tryDisk, ReadCPU: n.host.ReadCPU, OnSlow: n.noteSlow}
+	return &peers.Slowness{TryDisk: n.tryDisk, OnSlow: n.noteSlow}
 }
 
 // tryDisk tries the disks that backups wait for.
@@ -44,7 +44,7 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 			n.cell.Depose(id)
 		}
 	case slow:
-		n.logger.Warn("demoted: this node's disk, link or host is far slower than its cellmates'")
+		n.logger.Warn("demoted: this node's disk or link is far slower than its cellmates'")
 		n.server.HangUpOnClients()
 	default:
 		n.logger.Info("no longer slow")

@@ -3,12 +3,8 @@ package node
 import (
 	"os"
 	"runtime"
-	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/stores/peers"
 )
 
 // shareCores returns a function that sets this process's threads by a map, unless the operator has.
@@ -36,23 +32,4 @@ func threadsFor(cores int, m *site.Map, self *site.Node) int {
 		return 1
 	}
 	return min(max(overcommit*cores/sharing, 2), cores)
-}
-
-// readCPU returns zeros on a system without /proc.
-func readCPU() (times peers.CPUTimes) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return times
-	}
-	host, _ := proc.Stat()
-	all := host.CPUTotal
-	times.Busy = time.Duration((all.User + all.Nice + all.System + all.IRQ + all.SoftIRQ) * float64(time.Second))
-	times.Stolen = time.Duration(all.Steal * float64(time.Second))
-	threads, _ := proc.AllThreads(os.Getpid())
-	for _, thread := range threads {
-		own, _ := thread.Schedstat()
-		times.Ran += time.Duration(own.RunningNanoseconds)
-		times.Waited += time.Duration(own.WaitingNanoseconds)
-	}
-	return times
 }

@@ -337,51 +337,6 @@ func (x *RelayedReply) GetReply() []byte {
 	return nil
 }
 
-// Starved is a node's word that its host denies it most of the CPU that it needs.
-type Starved struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slowdown      float64                `protobuf:"fixed64,1,opt,name=slowdown,proto3" json:"slowdown,omitempty"` // how many times as long its work takes for that
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Starved) Reset() {
-	*x = Starved{}
-	mi := &file_internal_stores_peers_peers_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Starved) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Starved) ProtoMessage() {}
-
-func (x *Starved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_peers_peers_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Starved.ProtoReflect.Descriptor instead.
-func (*Starved) Descriptor() ([]byte, []int) {
-	return file_internal_stores_peers_peers_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Starved) GetSlowdown() float64 {
-	if x != nil {
-		return x.Slowdown
-	}
-	return 0
-}
-
 var File_internal_stores_peers_peers_proto protoreflect.FileDescriptor
 
 const file_internal_stores_peers_peers_proto_rawDesc = "" +
@@ -405,9 +360,7 @@ const file_internal_stores_peers_peers_proto_rawDesc = "" +
 	"\x06serial\x18\x06 \x01(\tR\x06serial\x12 \n" +
 	"\vincarnation\x18\a \x01(\rR\vincarnation\"$\n" +
 	"\fRelayedReply\x12\x14\n" +
-	"\x05reply\x18\x01 \x01(\fR\x05reply\"%\n" +
-	"\aStarved\x12\x1a\n" +
-	"\bslowdown\x18\x01 \x01(\x01R\bslowdownB6Z4github.com/lockvault/lockvault/internal/stores/peersb\x06proto3"
+	"\x05reply\x18\x01 \x01(\fR\x05replyB6Z4github.com/lockvault/lockvault/internal/stores/peersb\x06proto3"
 
 var (
 	file_internal_stores_peers_peers_proto_rawDescOnce sync.Once
@@ -421,7 +374,7 @@ func file_internal_stores_peers_peers_proto_rawDescGZIP() []byte {
 	return file_internal_stores_peers_peers_proto_rawDescData
 }
 
-var file_internal_stores_peers_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_stores_peers_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_stores_peers_peers_proto_goTypes = []any{
 	(*Ping)(nil),         // 0: lockvault.peers.Ping
 	(*Probe)(nil),        // 1: lockvault.peers.Probe
@@ -429,7 +382,6 @@ var file_internal_stores_peers_peers_proto_goTypes = []any{
 	(*SlowVote)(nil),     // 3: lockvault.peers.SlowVote
 	(*Relayed)(nil),      // 4: lockvault.peers.Relayed
 	(*RelayedReply)(nil), // 5: lockvault.peers.RelayedReply
-	(*Starved)(nil),      // 6: lockvault.peers.Starved
 }
 var file_internal_stores_peers_peers_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -450,7 +402,7 @@ func file_internal_stores_peers_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_peers_peers_proto_rawDesc), len(file_internal_stores_peers_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
