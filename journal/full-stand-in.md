@@ -72,3 +72,19 @@ The quarter's 560,000 restores took three minutes. 8% of the nodes' CPU then wen
 ## The second visit
 
 Question 2 was still open at full size. There was also a new one: does the night keep its pace once a node that is starved of CPU is demoted?
+
+It ran a752305d with the demotion (a2e3dc86), on a third set of machines, of which a quarter lost a core or more to other tenants. **The run failed.**
+
+| | Backups | Window, s | p99, s | Nodes' CPU, s |
+| --- | --- | --- | --- | --- |
+| The quarter, nights 1 and 2 | 104,000 | 30.1 and 14.4 | | |
+| The whole, night 1 | 1,040,000 | 199 | 19 | 29,250 |
+| Night 2, in which four generators were a night ahead | 1,040,000 | 96 | 37 | 13,215 |
+
+No backup of those nights failed. A host was destroyed 13 s into night 3. Sixteen generators then ended within about a minute, because their `gc` exited 5 with "it has no leader", so no restore was compared.
+In the two cells that were traced, the cause was not the lost host. A leader had just been demoted, and was handing over.
+
+In nine minutes the nodes logged 214 demotions, 66 hand-overs and 386 changes of members. The first visit had 5 demotions and 26 changes, with a host cut off.
+On hosts that are all short of CPU by turns, each change costs more than the slow node did. The demotion was removed.
+
+**It is not known how much of the slowness was the demotion's.** The machines were noisier, and the build also had stints and a shorter patience in a rush. No run on this set was made without it.

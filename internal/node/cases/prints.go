@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -19,7 +20,8 @@ import (
 // A case learns those as a fingerprint of each of its files. A folder that holds a file with one is a lookalike.
 //
 // The change time tells the blank form in one patient's folder from its copy in another's, since no program can set it.
-// Inode numbers play no part: file systems reuse them, and some snapshots show other ones.
+// File systems reuse inode numbers, and some snapshots show other ones. So those tell only two copies apart that were made
+// in one tick of the clock, on one device, in folders that lie side by side.
 
 // A case that has this many other names learns no more fingerprints, which leaves its room to rulings and hard links.
 const maxNamesWithPrints = 4096
@@ -38,7 +40,7 @@ func printOf(l api.Layout, place string, e *tree.Entry) (*api.Link, error) {
 	first, err := l.Tree.FirstChunk(e)
 	below := strings.TrimPrefix(e.Path[len(place):], "/")
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %x", below, first[:]))
-	link := &api.Link{Fingerprint: stampOf(e), Origin: sum[:halfOrigin]}
+	link := &api.Link{Fingerprint: stampOf(e), Origin: sum[:halfOrigin], SeenDevice: e.Device, SeenInode: e.Inode}
 	if e.Stamped() { // any other has a marker in place of its change time
 		link.Origin = binary.BigEndian.AppendUint64(link.Origin, uint64(e.ChangeTime.UnixNano()))
 	}
@@ -109,7 +111,9 @@ func withoutSurplusPrints(fresh []*api.Link, names int) (kept []*api.Link) {
 }
 
 // byPrints notes what holds a file with one of the case's fingerprints, which are given by their stamps.
-func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher, known map[uint64][]*api.Link, source string) error {
+func (s *lookalikeSearch) byPrints(
+	ctx context.Context, searcher *tree.Searcher, known map[uint64][]*api.Link, source string, wanted []string,
+) error {
 	if len(known) == 0 {
 		return nil
 	}
@@ -127,10 +131,13 @@ func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher,
 			if err != nil {
 				return err
 			}
+			name := s.Name(place)
+			beside := slices.ContainsFunc(wanted, func(of string) bool { return path.Dir(of) == path.Dir(name) })
 			same := slices.ContainsFunc(known[seen.Fingerprint], func(k *api.Link) bool {
-				return samePrint(k, seen) && (k.Source == "" || k.Source == source)
+				copied := beside && entry.Stamped() && k.SeenDevice == seen.SeenDevice && k.SeenInode != seen.SeenInode
+				return samePrint(k, seen) && !copied && (k.Source == "" || k.Source == source)
 			})
-			if name := s.Name(place); same && name != "" && name != "/" && !s.ruledOut[name] {
+			if same && name != "" && name != "/" && !s.ruledOut[name] {
 				s.same = append(s.same, name)
 			}
 			if place == "" {

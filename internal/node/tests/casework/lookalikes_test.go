@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -250,7 +249,7 @@ func TestTheSameFormInAnotherPatientsFolderIsNoLookalike(t *testing.T) {
 }
 
 // A program that fills several folders from a template makes many copies in one tick of the file system's clock.
-func TestKnownBug_N50_AFormThatIsCopiedInTheSameTickMakesANeighbourALookalike(t *testing.T) {
+func TestN50_AFormThatIsCopiedInTheSameTickMakesNoNeighbourALookalike(t *testing.T) {
 	var sameTick bool
 	var err error
 	nodetest.InOffice(t, func(o nodetest.Office) {
@@ -273,7 +272,7 @@ func TestKnownBug_N50_AFormThatIsCopiedInTheSameTickMakesANeighbourALookalike(t 
 	if !sameTick {
 		t.Skip("this file system gives each file its own change time")
 	}
-	knowntest.Expect(t, err == nil, "the same form in another patient's folder is no lookalike")
+	require.NoError(t, err, "the same form in another patient's folder is no lookalike")
 }
 
 func changeTime(c clinic, path string) unix.Timespec {
