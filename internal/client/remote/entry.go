@@ -41,6 +41,15 @@ func (c *Cluster) RecallRush(source string) {
 	}
 }
 
+// HearLoad takes the word of the node at which a small backup has just begun, for the rest of that backup.
+func (c *Cluster) HearLoad(load api.EntryLoad) {
+	if isRush(load) {
+		c.pool.ExpectRush()
+	}
+}
+
+func isRush(load api.EntryLoad) bool { return load != api.EntryLoad_ENTRY_ROOMY }
+
 // Gathered returns a route whose lane 0 starts at one of the cell's entry nodes.
 func (r Route) Gathered() Route {
 	r.entry = true
@@ -101,7 +110,7 @@ func (c *Cluster) NoteLoad(source string, load api.EntryLoad, now time.Time) {
 		return
 	}
 	old := c.choiceOf(source)
-	next := entryChoice{nodes: old.nodes, rush: load == api.EntryLoad_ENTRY_FAIR || load == api.EntryLoad_ENTRY_CROWDED}
+	next := entryChoice{nodes: old.nodes, rush: isRush(load)}
 	switch roomyFor := now.Sub(time.Unix(old.roomySince, 0)); {
 	case load == api.EntryLoad_ENTRY_CROWDED:
 		next.nodes = min(2*old.nodes, 2*entryNodes)
