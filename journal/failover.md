@@ -66,4 +66,25 @@ My first fix was in the groups' wait, and changed nothing, since the test's back
 A node whose clock is over a second ahead of another's no longer waits for that one's packs, which can leave duplicates for later backups to give up.
 
 The run of 2.6 s itself was not traced, so this is a cause and may not be the only one. A node that was slow or paused in the last ten seconds is also given a second or more of extra patience.
-**The aim of 1 s is missed for pauses**, and cannot be met while a silence counts only after a second.
+The aim of 1 s for pauses could not be met while a silence counted only after a second.
+
+## Haste in a rush
+
+A shorter patience for everybody would give false verdicts on every overloaded night. But in a rush, a node has just been answering within milliseconds, and thousands of backups wait for it.
+So a process that is in a rush, and has not itself waited 100 ms for a processor, now gives a node up after one unanswered ping (`wire/rush.go`). A wrong verdict earns that node extra patience, which ends the haste towards it.
+A client cannot see a rush, so it goes by what its entry node said of its load.
+
+These are `bench night --scale 0.4 --at-once 1024 --nights 2` on an idle 32-core machine, in turn with 9ad4bd97. No backup failed. The runs were stopped before their restore checks.
+
+| Paused | Slowest before, s | Slowest after | p99 before | p99 after |
+| --- | --- | --- | --- | --- |
+| The leader | 1.71, 1.31, 1.23 | **0.79, 0.94, 0.85** | 1.31, 1.14, 1.20 | 0.73, 0.65, 0.64 |
+| An entry node | 1.58, 1.52, 1.59 | 1.35, 1.51, 1.50 | 1.38, 1.36, 1.43 | 0.84, 0.93, 0.83 |
+
+The catalog cells held no election but the one for the paused leader, nor any in two nights on 1,000 nodes.
+
+**The aim is met for a leader, and missed for an entry node.** In those runs a client knew only what it had been told the night before. It now also takes the word of its own Hello.
+With that, on four busy cores at `--scale 0.07 --at-once 96 --no-cleanup`, the slowest took 1.43, 1.47, 1.79, 0.95, 1.00, 1.48 and 1.39 s, against 1.79, 1.52 and 1.42.
+The last two runs were traced. Every backup that expected a rush gave up at 0.6 s, and ended by 1.03 s. The six slower ones had been told of none.
+
+Haste for every small backup would close that gap with less code. It was not tried: every client on a poor line, and every node that stalls for 0.4 s, would then cause a retry.

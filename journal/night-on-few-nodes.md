@@ -85,6 +85,8 @@ Microseconds for each backup, from that profiled night. Its total is 2,480, so t
 
 ## What was not built
 
+Several of these were [tried later](night-redesigns.md).
+
 | Design | Most that it could gain | Why not |
 | --- | --- | --- |
 | Five of eight nodes apply no groups | 8%, in a trial that was safe only without faults | Every node judges its own key shards and its mark by its own replica, and answers reads from it. Each needs another source first, and a node that must take over would first need a snapshot. |

@@ -106,3 +106,31 @@ The start of the 1,000 processes still sends 25,000 to 35,000, once, most likely
 Whoever finds a node stopped now tells its cell, so repair learns of a death from the leader's heartbeats. A ping after 30 s without word covers a lost message. Pings fell to 2,000 a night at most.
 
 The first round costs a slow node's clients some time. The slowest backup in simulated time, over ten runs each of a leader and of a follower: slow disk 0.65 s, hung disk 0.72, slow link 1.07, lossy link 1.41.
+
+## A host that starves its node
+
+On 1,000 nodes over 128 machines, one host lost 58% of its CPU to its hypervisor. Its entry node, and two at the other site that called it, each queued 6,000 backups. Nobody demoted it, since probes excuse a wait for a processor.
+
+| Option | Verdict |
+| --- | --- |
+| Count that wait in the probes | An entry node that is only busy would be demoted, and then the next one. |
+| Let a node with a backlog send clients on | The same, and the twin's calls would still come to it. |
+| Ask the kernel for stolen time, and for the threads' wait in its run queues | Built in a2e3dc86, and removed in b5836e3d. A node that only fills its own cores should show little of either. |
+
+A node whose work took three times as long as it ran, for two seconds, told its cell for a minute. Only cellmates on other hosts voted it slow.
+
+The trial build lifted that last rule. For the second night of `bench night --scale 0.6 --no-cleanup`, one entry node shared four of 32 idle cores with twelve busy loops. The builds ran in turn.
+
+| | Window, s | p50, ms | p99, ms | Nodes' CPU, s |
+| --- | --- | --- | --- | --- |
+| Before | 6.91, 6.45, 5.94 | 422, 393, 362 | 779, 717, 751 | 43, 41, 41 |
+| After | 4.96, 5.31, 4.87 | 269, 274, 269 | 718, 823, 762 | 52, 51, 51 |
+
+One node was demoted each time. Its clients still shook hands with it before they were turned away, which is the likely cause of the extra CPU.
+Where no cellmate has cores to spare, demotion gains nothing: on four busy cores both entry nodes were demoted, and the window went from 10.7 to 12.7 s, in one run each.
+
+**On separate machines it did harm.** In nine minutes on 128 noisy hosts there were 214 demotions, 66 hand-overs of a leadership and 386 changes of members. The night was far slower, and cleanup failed in the hand-overs.
+I had assumed that starvation is rare and lasts, and the run on four busy cores should have warned me. By reading, the rule had three faults. It did not ask whether the node was behind with its work.
+A cellmate that was not in a rush had no reading, and voted as if it were well off. And demotion also moves votes and the leadership, when only clients and the twin's calls needed to move.
+
+So the problem is open: one starved host can still set the pace of a night.
