@@ -43,6 +43,16 @@ An administrator can still read machines one at a time, by enrolling under their
 
 Backups and restores ask nothing. With fewer than two officers an erasure makes one more call to cell 0. With two, each one that was not announced also makes one change to the records.
 
+Three runs each of the real program, on 16 nodes that shared three cores, with 20 ms between the sites:
+
+| Command | Seconds |
+| --- | --- |
+| `erase`, with one officer | 0.19 to 0.21 |
+| `erase`, with two | 0.30 to 0.33 |
+| `credential invite` that exits 8 | 0.18 to 0.24 |
+| `approval grant` | 0.15 to 0.32 |
+| The approved repeat | 0.30 to 0.51 |
+
 ## Tests that changed
 
 `bench history` had its administrator issue a restore credential alone. It now gets approval first, so those runs also use approvals under faults.

@@ -15,7 +15,7 @@ A policy of seven dailies would have expired the last good backup a week later.
 | A comparison of trees after the commit | It would read two trees and two keys again for each of 52,000 backups, and need a second change at both sites. |
 | **Chunks that the last backup's refset lacks, counted while the gateway checks the tree** | Chosen. Both are in memory already. The record grows by about 15 bytes. |
 
-Only the last was built.
+Only the last was built. In one profile of a night of 7,800 small backups, counting took 0.01 s of the nodes' 16.7 s of CPU, and encoding the new field 0.02 s. Those are single samples. Large backups were not profiled.
 
 ## When to raise an alarm
 
