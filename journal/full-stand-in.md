@@ -88,3 +88,5 @@ In nine minutes the nodes logged 214 demotions, 66 hand-overs and 386 changes of
 On hosts that are all short of CPU by turns, each change costs more than the slow node did. The demotion was removed.
 
 **It is not known how much of the slowness was the demotion's.** The machines were noisier, and the build also had stints and a shorter patience in a rush. No run on this set was made without it.
+A profile of night 2 shows one more cause. With 52 million chunks, the index's owners took 20% of the busy nodes' CPU, against 2.5% with 21 million, nearly all of it in single reads from Pebble under their write lock.
+Whether those were cleanup's drops was not traced.
