@@ -408,8 +408,8 @@ Every client and judge of the short run was then read for assumptions about time
 | A snapshot's client may be frozen before its first call while two cases close. The judge would then blame the second case. | Still so. It has not been seen. |
 | S16, L36 and X2 are open, and the judge assumes that the machine's clock does not step. | Still so. |
 
-CI's command then ran 24 times without a violation, on ext4 as root, each time on the newest commit: 16 times with its own seed, and otherwise with new ones.
-Those runs dealt 135 faults and made 2,856 to 4,599 requests each, where CI's failing run made 5,058. That cannot rule out a failure in one run of twenty.
+CI's command then ran 30 times without a violation, on ext4 as root, each time on the newest commit: 20 times with its own seed, and otherwise with new ones.
+Those runs dealt 170 faults and made 2,856 to 4,666 requests each, where CI's failing run made 5,058. That cannot rule out a failure in one run of twenty.
 One more never started, since by a mistake its checker gave `dev up` a flag that its product lacked.
 
 ### Changes to the judge and the rig
@@ -443,7 +443,12 @@ Violations are as first judged. Runs have 16 nodes unless stated, and nearly all
 | 12309 | eb352584 | `--nodes 24 --seconds 330 --only WIDE --pace 4 --prove 0.2 --just-saved 0.15` | 17 | 11,254 | 2 | duplicates 2 |
 | 12106 | b1205a44 | `--nodes 24 --seconds 120 --only rot_node --pace 4 --prove 1 --just-saved 0.3` | 6 | 4,841 | 0 |  |
 | 12107 | 60ea660a | `--seconds 330 --only mild --network --pace 6 --prove 0 --just-saved 0 --tree 300` | 22 | 13,310 | 1 | stall-on-slow-node: one backup took 2.5 s, where 2.4 s were allowed, with the cores 80% busy |
-| All | | | 250 | 158,054 | 92 | |
+| 12108 | a752305d | `--nodes 64 --catalog-cells 3 --seconds 330 --overlap 1 --pace 5 --prove 0.1 --just-saved 0.15` | 14 | 10,575 | 3 | duplicates 2; stall-in-refill 1 |
+| 12401 | fff8bf1b | `--seconds 400 --overlap 2 --network --pace 3 --prove 0.05 --just-saved 0.15` | 17 | 11,932 | 2 | duplicates 2 |
+| 12411 | fff8bf1b | `--nodes 64 --catalog-cells 3 --seconds 400 --overlap 2 --pace 4 --prove 0.05 --just-saved 0.15` | 16 | 10,735 | 2 | duplicates 2 |
+| 12421 | fff8bf1b | `--nodes 24 --seconds 400 --overlap 1 --pace 3 --prove 0.1 --just-saved 0.15 --upgrade-to` | 11 | 9,385 | 3 | N72 1; duplicates 2 |
+| 12431 | fff8bf1b | `--seconds 400 --only cut,kill_site,pause_site,flap,cut_one_way,kill_leader,kill_entry,pause_leader,empty_two --overlap 1 --pace 4 --prove 0 --just-saved 0.1` | 19 | 7,885 | 1 | stall-without-fault 1 |
+| All | | | 327 | 208,566 | 103 | |
 
 No run lost a saved backup, broke a lock or a hold, or served erased or wrong bytes.
 
@@ -453,3 +458,5 @@ No run lost a saved backup, broke a lock or a hold, or served erased or wrong by
 | N71 | Just after an emptied site served again, a listing at the untouched site exited 5 as "behind the other site". The client now asks again. The cause was found by reading. |
 | `date-changed` | A backup was parked under a clock that was ten minutes fast, and its commit corrected the date, [as designed](parking.md#smaller-decisions). The judge still reports that. |
 | `expiry-put-off-too-long` | On 256 starved nodes the pause fell from 15.2 to only 12.0 s in 16 s. One silence of 6 s between twins would explain it, but the logs show none. It was not reproduced on 48 nodes. |
+| N72 | Open. East was put on old disks about half a second after it had logged a `credential issue`, and the command's retry was audited again, under the same serial. By reading, west had copied the trail's entry and had yet to log the credential. |
+| Stalls | The runs shared a crowded machine. The one run that had time to spare, 12107, kept every backup within 1.3 s while a leader or entry node failed. The other runs' stalls came with the cores at least 90% busy, and were not traced. |
