@@ -23,6 +23,15 @@ Both kinds store about 400 MB, on 16 nodes that shared the client's three cores.
 
 On an idle machine of 32 cores, full reads took 14.9, 15.2 and 15.1 s, and the backups by bitmap between them 2.53, 2.51 and 2.67 s, which read 900 to 907 MiB.
 That is 5.9, 6.0 and 5.7 times as fast: just short of the aim.
+Later, once [chunks could be split](finer-chunks.md), they took 2.70, 2.84 and 3.07 s, and one full read 13.6 s. That is a fifth again. The two states were not run in turn.
+
+| Tried then, twice each | Seconds |
+| --- | --- |
+| Asking for the bitmap 2 GiB at a time, in place of 256 MiB | 2.90, 3.11 |
+| That, and four samples at once in place of eight | 2.84, 2.81 |
+
+Neither was kept. The bytes that are read would allow an eighteenth. The client reads at an even 400 MB/s for 2.4 s, where a full read gets 1,200, and the commit takes the last 0.4 s.
+So something paces the whole walk, and it is not the export. It has not been found. The parent's list of chunks and the sending of new ones are the next to look at.
 
 ## A wrong bitmap
 

@@ -3,7 +3,7 @@
 0.5.0 could read a file only from its start, so the last MiB of a 2 GiB image took 4.9 s. The aims were 50 ms for that,
 and `tar` of a mounted tree and of one large file twice as fast as through `restic mount`. No read may succeed past the lease.
 
-**The first aim is met. The tree is just under its aim. The large file misses by far: it is slower than through restic.**
+**The first aim is met. So is the tree's, on an idle machine. The large file misses by far: it is slower than through restic.**
 
 ## The design
 
@@ -32,6 +32,9 @@ The runs alternated, on a new mount each, with the caches of trees warm.
 | `tar` of the file | 23.9, 21.1, 21.2 s | 12.5, 18.1, 12.7 s | 0.6 |
 | `tar -b 2048` of the file | 5.4, 5.6, 5.6 s | 10.3 s (one run) | 1.8 |
 | `lockvault cat` of the file | 5.5 s (one run) | | |
+
+On an idle machine of 32 cores, a tree of 16,703 entries and 233 MiB took 3.9 s against restic's 15.8, in one run each. A file of 512 MiB took 4.2 and 3.5 s, against 3.5 and 2.4.
+One reader that polls took 3.7 and 3.8 s.
 
 ## The bottleneck
 

@@ -38,3 +38,8 @@ We first blamed the pool of buffers, and let a reply take a spare of 2, 4 or 16 
 
 An aged file showed that the limit of 300 MB was passed before this change too. With 32 threads on three cores, its restores peaked at 262,000 to 328,000 KiB before, and 266,000 to 303,000 by pieces.
 Workers and early chunks now share 104 MiB, and not 128, which gave 262,000 to 280,000.
+
+## Many small files
+
+With all of that, 66,007 real files were restored nine times by each build, in three alternating rounds on 32 idle cores.
+0.4.0 took 1.26 to 1.89 s, with a median of 1.34. The new code took 1.33 to 1.54 s, with a median of 1.41. It was faster in one round, and about a tenth slower in two.
