@@ -10,7 +10,9 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Redesigns of the night](night-redesigns.md) | Fewer appliers, one record for a group, two crossings and a leaner handshake were tried. None reaches the aims. Erasures go in waves. | |
 | [The night on 16 nodes](night-on-few-nodes.md) | Thrifty rounds, gaps between batches, stacks and the collector. The aims are missed, and it says what bounds them. | |
 | [The night on many cells](night-on-many-cells.md) | Small packs keep to two cells, and idle cells call less. That halves the night on 1,000 nodes, and misses the aim. | |
-| [Shared rounds](shared-rounds.md) | Small packs go to all cells, and groups share R19's questions. Even filling costs 0.7 ms a backup on 1,000 nodes. | |
+| [Shared rounds](shared-rounds.md) | Small packs go to all cells, and groups share R19's questions. Even filling costs 0.7 ms a backup on 1,000 nodes. | Its placement, by [stints](stints.md) |
+| [Stints](stints.md) | The cells take turns of 256 MiB. A young store of 1,000 nodes costs a quarter less, and one with chunks in every cell no less. | |
+| [Dropping from the index](index-drops.md) | Owners gather a cleanup's drops and read them in order, which halves the cost of a read. | |
 | [The age of the store](age-of-the-store.md) | Marking takes half the time, and memory levels off. The 100th night still misses its aim. | |
 | [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. The night is 1.3 times as fast, and missed its aims. One crossing was built, and removed. | |
 | [The upload protocol](upload-protocol.md) | Begin, Query, Put and Commit, with signed grants. Large backups still use it. | For small backups, by [groups](group-commit.md) |

@@ -7,7 +7,7 @@ The aims were a cleanup that adds 5% to the window, a 100th night within 10% of 
 At `--scale 0.02` the last backup waited 2.4 s for cleanup. I had expected sleeps in a cycle, and found none. The logs showed both cycles ending within 0.4 s, and `gc --wait` on the idle cluster took 0.25 s.
 The cycles began five seconds after the cluster's first, which fits R15: a new leader waits that long before it acknowledges an erasure, and so short a benchmark starts its last night sooner. That wait stays.
 
-On 1,000 nodes `gc` ends about 10 s after the window, since compaction gives way for 0.2 s for each cell. It takes the nodes 20 to 58 CPU seconds more, which the window's figure leaves out.
+On 1,000 nodes `gc` ended about 10 s after the window, since compaction gave way for 0.2 s for each cell. It took the nodes 20 to 58 CPU seconds more, which the window's figure leaves out. It [now ends](stints.md#the-figures) 1 to 2 s after the window.
 What cleanup adds to the window over ten pairs of runs was not measured.
 
 ## A hundred nights
@@ -30,6 +30,16 @@ Marking built a bitmap for each pack of each backup. It now decodes into the mar
 | Count each slot's uses, and subtract a removed backup | One wrong count frees live data. A mark that is taken afresh cannot drift |
 | Keep marks for each span of the log, and read only spans that lost a member | A large source's nights reach the same packs, so the marks would grow with the number of spans. Tiered policies remove backups from many spans each day |
 
+### What grows
+
+Profiles of nights 5 to 14 and 90 to 99 at 6974e1e0 had 77 and 86 s, or 10% more for the same handshakes. Nothing was changed for it.
+
+| Cause | Points of the 10 | Does it go on growing? |
+| --- | --- | --- |
+| Flushes of the cell's state | 5 | No. So small a night takes many nights to reach the first flush, and the early ones only owe that work |
+| Index reads from the disk | 2 | With the index's levels |
+| R19's look at each pack's record | 1.5 | With the packs that a group's backups reach |
+
 ## Four hundred nights
 
 `bench night --scale 0.01 --at-once 520 --nights 400 --keep-nights 5`, which holds the live set constant.
@@ -40,4 +50,18 @@ Marking built a bitmap for each pack of each backup. It now decodes into the mar
 
 Memory levels off with no change to the code. In a run that kept every night, most of the heap was the recent changes and the cache of the node's stores, which [have bounds](../docs/cells.md#limits) that a small load takes long to reach. The highest of three nodes that were watched was 429 MB.
 
-Descriptors went from about 90 to between 120 and 210, and were **still rising**. The growth is in the state's table files, since tombstones and the audit trail are kept for good. By default Pebble keeps at most 1,000 open for each store. A lower bound was not tried.
+Descriptors went from about 90 to between 120 and 210, and were **still rising**. The growth is in the state's table files, since tombstones and the audit trail are kept for good.
+
+## A thousand nights
+
+The state now keeps at most 256 files open (25ddae3a), where Pebble's default is 1,000. A lower bound would have each erasure of an old backup open several files on every replica.
+The same benchmark, with 1,000 nights:
+
+| Night | 100 | 300 | 500 | 700 | 900 | 999 |
+| --- | --- | --- | --- | --- | --- | --- |
+| One node's table files | 44 | 125 | 225 | 298 | 387 | 390 |
+| Descriptors: the middle node, and the highest | 86, 120 | 111, 181 | 124, 219 | 128, 281 | 140, 309 | 144, 335 |
+| Memory, MiB: the same | 253, 359 | 275, 399 | 292, 397 | 291, 388 | 316, 436 | 336, 490 |
+
+Descriptors were still rising at the end, towards those 256 and about 100 others. Only `TestOpenFilesLevelOffAsTheStoreAges` shows them stop.
+Memory was level from night 300 to 800, and then rose again. The cause was not looked for.
