@@ -148,7 +148,7 @@ func (c *coordinator) cycle(ctx context.Context) error {
 	if err := c.findUnmarked(ctx, request); err != nil {
 		return err
 	}
-	err := c.eachCell(ctx, c.Peers.Self().SiteID(), int(record.Cells), func(ctx context.Context, id vault.CellID) error {
+	err := c.eachCellPatiently(ctx, int(record.Cells), func(ctx context.Context, id vault.CellID) error {
 		_, err := sweepMethod.Call(ctx, c.cell(id), request)
 		return err
 	})
@@ -168,12 +168,19 @@ func (c *coordinator) cycle(ctx context.Context) error {
 	return record.propose(ctx, c.Log)
 }
 
+// eachCellPatiently gives each cell its own time for an election. In a large site one or another is often holding one.
+func (c *coordinator) eachCellPatiently(ctx context.Context, cells int, call func(context.Context, vault.CellID) error) error {
+	return c.eachCell(ctx, c.Peers.Self().SiteID(), cells, func(ctx context.Context, id vault.CellID) error {
+		return patiently(ctx, func() error { return call(ctx, id) })
+	})
+}
+
 // findUnmarked asks once, for all, the cells that should hold no backups. Or each cell would call
 // every other. The map only says whom to ask: what counts is their own answer (R9).
 func (c *coordinator) findUnmarked(ctx context.Context, request *SweepRequest) error {
 	var mu sync.Mutex
 	cells := c.Peers.Map().Cells
-	return c.eachCell(ctx, c.Peers.Self().SiteID(), min(int(request.Cells), len(cells)), func(ctx context.Context, id vault.CellID) error {
+	return c.eachCellPatiently(ctx, min(int(request.Cells), len(cells)), func(ctx context.Context, id vault.CellID) error {
 		if !cells[id].Joining {
 			return nil
 		}

@@ -77,6 +77,23 @@ func TestGCWithoutWaitOnlyStarts(t *testing.T) {
 	})
 }
 
+func TestGCWaitsOutAnElectionInOneCellAfterAnother(t *testing.T) {
+	simulate(t, 6, nil, func(w *world) {
+		var elections sync.WaitGroup
+		defer elections.Wait()
+		elections.Go(func() {
+			for _, c := range w.cells[east][1:] {
+				c.setDown(true)
+				time.Sleep(electionPatience / 2)
+				c.setDown(false)
+			}
+		})
+		synctest.Wait()
+		_, err := w.gc(true)
+		require.NoError(w, err)
+	})
+}
+
 func TestGCNeedsBothSites(t *testing.T) {
 	simulate(t, 1, nil, func(w *world) {
 		w.net.Cut.Store(true)
