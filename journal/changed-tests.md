@@ -213,7 +213,7 @@ The verdicts come from reading. New cases, new signatures and new rows of the ro
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `TestR22_AFullQuotaChangesNoVerdict` | Its quotas are ten times as large, after it failed by chance. | **Loosened.** The failure was real: a full source whose other bytes pass a sixteenth of its quota is told that it is full, and not that the name is taken. Nothing is lost, but the test now avoids that case. It has since come back as the expected failure N38. |
-| `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` | It waits until the two forms' change times differ. | **Loosened,** as a cost of the new rule. Two copies made in one tick are now lookalikes. That errs on the safe side. The case is back as the expected failure [N50](bugs/N50-form-copied-in-one-tick.md). |
+| `TestTheSameFormInAnotherPatientsFolderIsNoLookalike` | It waits until the two forms' change times differ. | **Loosened,** as a cost of the new rule. Two copies made in one tick are now lookalikes. That errs on the safe side. It hid [N50](bugs/N50-form-copied-in-one-tick.md). Since that fix the wait is gone, and the test is as it first was. |
 | `TestASnapshotKeepsACaseOpenWhateverItsName` | Its decoy is ruled out, and the row with changes has moved to a new test that has no decoy. | Another expectation: a namesake now needs a ruling. The decoy must still survive. |
 | The known bugs L5 and T41 | They are plain tests. L5's old backup now has the file's real times. | Stricter. |
 | The test of immutable files | It demands the saved flags, where it demanded a warning. | Stricter. |
@@ -276,4 +276,20 @@ The verdicts come from reading. New cases and new signatures are left out.
 | The recorded check's excuses for damaged parked backups and for a slow countdown | The first now covers only the named backup at its site, and the second has a bound on its sum. | Stricter. |
 | The recorded check, before a site must do without two nodes | Rot must first be found and repaired. | Sound, since that was a third lost shard. Rot beside one dead node, which is promised, is not tried at a lone site. |
 | The simulation's `checkParked` | A parked backup or a lone hold may be gone if its site has since lost its log. | Sound for backups, and needed only by the new kinds of fault. For a hold it accepts a loss at either site, which is more than the manual does. |
-| The short recorded check in CI | It leaves out two more clients. | As strict. Both are new. |
+| The short recorded check in CI | It leaves out four more clients. | As strict. All four are new. |
+| The simulation's new kinds with parking | Their cut lasts up to 12 s, and not 6. | Harder. The demands are the same. |
+| The known bug N50 | It is a plain test. | Stricter. |
+
+## Shuffled runs of the suite
+
+The whole suite was started five times between 6974e1e0 and N50's fix, shuffled, on busy cores. No run passed whole.
+
+| Failure | Runs | Cause |
+| --- | --- | --- |
+| `TestR16_ARunningSiteTakesUpTheEntriesOfItsTrail...` | 1 | A race in the product, [N57](bugs/N57-fork-passed-for-a-move.md). With the leader's job delayed by 0.3 s it still passed, and with 3 s it always failed. |
+| `TestVersitygwsSuite` | 2 | The first fix of N51, which was mended. |
+| `TestRoles` | 4 | Its table lacked the calls of jobs. |
+| `TestErasureRequests` | 4 | N50, by reading: it writes two equal files in a row, and 15 of 1,000 such pairs shared a tick. It was not reproduced. |
+| `TestR24_AParkedBackupBuildsOnTheLast...` | 4 and 5 | A refill's padded answers, which 8efa205b bounds. It then passed 38 times of 38. |
+
+Runs 2 and 3 lost some packages when the build cache was pruned, run 4 was started twice in one folder, and run 5 was stopped early.

@@ -70,6 +70,6 @@ It costs more rulings for a case on a common name, and `case open` refuses one w
 **What cannot be found.** Take a backup with the folder `/x/y`, whose name differs from the case's, and in which no file equals one that any backup has under the case's path. It may be a snapshot of the person's folder whose files all changed, or another person's folder with those very entries. The stored bytes are the same in both worlds. That goes for inode numbers too, since they are reused. So a rule that holds the first case open holds every case open for every folder. The same goes for a neighbour, and for a file with equal bytes but another change time, which is what a blank form is. One more limit is of size alone: a case keeps fingerprints of 4,096 versions of files.
 
 Tests: `TestASnapshotSharesOnlyThePathsLastName` (N6c's removed test is its first case), `TestARenamedSnapshotIsFoundByItsLastUnchangedFile` and `TestAnotherFileWithTheSameNameAndInodeNumberIsNoLookalike`.
-In `TestASnapshotKeepsACaseOpenWhateverItsName` the officer now rules out the namesake `snaps/13/4471`, and its case with changed files moved to the first of those. The test of the blank form now waits until the two forms' change times differ.
+In `TestASnapshotKeepsACaseOpenWhateverItsName` the officer now rules out the namesake `snaps/13/4471`, and its case with changed files moved to the first of those. The test of the blank form was made to wait until the two forms' change times differed, which hid [N50](N50-form-copied-in-one-tick.md).
 
 **Another (N6e).** `case redact` exited 0, not 7, for a backup that held both the case's path and a lookalike, since the lookalike shows only in the redacted copy. The case still could not close. The command now searches once more after it has redacted anything. Test: a step of `TestErasureRequests`.

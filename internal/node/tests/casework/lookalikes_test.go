@@ -238,10 +238,6 @@ func TestTheSameFormInAnotherPatientsFolderIsNoLookalike(t *testing.T) {
 			require.NoError(o, os.WriteFile(c.at(form), []byte("a blank form"), 0o600))
 			require.NoError(o, os.Chtimes(c.at(form), time.Unix(1e9, 0), time.Unix(1e9, 0)))
 		}
-		// Only the change times differ, as soon as the file system's clock has ticked.
-		for changeTime(c, forms[0]) == changeTime(c, forms[1]) {
-			require.NoError(o, os.Chmod(c.at(forms[1]), 0o600))
-		}
 		c.backUp("s", "srv")
 		o.Opened("DSR", c.at("srv/patients/4471"))
 		require.NoError(o, answer(o, "DSR"))
