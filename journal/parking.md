@@ -102,6 +102,9 @@ These are single runs at scale 0.05, on 16 nodes and three cores of a crowded ma
 | All 7,800 committed after | | 28.9 s | 14.3 s |
 | Sent in the four nights, and crossed the link | 78 and 95 MiB | 98 and 127 MiB | 101 and 113 MiB |
 
+That is 1.7 times the usual nights. A later build, with a faster ordinary night, took 15.2 s against 7.0 s, which is 2.2 times, though other tests began to load its cores during that run.
+**So the aim is not shown to be met.** It needs alternating runs on an idle machine, at full scale.
+
 The profile of night 5 is now flat. The catalog takes 9%, and the returning site's refill of its index about as much.
 
 **Chunks stored twice (N42).** If both sites park the same new file during a cut, each writes its own chunks, and its tree names them. A ref never changes, so both copies stay while those backups live.
