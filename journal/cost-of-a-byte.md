@@ -196,3 +196,52 @@ In both sets of runs the first was on a new machine, whose memory had never been
 
 What is left of a new GB, in one profile: AES 17%, switching and waking threads 13%, writing and syncing files 14%, sockets 13%, copies 8%, CRC 6% and SHA-256 4%. Three quarters of the copies are in or beside `crypto/tls`.
 A pack causes about 900 context switches over all nodes, and half of those are a thread that has run out of work. Go's AES does not use the processor's vector instructions for it, and `crypto/tls` takes no other.
+
+## A third attempt
+
+0.5.0 and 1705f19f ran in turn on an idle machine of 32 cores, with 1 GB of random bytes. **The aims for new bytes, for stored ones and for 128 nodes are still missed.**
+
+| CPU seconds for a GB | 0.5.0 | New | Ratio of medians | Aim |
+| --- | --- | --- | --- | --- |
+| Nodes: new | 33.5, 21.2, 20.8 | 17.4, 16.5, 15.8 | 0.78 | 0.56 |
+| Nodes: already stored | 2.86, 2.52, 2.62 | 1.04, 0.96, 0.83 | 0.37 | 0.31 |
+| Nodes: restored | 5.96, 5.71, 6.01 | 2.23, 2.20, 2.04 | 0.37 | 0.50 |
+| Client: new | 4.33, 3.81, 3.85 | 4.18, 3.80, 3.67 | 0.99 | No rise |
+| Client: already stored | 1.67, 1.64, 1.68 | 1.64, 1.58, 1.51 | 0.95 | No rise |
+| New, on 128 nodes with eight catalog cells | | 25.7, 24.4, 22.8 | 1.48 times 16 nodes | 1.2 |
+
+Each trial ran three times, in turn, in an earlier series. The first run of each of the first two rows met a cold machine.
+
+| Nodes' CPU seconds for a GB | New | Already stored | Verdict |
+| --- | --- | --- | --- |
+| Before (a9017af2) | 21.6, 17.1, 15.5 | 1.18, 1.18, 1.07 | |
+| Queries of 38 MiB while they find every chunk (b0e578d5) | 16.9, 15.5, 15.5 | 0.81, 1.00, 0.94 | Kept. Such a GB also fell from 0.38 to 0.31 s by the clock. |
+| That, and direct writes of cold shards (8eb98d12) | 14.4, 14.7, 15.0 | 0.73, 0.86, 0.85 | Removed. A shard's unaligned ends go through the cache, so a spinning disk would get three writes for one. |
+| In place of those, four threads a node instead of eight (the same commit) | 14.3, 14.3, 15.0 | 0.86, 0.90, 0.75 | Removed. An entry node uses four cores in a night of small backups, and any node may become one. |
+| Two threads | 14.5, 13.3, 13.5 | 0.78, 0.89, 0.67 | The same |
+
+The larger queries use memory that only puts would otherwise need, so the client's limit holds. Their price is a burst: where known data ends, up to 76 MiB may be sent at once, even over a slow link.
+A second source now reads 0.018, 0.021 and 0.017 entries of the index for each chunk that it finds, against an aim of 0.02.
+
+**What bounds a new GB.** In a profile, AES took 21%, switching and waking threads 14%, writing and syncing shards 13%, sockets 13%, copies 9%, CRC 6% and SHA-256 5%.
+Both removed trials together would reach about 0.64, if their gains add up. The rest would have to come from AES, for which `crypto/tls` takes no faster code.
+
+**What bounds a stored GB.** It is all calls, and 30% of it is switching threads. Each pack's table takes a call and four reads, however large the query.
+
+**What bounds 128 nodes.** Each query still reaches all 64 owners of the index, and eight times as many nodes idle and touch new memory. In a profile of two of the cells, on three cores, the index's calls and page faults took 6% each. Nothing new was tried.
+
+**The client's zstd.** Blocks of 128 KiB, in place of the fastest level's 64, took 4.9 s a GB of text instead of 5.3, and 3.1 of real files instead of 3.3. But real files grew by 0.4%, so it was not kept.
+The C library at level 1 took 5.3 and 3.9 on the same busy cores, and building for newer processors gained nothing.
+
+### Beside restic
+
+The aim is four times the speed of restic writing two repositories. **Four phases of thirteen miss it.** This is one small run of 6c7c2730 and restic 0.18.1 on three overloaded cores, which all 16 nodes shared.
+The idle machine lacked restic, so the aim is not measured at full size.
+
+| Times as fast as restic | First backup | Unchanged | 3% changed | Restore | Erase and reclaim |
+| --- | --- | --- | --- | --- | --- |
+| 4,355 files, 49 MiB | **2.1** | 12.5 | 5.7 | 6.6 | 8.4 |
+| One file of 256 MiB | **1.9** | 7.2 | 6.0 | **1.5** | 6.0 |
+| 8 small sources | 10.9 | | 7.0 | **3.5** | |
+
+On the idle machine, Lockvault alone took 2.8, 7.2 and 2.6 s for the first backup of a 2 GiB file, and 4.5, 7.4 and 5.0 s for its restore. Why the restore is the slower was not traced.

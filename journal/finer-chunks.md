@@ -16,7 +16,7 @@ A write of 4 KiB cost a whole chunk, which is about 85 KB where a random write l
 ## Split chunks
 
 The file is cut and its chunks are named as always. A chunk that both the parent and the cluster lack, and that begins and ends where one of the parent's does, was edited in place.
-It is stored as fragments, and a small node lists them. When it is edited again, the index finds the fragments that have not changed. So the first edit costs what it did, and later ones 8 KiB.
+If a third of its file's changed chunks are like that, it is stored as fragments, and a small node lists them. When it is edited again, the index finds the fragments that have not changed. So the first edit costs what it did, and later ones 8 KiB.
 
 These are the differences from the first trial:
 
@@ -71,7 +71,20 @@ The restores had warm caches. A wholly split file lies in more packs than a whol
 | Split chunks (ebc27f85) | 1.57 MB a night for the database |
 | zstd's default level for fragments (ac58065f) | 1.46. A page of the index takes 2,231 bytes instead of 2,893, and one of the table 484 instead of 489. The next level gave 2,224 and 480, in twice the time. |
 | A split chunk weighs eight times as much in its node (the same commit) | Nothing here, where each night touches nearly every node. By arithmetic, a lone edit of a large split file rewrites 9 KB of its list instead of 70. |
-| `check` remembers lists of fragments | It had read every list of every backup, and took 31 s instead of 1.4. |
+| `check` remembers lists of fragments (1ea40453) | It had read every list of every backup, and took 31 s. It now takes 10.6 s, against 1.4 without split chunks. |
+| Only files whose edits are often small are split (6788d486) | See below. The 150 nights, run again, stored 1.47 MB for the database and 2.16 for the image. |
+
+I had expected that splitting would be harmless where it does not pay. It was not. `bench night --real --scale 0.1` rewrites runs of up to 124 KiB for 30 nights. It ran on three busy cores, in this order:
+
+| | Mean window, s | Nodes' CPU a night, s | MiB sent after the first night | The final restores, s |
+| --- | --- | --- | --- | --- |
+| Whole | 2.38 | 4.37 | 1,240 | 33.8 |
+| Every edit in place is split | 2.95 | 5.31 | 1,204 | 51.2 |
+| Whole | 2.56 | 4.34 | 1,230 | 35.8 |
+| With the rule of a third | 2.16 | 4.14 | 1,227 | 32.3 |
+
+The last build also had other changes, a cheaper restore among them, so its row does not show the rule's gain alone.
+With it, the aged rounds of `bench storm --size 1GB --servers 40` took 2.4, 4.2 and 2.3 s against 3.7, 5.1 and 3.6, and the fresh ones 3.5, 2.9 and 3.4 against 2.4, 2.3 and 2.8. That is too noisy to rank them.
 
 ### What bounds the rest
 
