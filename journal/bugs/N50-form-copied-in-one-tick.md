@@ -12,4 +12,6 @@ It shows among the surer ones, so an officer who includes them all would redact 
 **Fix.** A fingerprint also keeps the device and inode at which its file was seen. In a folder beside the case's, another inode of that device is a copy. A folder that was only renamed keeps its inodes, and stays a lookalike.
 The bug had also failed `TestErasureRequests` in two of five runs of the suite.
 
+The first fix also exempted the top of an old backup that had no inode numbers, so a case closed too soon. `TestACaseFindsAnEarlierBackupThroughASymlinkToItsVeryFolder` caught that.
+
 **What is left.** Such a neighbour still needs a ruling inside a snapshot that was saved under another path, or if the case names the one file.

@@ -52,6 +52,11 @@ func samePrint(a, b *api.Link) bool {
 	return bytes.HasPrefix(a.Origin, b.Origin) || bytes.HasPrefix(b.Origin, a.Origin)
 }
 
+// otherInode reports whether two fingerprints are known to be of different files of one device.
+func otherInode(a, b *api.Link) bool {
+	return a.SeenDevice == b.SeenDevice && a.SeenInode != b.SeenInode && min(a.SeenInode, b.SeenInode) != 0
+}
+
 // printsOf returns the fingerprints of up to limit files at or below a place.
 func printsOf(l api.Layout, place string, limit int) (prints []*api.Link, _ error) {
 	for entry, err := range l.Tree.Under(place) {
@@ -132,9 +137,9 @@ func (s *lookalikeSearch) byPrints(
 				return err
 			}
 			name := s.Name(place)
-			beside := slices.ContainsFunc(wanted, func(of string) bool { return path.Dir(of) == path.Dir(name) })
+			beside := place != "" && slices.ContainsFunc(wanted, func(of string) bool { return path.Dir(of) == path.Dir(name) })
 			same := slices.ContainsFunc(known[seen.Fingerprint], func(k *api.Link) bool {
-				copied := beside && entry.Stamped() && k.SeenDevice == seen.SeenDevice && k.SeenInode != seen.SeenInode
+				copied := beside && entry.Stamped() && otherInode(k, seen)
 				return samePrint(k, seen) && !copied && (k.Source == "" || k.Source == source)
 			})
 			if same && name != "" && name != "/" && !s.ruledOut[name] {
