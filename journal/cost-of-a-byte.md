@@ -244,4 +244,4 @@ The idle machine lacked restic, so the aim is not measured at full size.
 | One file of 256 MiB | **1.9** | 7.2 | 6.0 | **1.5** | 6.0 |
 | 8 small sources | 10.9 | | 7.0 | **3.5** | |
 
-On the idle machine, Lockvault alone took 2.8, 7.2 and 2.6 s for the first backup of a 2 GiB file, and 4.5, 7.4 and 5.0 s for its restore. Why the restore is the slower was not traced.
+On the idle machine, Lockvault alone took 2.8, 7.2 and 2.6 s for the first backup of a 2 GiB file, and 4.5, 7.4 and 5.0 s for its restore. Why the restore is the slower was not traced. With all folders in memory, on a busy machine, it took 2.5 and 1.9 s, against 4.3 and 2.8 s for 0.5.0.

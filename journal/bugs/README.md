@@ -544,3 +544,4 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N70 | [A listed date named a later backup](N70-listed-date-names-a-later-backup.md) | Fixed |
 | N58 | [Erasing the unusual backup made encrypted ones look normal](N58-erased-alarm-hides-the-attack.md) | Fixed |
 | N57 | [A fork of the trail passed for a move](N57-fork-passed-for-a-move.md) | Fixed |
+| N28b | [The last large packs may find no room](N28b-last-packs-find-no-room.md) | Open |

@@ -14,7 +14,7 @@ import (
 const noticePart = 20
 
 // A shard can go to only a few nodes, so a repair fills them unevenly. Each node's room for its last unevenShards does not count.
-const unevenShards = 2
+const unevenShards = 4
 
 func meanShardBytes(cell *api.CellStatus) int64 {
 	for _, node := range cell.Nodes {
