@@ -408,9 +408,9 @@ Every client and judge of the short run was then read for assumptions about time
 | A snapshot's client may be frozen before its first call while two cases close. The judge would then blame the second case. | Still so. It has not been seen. |
 | S16, L36 and X2 are open, and the judge assumes that the machine's clock does not step. | Still so. |
 
-CI's command then ran 30 times without a violation, on ext4 as root, each time on the newest commit: 20 times with its own seed, and otherwise with new ones.
-Those runs dealt 170 faults and made 2,856 to 4,666 requests each, where CI's failing run made 5,058. That cannot rule out a failure in one run of twenty.
-One more never started, since by a mistake its checker gave `dev up` a flag that its product lacked.
+CI's command then ran 34 times without a violation, on ext4 as root, each time on the newest commit: 23 times with its own seed, and otherwise with new ones.
+Those runs dealt 194 faults and made 2,856 to 4,666 requests each, where CI's failing run made 5,058. That cannot rule out a failure in one run of twenty.
+A further run, seed 12230 below, failed. Another never started, since by a mistake its checker gave `dev up` a flag that its product lacked.
 
 ### Changes to the judge and the rig
 
@@ -448,7 +448,15 @@ Violations are as first judged. Runs have 16 nodes unless stated, and nearly all
 | 12411 | fff8bf1b | `--nodes 64 --catalog-cells 3 --seconds 400 --overlap 2 --pace 4 --prove 0.05 --just-saved 0.15` | 16 | 10,735 | 2 | duplicates 2 |
 | 12421 | fff8bf1b | `--nodes 24 --seconds 400 --overlap 1 --pace 3 --prove 0.1 --just-saved 0.15 --upgrade-to` | 11 | 9,385 | 3 | N72 1; duplicates 2 |
 | 12431 | fff8bf1b | `--seconds 400 --only cut,kill_site,pause_site,flap,cut_one_way,kill_leader,kill_entry,pause_leader,empty_two --overlap 1 --pace 4 --prove 0 --just-saved 0.1` | 19 | 7,885 | 1 | stall-without-fault 1 |
-| All | | | 327 | 208,566 | 103 | |
+| 12412 | acd32878 | `--nodes 64 --catalog-cells 3 --seconds 400 --overlap 2 --pace 4 --prove 0.05 --just-saved 0.15` | 30 | 13,251 | 8 | L54 2; N73 1; duplicates 2; 3 stalls |
+| 12432 | acd32878 | `--seconds 400 --only cut,kill_site,pause_site,flap,cut_one_way,kill_leader,kill_entry,pause_leader,empty_two --overlap 1 --pace 4 --prove 0 --just-saved 0.1` | 21 | 9,353 | 3 | N73 1; 2 stalls |
+| 12402 | acd32878 | `--seconds 400 --overlap 2 --network --pace 3 --prove 0.05 --just-saved 0.15` | 10 | 7,415 | 4 | N74 1; duplicates 2; a stall |
+| 12422 | 6d2ad8ab | `--nodes 48 --catalog-cells 2 --seconds 400 --overlap 2 --key-dir --pace 4 --prove 0.05 --just-saved 0.15` | 15 | 9,706 | 3 | duplicates 2; stall-on-slow-node 1 |
+| 12230 | 788a45da | CI's | 3 | 1,712 | 5 | N73, while a small backup usually took 8.5 s |
+| 12413 | 33ef0f8c | `--nodes 64 --catalog-cells 3 --seconds 400 --overlap 2 --pace 4 --prove 0.05 --just-saved 0.15` | 10 | 11,133 | 6 | A parked backup that was lawfully lost 2; duplicates 2; 2 stalls |
+| 12433 | 33ef0f8c | `--seconds 400 --only cut,kill_site,pause_site,flap,cut_one_way,kill_leader,kill_entry,pause_leader,empty_two --overlap 1 --pace 4 --prove 0 --just-saved 0.1` | 16 | 7,460 | 1 | stall-on-node-failure 1 |
+| 12403 | 3687fa0c | `--seconds 400 --overlap 2 --network --pace 3 --prove 0.05 --just-saved 0.15` | 18 | 11,387 | 2 | duplicates 2 |
+| All | | | 450 | 279,983 | 135 | |
 
 No run lost a saved backup, broke a lock or a hold, or served erased or wrong bytes.
 
@@ -459,4 +467,9 @@ No run lost a saved backup, broke a lock or a hold, or served erased or wrong by
 | `date-changed` | A backup was parked under a clock that was ten minutes fast, and its commit corrected the date, [as designed](parking.md#smaller-decisions). The judge still reports that. |
 | `expiry-put-off-too-long` | On 256 starved nodes the pause fell from 15.2 to only 12.0 s in 16 s. One silence of 6 s between twins would explain it, but the logs show none. It was not reproduced on 48 nodes. |
 | N72 | Open. East was put on old disks about half a second after it had logged a `credential issue`, and the command's retry was audited again, under the same serial. By reading, west had copied the trail's entry and had yet to log the credential. |
-| Stalls | The runs shared a crowded machine. The one run that had time to spare, 12107, kept every backup within 1.3 s while a leader or entry node failed. The other runs' stalls came with the cores at least 90% busy, and were not traced. |
+| Stalls | The runs shared a crowded machine. The one run that had time to spare, 12107, kept every backup within 1.3 s while a leader or entry node failed. The other runs' stalls were not traced. The worst took 15.1 s, and wherever it was measured, the cores were at least 87% busy. |
+| N73 | Open, and old. Each retry of an erasure waits for the newest revision of the holds on sources, so it gives up after 10 s if such changes follow each other without a gap. They took 2.5 to 25 s each, on a machine with over 400 runnable threads. The cause was found by reading. It can fail CI's run on a machine as overloaded. |
+| N74 | Open, and not traced. Two runs of one approved invitation raced through a restart of the nodes, and both exited 8. |
+| `restore-called-damaged` | In 12413, six disks of a cell went back 0.2 s after it had parked a backup, during a cut. Losing that backup is within the promise, and the restore rightly exited 1. The judge allows this for listings and `check`, and not yet for restores. |
+
+The runs from 12401 on dealt 183 faults, of which 44 were on 33ef0f8c or later. The 500 that are wanted on the final code were not reached. The aimed steps were not run.
