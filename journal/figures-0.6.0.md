@@ -3,10 +3,58 @@
 Each benchmark ran 0.5.0 (dc4a8c6f) and the new code in turn, three times each, on an otherwise idle 32-core AMD EPYC virtual machine with 128 GB.
 There was no warm-up and no profiling, and the nights' seed was 1. Every run is here, and every run passed its checks.
 
-## The latest state: 718620e0
+## The latest state: 3687fa0c
 
 Machines differ, so each aim is a ratio to 0.5.0. The figures are medians, with the worst run in brackets, and the night is the one with cleanup unless it says otherwise.
-**Every aim for the nodes and the window was missed.** The fixes that came after 718620e0 were not measured.
+**Every aim for the nodes and the window was missed.**
+
+| Figure | 0.5.0 | New | Ratio | Aim | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 nodes: nodes' CPU a backup, ms | 8.33 (9.26) | 2.91 (3.09) | 0.35 | 0.19 | Missed |
+| 1,000 nodes: window, s | 20.73 (22.89) | 9.02 (9.39) | 0.44 | 0.26 | Missed |
+| 1,000 nodes: first night, s | 43.56 (65.93) | 16.65 (16.70) | 0.38 | 0.33 | Missed |
+
+**The figures on 1,000 nodes are a young store's**, whose chunks lie in few of the 50 cells. In [single runs of a trial build](stints.md#the-gap-between-rounds), a store with chunks in every cell
+took 12.1 s and 4.1 ms a backup, against a young one's 9.8 s and 3.1 ms. That stands in for 25 nights or more, and is no better than 718620e0 below.
+
+### A young store on 1,000 nodes
+
+`lockvault bench night --nodes 1000 --nights 2`. Each run compared both listings and 108,160 restores, and no window was held open for cleanup.
+
+| Night | Pair | Build | Window, s | p50, ms | p99, ms | Slowest, ms | Nodes' CPU, s | Clients' CPU, s | Nodes' memory, GiB | Duplicate chunks | Retries |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 0.5.0 | 65.93 | 2320 | 6994 | 13102 | 1374.7 | 214.7 | 29 | 8751 | 1 |
+| 1 | 1 | New | 16.70 | 602 | 1671 | 3010 | 259.7 | 143.3 | 29 | 4090 | 444 |
+| 1 | 2 | 0.5.0 | 43.53 | 1564 | 3785 | 7581 | 919.7 | 157.7 | 30 | 6478 | 0 |
+| 1 | 2 | New | 15.82 | 570 | 1580 | 3003 | 245.6 | 141.0 | 30 | 3591 | 138 |
+| 1 | 3 | 0.5.0 | 43.56 | 1588 | 4690 | 7563 | 900.5 | 157.1 | 28 | 5645 | 4 |
+| 1 | 3 | New | 16.65 | 597 | 1722 | 2555 | 252.1 | 143.2 | 27 | 5193 | 223 |
+| 2 | 1 | 0.5.0 | 22.89 | 860 | 1797 | 3134 | 481.4 | 64.5 | 30 | 3238 | 0 |
+| 2 | 1 | New | 9.39 | 341 | 714 | 1115 | 160.7 | 60.0 | 32 | 1675 | 0 |
+| 2 | 2 | 0.5.0 | 19.23 | 707 | 1544 | 2438 | 413.3 | 58.2 | 31 | 4 | 0 |
+| 2 | 2 | New | 8.59 | 322 | 605 | 920 | 144.3 | 56.8 | 32 | 0 | 12 |
+| 2 | 3 | 0.5.0 | 20.73 | 744 | 1788 | 3207 | 433.2 | 61.2 | 29 | 2373 | 0 |
+| 2 | 3 | New | 9.02 | 327 | 645 | 975 | 151.2 | 59.8 | 31 | 288 | 0 |
+
+| Pair | Build | Whole run, s | Machine's CPU, s | Waited for the host, s | Chunks reclaimed in the window | Duplicates after a last cleanup | Fullest cell against the mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.5.0 | 192.4 | 4713 | 23.80 | 177,424 | 13 | 1.18 |
+| 1 | New | 87.7 | 2010 | 1.16 | 149,227 | 30 | 7.94 |
+| 2 | 0.5.0 | 163.8 | 3896 | 1.60 | 184,983 | 4 | 1.22 |
+| 2 | New | 86.8 | 1987 | 0.48 | 154,498 | 0 | 9.23 |
+| 3 | 0.5.0 | 160.0 | 3814 | 2.82 | 176,895 | 0 | 1.16 |
+| 3 | New | 90.2 | 2025 | 0.72 | 157,524 | 0 | 7.89 |
+
+The new code is faster in every pair, and the whole run takes 0.52 of the machine's CPU. Three things are worse than in 0.5.0:
+
+- The fullest cell holds 7.9 to 9.2 times the mean. The arithmetic for [stints](stints.md#stints) gave six.
+- The first night had 138 to 444 retries, against 0 to 4, and at most 34 at 718620e0. No backup failed. The cause was not looked for.
+- It reclaimed 11 to 16% fewer chunks inside the window, so some of the gain may be cleanup that was done later.
+
+## Before stints: 718620e0
+
+Machines differ, so each aim is a ratio to 0.5.0. The figures are medians, with the worst run in brackets, and the night is the one with cleanup unless it says otherwise.
+**Every aim for the nodes and the window was missed.** In this section, "new" means 718620e0.
 
 | Figure | 0.5.0 | New | Ratio | Aim | Verdict |
 | --- | --- | --- | --- | --- | --- |
