@@ -293,3 +293,9 @@ The whole suite was started five times between 6974e1e0 and N50's fix, shuffled,
 | `TestR24_AParkedBackupBuildsOnTheLast...` | 4 and 5 | A refill's padded answers, which 8efa205b bounds. It then passed 38 times of 38. |
 
 Runs 2 and 3 lost some packages when the build cache was pruned, run 4 was started twice in one folder, and run 5 was stopped early.
+
+## A stray hold's test waits for the maps
+
+`TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` failed about once in 40 runs, because a repeated hold succeeded where it expected "already has a hold". The hold stood in all 526 runs that looked.
+There were two causes. A node could still take a returned cell for down, so the product now asks again for a few seconds. And `status` can be healthy before the cells have settled their maps, when a repeat rightly finishes the hold.
+The test now waits for that, and keeps all its demands. So it no longer meets a repeat that comes sooner.

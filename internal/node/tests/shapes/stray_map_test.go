@@ -70,6 +70,8 @@ func TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged(t *testing.T) {
 	t.Run("cell 0 skips them", func(t *testing.T) { strayHoldMeetsAnother(t, false) })
 }
 
+func isOrder(h client.Hold) bool { return h.Name == "order" }
+
 func strayHoldMeetsAnother(t *testing.T, collide bool) {
 	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
 		ctx, lost, stays, id := t.Context(), c.First[:config.MinCellNodes], c.Second[:config.MinCellNodes], c.Save("east", c.Source)
@@ -103,12 +105,19 @@ func strayHoldMeetsAnother(t *testing.T, collide bool) {
 		require.ErrorIs(t, hold("", "order"), client.Unknown)
 		nodetest.Join(stays, slices.Concat(lost, west))
 		c.Healthy()
+		// Until the cells have settled their maps, a repeat finishes the hold itself, and so succeeds.
+		require.Eventually(t, func() bool {
+			recorded, _ := c.Client("").SourceHolds(ctx)
+			listing, err := c.Client("east").Describe(ctx, id)
+			wanted := map[bool]int{true: 2, false: 1}[collide]
+			return err == nil && len(recorded) == wanted && len(listing.Holds) == wanted && slices.ContainsFunc(listing.Holds, isOrder)
+		}, time.Minute, time.Second)
 
 		require.ErrorContains(t, hold("", "order"), "already has a hold")
 		for _, at := range nodetest.SiteNames {
 			listing, err := c.Client(at).Describe(ctx, id)
 			require.NoError(t, err)
-			require.True(t, slices.ContainsFunc(listing.Holds, func(h client.Hold) bool { return h.Name == "order" }), at)
+			require.True(t, slices.ContainsFunc(listing.Holds, isOrder), at)
 			require.True(t, collide || len(listing.Holds) == 1, "%s has a hold that is void", at)
 		}
 		if collide { // nothing has shown the stray one to be unacknowledged
