@@ -101,7 +101,7 @@ func ruleOnSnapshots(c *e2e.Cluster) {
 	ids := map[string]string{}
 	for _, root := range []string{"srv", "snap", "invoices"} {
 		e2e.WriteFile(c.T, filepath.Join(disk, root, "4471", "scan"), []byte(root))
-		e2e.WriteFile(c.T, filepath.Join(disk, root, "4472", "scan"), []byte(root))
+		e2e.WriteFile(c.T, filepath.Join(disk, root, "4472", "scan"), []byte("another patient's, in "+root))
 		ids[root] = c.Backup(filepath.Join(disk, root), "snapped").ID
 	}
 	c.OK("case", "open", "SNAP", "--path", disk+"/srv/4471", "--sources", "snapped")

@@ -40,7 +40,7 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 	if err := search.inTree(ctx, searcher, wanted); err != nil {
 		return nil, err
 	}
-	if err := search.byPrints(ctx, searcher, in.prints, b.Source, wanted); err != nil {
+	if err := search.byPrints(ctx, searcher, in.prints, b.Source); err != nil {
 		return nil, err
 	}
 	// The surer ones show first and alone, so that to include them takes no namesake along.

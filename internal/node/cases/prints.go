@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -20,8 +19,7 @@ import (
 // A case learns those as a fingerprint of each of its files. A folder that holds a file with one is a lookalike.
 //
 // The change time tells the blank form in one patient's folder from its copy in another's, since no program can set it.
-// File systems reuse inode numbers, and some snapshots show other ones. So those tell only two copies apart that were made
-// in one tick of the clock, on one device, in folders that lie side by side.
+// Inode numbers play no part: file systems reuse them, and some snapshots show other ones.
 
 // A case that has this many other names learns no more fingerprints, which leaves its room to rulings and hard links.
 const maxNamesWithPrints = 4096
@@ -40,7 +38,7 @@ func printOf(l api.Layout, place string, e *tree.Entry) (*api.Link, error) {
 	first, err := l.Tree.FirstChunk(e)
 	below := strings.TrimPrefix(e.Path[len(place):], "/")
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %x", below, first[:]))
-	link := &api.Link{Fingerprint: stampOf(e), Origin: sum[:halfOrigin], SeenDevice: e.Device, SeenInode: e.Inode}
+	link := &api.Link{Fingerprint: stampOf(e), Origin: sum[:halfOrigin]}
 	if e.Stamped() { // any other has a marker in place of its change time
 		link.Origin = binary.BigEndian.AppendUint64(link.Origin, uint64(e.ChangeTime.UnixNano()))
 	}
@@ -50,11 +48,6 @@ func printOf(l api.Layout, place string, e *tree.Entry) (*api.Link, error) {
 // samePrint compares two fingerprints with one stamp. Their change times count only if both have one.
 func samePrint(a, b *api.Link) bool {
 	return bytes.HasPrefix(a.Origin, b.Origin) || bytes.HasPrefix(b.Origin, a.Origin)
-}
-
-// otherInode reports whether two fingerprints are known to be of different files of one device.
-func otherInode(a, b *api.Link) bool {
-	return a.SeenDevice == b.SeenDevice && a.SeenInode != b.SeenInode && min(a.SeenInode, b.SeenInode) != 0
 }
 
 // printsOf returns the fingerprints of up to limit files at or below a place.
@@ -116,9 +109,7 @@ func withoutSurplusPrints(fresh []*api.Link, names int) (kept []*api.Link) {
 }
 
 // byPrints notes what holds a file with one of the case's fingerprints, which are given by their stamps.
-func (s *lookalikeSearch) byPrints(
-	ctx context.Context, searcher *tree.Searcher, known map[uint64][]*api.Link, source string, wanted []string,
-) error {
+func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher, known map[uint64][]*api.Link, source string) error {
 	if len(known) == 0 {
 		return nil
 	}
@@ -136,13 +127,10 @@ func (s *lookalikeSearch) byPrints(
 			if err != nil {
 				return err
 			}
-			name := s.Name(place)
-			beside := place != "" && slices.ContainsFunc(wanted, func(of string) bool { return path.Dir(of) == path.Dir(name) })
 			same := slices.ContainsFunc(known[seen.Fingerprint], func(k *api.Link) bool {
-				copied := beside && entry.Stamped() && otherInode(k, seen)
-				return samePrint(k, seen) && !copied && (k.Source == "" || k.Source == source)
+				return samePrint(k, seen) && (k.Source == "" || k.Source == source)
 			})
-			if same && name != "" && name != "/" && !s.ruledOut[name] {
+			if name := s.Name(place); same && name != "" && name != "/" && !s.ruledOut[name] {
 				s.same = append(s.same, name)
 			}
 			if place == "" {

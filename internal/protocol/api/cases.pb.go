@@ -369,10 +369,7 @@ type Link struct {
 	RuledOut bool `protobuf:"varint,230,opt,name=ruled_out,json=ruledOut,proto3" json:"ruled_out,omitempty"`
 	// If set, it has no path: this hashes a file's size and modification time, and origin has the rest of its fingerprint.
 	// What holds such a file is a lookalike. With source, it counts only in that one.
-	Fingerprint uint64 `protobuf:"fixed64,420,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// With that: where the file was seen. Another inode of that device, in a folder beside the case's, is a copy.
-	SeenDevice    uint64 `protobuf:"varint,740,opt,name=seen_device,json=seenDevice,proto3" json:"seen_device,omitempty"`
-	SeenInode     uint64 `protobuf:"varint,741,opt,name=seen_inode,json=seenInode,proto3" json:"seen_inode,omitempty"`
+	Fingerprint   uint64 `protobuf:"fixed64,420,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,20 +463,6 @@ func (x *Link) GetRuledOut() bool {
 func (x *Link) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
-	}
-	return 0
-}
-
-func (x *Link) GetSeenDevice() uint64 {
-	if x != nil {
-		return x.SeenDevice
-	}
-	return 0
-}
-
-func (x *Link) GetSeenInode() uint64 {
-	if x != nil {
-		return x.SeenInode
 	}
 	return 0
 }
@@ -2004,7 +1987,7 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"reinstated\x18\xe6\x01 \x01(\fR\n" +
 	"reinstated\x12\x1e\n" +
 	"\n" +
-	"and_others\x18\xa4\x03 \x01(\bR\tandOthers\"\xbe\x02\n" +
+	"and_others\x18\xa4\x03 \x01(\bR\tandOthers\"\xfc\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -2014,11 +1997,7 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05inode\x18\xac\x01 \x01(\x04R\x05inode\x12&\n" +
 	"\x0ebackup_created\x18\xe7\x01 \x01(\x03R\rbackupCreated\x12\x1c\n" +
 	"\truled_out\x18\xe6\x01 \x01(\bR\bruledOut\x12!\n" +
-	"\vfingerprint\x18\xa4\x03 \x01(\x06R\vfingerprint\x12 \n" +
-	"\vseen_device\x18\xe4\x05 \x01(\x04R\n" +
-	"seenDevice\x12\x1e\n" +
-	"\n" +
-	"seen_inode\x18\xe5\x05 \x01(\x04R\tseenInode\"5\n" +
+	"\vfingerprint\x18\xa4\x03 \x01(\x06R\vfingerprint\"5\n" +
 	"\vSealedNames\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\";\n" +

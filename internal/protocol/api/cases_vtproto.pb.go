@@ -148,8 +148,6 @@ func (m *Link) CloneVT() *Link {
 	r.BackupCreated = m.BackupCreated
 	r.RuledOut = m.RuledOut
 	r.Fingerprint = m.Fingerprint
-	r.SeenDevice = m.SeenDevice
-	r.SeenInode = m.SeenInode
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1122,20 +1120,6 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SeenInode != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenInode))
-		i--
-		dAtA[i] = 0x2e
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.SeenDevice != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenDevice))
-		i--
-		dAtA[i] = 0x2e
-		i--
-		dAtA[i] = 0xa0
 	}
 	if m.Fingerprint != 0 {
 		i -= 8
@@ -2795,12 +2779,6 @@ func (m *Link) SizeVT() (n int) {
 	if m.Fingerprint != 0 {
 		n += 10
 	}
-	if m.SeenDevice != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenDevice))
-	}
-	if m.SeenInode != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenInode))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4439,44 +4417,6 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 740:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenDevice", wireType)
-			}
-			m.SeenDevice = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SeenDevice |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 741:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenInode", wireType)
-			}
-			m.SeenInode = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SeenInode |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9186,44 +9126,6 @@ func (m *Link) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 740:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenDevice", wireType)
-			}
-			m.SeenDevice = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SeenDevice |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 741:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenInode", wireType)
-			}
-			m.SeenInode = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SeenInode |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

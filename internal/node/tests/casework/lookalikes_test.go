@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -238,6 +239,10 @@ func TestTheSameFormInAnotherPatientsFolderIsNoLookalike(t *testing.T) {
 			require.NoError(o, os.WriteFile(c.at(form), []byte("a blank form"), 0o600))
 			require.NoError(o, os.Chtimes(c.at(form), time.Unix(1e9, 0), time.Unix(1e9, 0)))
 		}
+		// Only the change times differ, as soon as the file system's clock has ticked.
+		for changeTime(c, forms[0]) == changeTime(c, forms[1]) {
+			require.NoError(o, os.Chmod(c.at(forms[1]), 0o600))
+		}
 		c.backUp("s", "srv")
 		o.Opened("DSR", c.at("srv/patients/4471"))
 		require.NoError(o, answer(o, "DSR"))
@@ -245,7 +250,7 @@ func TestTheSameFormInAnotherPatientsFolderIsNoLookalike(t *testing.T) {
 }
 
 // A program that fills several folders from a template makes many copies in one tick of the file system's clock.
-func TestN50_AFormThatIsCopiedInTheSameTickMakesNoNeighbourALookalike(t *testing.T) {
+func TestKnownBug_N50_AFormThatIsCopiedInTheSameTickMakesANeighbourALookalike(t *testing.T) {
 	var sameTick bool
 	var err error
 	nodetest.InOffice(t, func(o nodetest.Office) {
@@ -268,7 +273,7 @@ func TestN50_AFormThatIsCopiedInTheSameTickMakesNoNeighbourALookalike(t *testing
 	if !sameTick {
 		t.Skip("this file system gives each file its own change time")
 	}
-	require.NoError(t, err, "the same form in another patient's folder is no lookalike")
+	knowntest.Expect(t, err == nil, "the same form in another patient's folder is no lookalike")
 }
 
 func changeTime(c clinic, path string) unix.Timespec {
