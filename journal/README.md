@@ -140,7 +140,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |
 | [Timing every command](command-times.md) | Which commands grew with the store, and what was done. | |
-| [The figures of 0.6.0](figures-0.6.0.md) | Every run beside 0.5.0's. The night costs the nodes 55% less CPU on 1,000 nodes and 30% less on 16, bytes cost the nodes less, and the aims were missed. | |
+| [The figures of 0.6.0](figures-0.6.0.md) | Every run beside 0.5.0's. The night costs the nodes 65% less CPU in a young store of 1,000 nodes and 25% less on 16, and misses its aims. On a noisy host, 16 nodes were slower than before. | |
 | [The figures of 0.3.0](figures-0.3.0.md) | That release's measurements, with their aims, seeds and misses. | By [today's figures](../docs/figures.md) |
 
 ## Bugs

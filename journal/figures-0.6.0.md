@@ -6,13 +6,24 @@ There was no warm-up and no profiling, and the nights' seed was 1. Every run is 
 ## The latest state: 3687fa0c
 
 Machines differ, so each aim is a ratio to 0.5.0. The figures are medians, with the worst run in brackets, and the night is the one with cleanup unless it says otherwise.
-**Every aim for the nodes and the window was missed.**
+**Every aim for the night was missed. On a host that was short of processors, 16 nodes were slower than with 0.5.0.** The fixes that came after 3687fa0c were not measured.
 
 | Figure | 0.5.0 | New | Ratio | Aim | Verdict |
 | --- | --- | --- | --- | --- | --- |
 | 1,000 nodes: nodes' CPU a backup, ms | 8.33 (9.26) | 2.91 (3.09) | 0.35 | 0.19 | Missed |
 | 1,000 nodes: window, s | 20.73 (22.89) | 9.02 (9.39) | 0.44 | 0.26 | Missed |
 | 1,000 nodes: first night, s | 43.56 (65.93) | 16.65 (16.70) | 0.38 | 0.33 | Missed |
+| 16 nodes: nodes' CPU a backup, ms | 2.38 (2.64) | 1.78 (1.79) | 0.75 | 0.48 | Missed |
+| 16 nodes: window, s | 7.33 (7.88) | 6.40 (6.41) | 0.87 | 0.54 | Missed |
+| 16 nodes: p99, ms | 539 (550) | 425 (449) | 0.79 | 0.65 | Missed |
+| 16 nodes on a noisy host: nodes' CPU a backup, ms | 2.78 (3.52) | 2.91 (3.09) | 1.05 | | No gain |
+| The same: window, s | 9.79 (15.91) | 14.59 (17.42) | 1.49 | | **Worse** |
+| The same: p99, ms | 667 (1,368) | 3,873 (4,428) | 5.8 | | **Worse** |
+| Nodes' CPU for a new random GB, s | 21.2 (33.5) | 16.5 (17.4) | 0.78 | 0.56 | Missed |
+| The same, already stored | 2.62 (2.86) | 0.96 (1.04) | 0.37 | 0.31 | Missed |
+| The same, restored | 5.96 (6.01) | 2.20 (2.23) | 0.37 | 0.50 | Met |
+
+The rows for a GB are of 1705f19f, from [the cost of a byte](cost-of-a-byte.md#a-third-attempt). The aims for 16 nodes were set for the fifth night of five, and these runs had two.
 
 **The figures on 1,000 nodes are a young store's**, whose chunks lie in few of the 50 cells. In [single runs of a trial build](stints.md#the-gap-between-rounds), a store with chunks in every cell
 took 12.1 s and 4.1 ms a backup, against a young one's 9.8 s and 3.1 ms. That stands in for 25 nights or more, and is no better than 718620e0 below.
@@ -50,6 +61,73 @@ The new code is faster in every pair, and the whole run takes 0.52 of the machin
 - The fullest cell holds 7.9 to 9.2 times the mean. The arithmetic for [stints](stints.md#stints) gave six.
 - The first night had 138 to 444 retries, against 0 to 4, and at most 34 at 718620e0. No backup failed. The cause was not looked for.
 - It reclaimed 11 to 16% fewer chunks inside the window, so some of the gain may be cleanup that was done later.
+
+### Sixteen nodes on a noisy host and a quiet one
+
+`lockvault bench night --nights 2`, with the same checks. No window was held open for cleanup.
+Every run of the first series waited long for its host's processors. So one more series ran, on a new machine, which was quiet.
+
+| Host | Night | Pair | Build | Window, s | p50, ms | p99, ms | Slowest, ms | Nodes' CPU, s | Clients' CPU, s | Nodes' memory, GiB | Duplicate chunks | Retries |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Noisy | 1 | 1 | 0.5.0 | 24.57 | 845 | 2655 | 5169 | 324.4 | 197.5 | 4.3 | 4145 | 1 |
+| Noisy | 1 | 1 | New | 23.64 | 809 | 2502 | 3348 | 255.7 | 189.0 | 5.3 | 5272 | 433 |
+| Noisy | 1 | 2 | 0.5.0 | 19.36 | 706 | 1784 | 3525 | 251.2 | 166.2 | 4.2 | 5912 | 3 |
+| Noisy | 1 | 2 | New | 18.59 | 667 | 1933 | 3280 | 227.3 | 165.9 | 5.2 | 3520 | 185 |
+| Noisy | 1 | 3 | 0.5.0 | 20.37 | 717 | 2115 | 3883 | 258.0 | 165.7 | 4.1 | 7996 | 23 |
+| Noisy | 1 | 3 | New | 19.93 | 687 | 2166 | 3018 | 233.6 | 176.7 | 5.2 | 2559 | 270 |
+| Noisy | 2 | 1 | 0.5.0 | 15.91 | 545 | 1368 | 2170 | 183.0 | 84.5 | 5.7 | 83 | 0 |
+| Noisy | 2 | 1 | New | 17.42 | 513 | 3873 | 4437 | 160.7 | 71.0 | 6.8 | 635 | 17 |
+| Noisy | 2 | 2 | 0.5.0 | 9.46 | 353 | 614 | 1246 | 128.5 | 59.6 | 5.7 | 9 | 0 |
+| Noisy | 2 | 2 | New | 14.59 | 388 | 4428 | 4617 | 137.9 | 68.7 | 8.3 | 486 | 0 |
+| Noisy | 2 | 3 | 0.5.0 | 9.79 | 372 | 667 | 1176 | 144.6 | 61.2 | 5.7 | 1296 | 0 |
+| Noisy | 2 | 3 | New | 12.82 | 463 | 1222 | 2207 | 151.4 | 77.3 | 6.8 | 1190 | 69 |
+| Quiet | 1 | 1 | 0.5.0 | 18.07 | 612 | 2094 | 3626 | 273.0 | 176.8 | 4.1 | 5591 | 16 |
+| Quiet | 1 | 1 | New | 12.55 | 452 | 1095 | 1969 | 182.1 | 135.5 | 5.3 | 4021 | 115 |
+| Quiet | 1 | 2 | 0.5.0 | 12.95 | 450 | 1257 | 1969 | 197.0 | 134.0 | 4.0 | 5554 | 0 |
+| Quiet | 1 | 2 | New | 12.58 | 443 | 1195 | 1715 | 180.5 | 138.0 | 5.3 | 4021 | 29 |
+| Quiet | 1 | 3 | 0.5.0 | 13.32 | 478 | 1221 | 2224 | 199.2 | 136.7 | 4.1 | 5057 | 0 |
+| Quiet | 1 | 3 | New | 12.04 | 426 | 1033 | 1686 | 172.7 | 133.1 | 5.3 | 6421 | 16 |
+| Quiet | 2 | 1 | 0.5.0 | 7.88 | 287 | 539 | 1104 | 137.4 | 56.0 | 5.7 | 1386 | 0 |
+| Quiet | 2 | 1 | New | 6.36 | 238 | 401 | 698 | 92.9 | 55.8 | 7.2 | 407 | 0 |
+| Quiet | 2 | 2 | 0.5.0 | 7.19 | 263 | 498 | 958 | 123.7 | 54.8 | 5.7 | 0 | 0 |
+| Quiet | 2 | 2 | New | 6.40 | 237 | 449 | 880 | 92.3 | 54.9 | 7.1 | 0 | 0 |
+| Quiet | 2 | 3 | 0.5.0 | 7.33 | 260 | 550 | 1102 | 123.5 | 56.7 | 5.7 | 0 | 0 |
+| Quiet | 2 | 3 | New | 6.41 | 236 | 425 | 752 | 92.0 | 57.7 | 7.2 | 0 | 0 |
+
+The cells below give the three runs in order. The last quiet run's totals included the next section's benchmarks, so its machine's CPU is not known.
+
+| Host | Build | Whole run, s | Machine's CPU, s | Waited for the host, s | Chunks reclaimed in the window | Duplicates after a last cleanup |
+| --- | --- | --- | --- | --- | --- | --- |
+| Noisy | 0.5.0 | 90, 74, 73 | 1679, 1436, 1491 | 513, 203, 197 | 172978, 169130, 180861 | 58, 0, 0 |
+| Noisy | New | 82, 78, 75 | 1482, 1436, 1477 | 346, 257, 259 | 165128, 166064, 159566 | 5, 0, 0 |
+| Quiet | 0.5.0 | 58, 49, 50 | 1384, 1189, 1172 | 2.6, 0.4, 0.3 | 171234, 170635, 173711 | 43, 0, 0 |
+| Quiet | New | 50, 50, 48 | 1145, 1170, unknown | 0.4, 0.4, at most 11 | 139919, 147606, 145589 | 0, 0, 0 |
+
+On the quiet host the new code won every pair, but is no faster than 718620e0. It reclaimed 13 to 18% fewer chunks inside the window, and in pair 2 the whole run saved only 2% of the machine's CPU.
+
+**On the noisy host its second night lost every pair**, even the first, in which it waited less for the host than 0.5.0 did. In two runs, some backups took over 4 s. The cause has not been traced.
+[Haste in a rush](failover.md#haste-in-a-rush) is a guess for the retries. But the night with the worst p99 had no retry, so it may not explain the stalls.
+
+### An upgrade, and S3
+
+These ran once each on the quiet machine, with no run of 0.5.0, which has neither. Both passed their checks.
+
+```sh
+go test ./e2e/upgrade -run xxx -bench Upgrade -benchtime 1x
+go test ./e2e/s3 -run xxx -bench 'SmallObjects|LargeObjects' -benchtime 1x
+```
+
+| Figure | One run | Aim | Verdict |
+| --- | --- | --- | --- |
+| The slowest of 150,800 backups during an upgrade | 0.63 s | Under 2 s | Met |
+| Puts of 4 KiB | 5,607 a second | 5,000 | Met |
+| One put of 512 MiB | 247 MB/s: 82% of `backup`'s 300 | 80% | Met, narrowly |
+| The same in parts of 8 MiB | 174 MB/s: 58% | 80% | Missed |
+| One get of 512 MiB, which writes no file | 1,459 MB/s: 87% of `restore`'s 1,669 | 80% | Met |
+| A page of a listing | 25 ms among 50,000 objects | 100 ms among a million | Not measured at that size |
+
+Gets of 4 KiB, 64 at once, ran at 1,730 a second. The nodes' CPU was 0.80 ms a put, 4.4 a get and 12.1 a delete.
+They used 2.9 CPU seconds during the first page after a restart of all nodes. That page's time and the rate of deletes were cut from the output that was kept.
 
 ## Before stints: 718620e0
 
