@@ -473,3 +473,6 @@ No run lost a saved backup, broke a lock or a hold, or served erased or wrong by
 | `restore-called-damaged` | In 12413, six disks of a cell went back 0.2 s after it had parked a backup, during a cut. Losing that backup is within the promise, and the restore rightly exited 1. The judge allows this for listings and `check`, and not yet for restores. |
 
 The runs from 12401 on dealt 183 faults, of which 44 were on 33ef0f8c or later. The 500 that are wanted on the final code were not reached. The aimed steps were not run.
+
+Two short runs followed the last fixes, on 9c545fe7, with `--seconds 100 --overlap 1 --pace 3 --prove 0.05 --just-saved 0.15`. They were started by an author of the code.
+Seed 12501 dealt 9 faults to 16 nodes, and left six chunks stored twice. Seed 12502 dealt 8 to 48 nodes, and left two. It also had four small backups stall, for up to 4.6 s, while one node was dead and another stuttered. That was not traced.
