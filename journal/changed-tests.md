@@ -305,5 +305,5 @@ After a success it also lets the stray hold, which was never acknowledged, be go
 
 N50's fix was removed, so its known-bug test is back, and the blank form's test again waits for two change times. `TestErasureRequests` wrote equal bytes for two patients, and so met N50 now and then. Their bytes now differ.
 
-The large-pack half of `TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups` became N28b's known-bug test. The second reader holds that this excuses the product, and that the assertion should come back. It should, with the fix.
+The large-pack half of `TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups` became N28b's known-bug test. The second reader holds that this excuses the product, and that the assertion should come back. It has been put back.
 That reader accepted 33f11ec8.

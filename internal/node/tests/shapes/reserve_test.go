@@ -12,7 +12,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -117,32 +116,17 @@ func TestScarceRoomIsKeptForPacksThatAFullNodeCannotRepair(t *testing.T) {
 	})
 }
 
-// toleratedWithoutTheTwin takes away the twin and two nodes, and returns how many more may fail once repair has used the reserve.
-func (c *crowded) toleratedWithoutTheTwin() int {
-	c.Halt(c.west)
-	c.Halt(c.east[4:6])
-	time.Sleep(5 * time.Minute)
-	east, _ := c.eastsStatus()
-	require.Zero(c.T, east.FailuresTolerated, "a short outage of the twin does not cost the reserve")
-	time.Sleep(7 * time.Minute)
-	east, _ = c.eastsStatus()
-	return east.FailuresTolerated
-}
-
 func TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups(t *testing.T) {
-	withCrowded(t, func(c *crowded) {
-		c.fillTo(84)
-		require.Equal(c.T, 1, c.toleratedWithoutTheTwin())
+	withFilled(t, 84, 46, func(c *crowded, _ map[uint64]client.BackupID) {
+		c.Halt(c.west)
+		c.Halt(c.east[4:6])
+		time.Sleep(5 * time.Minute)
+		east, _ := c.eastsStatus()
+		require.Zero(c.T, east.FailuresTolerated, "a short outage of the twin does not cost the reserve")
+		time.Sleep(7 * time.Minute)
+		east, _ = c.eastsStatus()
+		require.Equal(c.T, 1, east.FailuresTolerated)
 	})
-}
-
-func TestKnownBug_N28b_TheLastLargePacksMayFindNoRoom(t *testing.T) {
-	tolerated := 0
-	withCrowded(t, func(c *crowded) {
-		require.Equal(c.T, 46, c.fill(46))
-		tolerated = c.toleratedWithoutTheTwin()
-	})
-	knowntest.Expect(t, tolerated == 1, "every pack gets a spare shard while the cell has room for that")
 }
 
 // Here each node has a host of its own.
