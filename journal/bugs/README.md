@@ -540,6 +540,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | X4 | [What a site recorded while cut off is lost with it](X4-trail-of-cut-off-site.md) | Partly fixed |
 | N14 | [Revoked recovery credentials and spent tokens worked again on old images](N14-credentials-end-with-a-life.md) | Fixed |
 | N51 | [A listing of versions started again](N51-listing-of-versions-starts-again.md) | Fixed |
+| N74 | [Two runs of an approved command withdrew each other](N74-two-runs-withdraw-each-other.md) | Fixed |
 | N52 | [A redaction uncovered a deleted object](N52-redaction-uncovers-a-deleted-object.md) | Fixed |
 | N70 | [A listed date named a later backup](N70-listed-date-names-a-later-backup.md) | Fixed |
 | N58 | [Erasing the unusual backup made encrypted ones look normal](N58-erased-alarm-hides-the-attack.md) | Fixed |

@@ -29,7 +29,7 @@ func (s *Service) judge(ctx context.Context, _ *vault.Identity, act *api.Guarded
 		if len(act.Erases) > 0 {
 			verdict = l.allowErasures(act, s.Peers.Map().ErasuresPerDay())
 		} else {
-			verdict = l.allow(act, func(t *api.Ticket) (*api.Withdrawal, error) { return s.Withdraw(ctx, t) })
+			verdict = l.allow(act, ownLog{s, ctx})
 		}
 		request.Events = l.events
 		return nil
@@ -71,3 +71,31 @@ func (s *Service) open(tx *records.Tx) *ledger {
 	s.Log.View(func(state rsm.Reader) { runTime = catalog.Now(state).RunTime })
 	return openLedger(tx, s.Date(), runTime, s.Admit)
 }
+
+// ownLog is the requestLog of the cell that keeps the approvals. Its state is no older than the ledger's.
+// It knows nothing of other cells' tickets, and passes them.
+type ownLog struct {
+	*Service
+	ctx context.Context
+}
+
+func judgedHere(t *api.Ticket) bool {
+	return t != nil && vault.Site(t.Site) == records.Home && t.Cell == 0
+}
+
+func (l ownLog) admit(t *api.Ticket) (err error) {
+	if judgedHere(t) {
+		request := &requests.Request{Ticket: t}
+		l.Log.View(func(state rsm.Reader) { err = request.Admit(state, catalog.Now(state).RunTime) })
+	}
+	return err
+}
+
+func (l ownLog) restartedSince(t *api.Ticket) (restarted bool) {
+	if judgedHere(t) {
+		l.Log.View(func(state rsm.Reader) { restarted = t.Token != requests.Token(state) })
+	}
+	return restarted
+}
+
+func (l ownLog) withdraw(t *api.Ticket) (*api.Withdrawal, error) { return l.Withdraw(l.ctx, t) }

@@ -47,9 +47,34 @@ func (l *ledger) note(action string, act *api.GuardedAct, detail string) {
 	l.events = append(l.events, &audit.Event{Action: action, By: act.By.GetName(), Detail: detail})
 }
 
+// requestLog is what the ledger asks of the log that judges requests (R18).
+type requestLog interface {
+	// admit fails if the request can no longer act under this ticket.
+	admit(*api.Ticket) error
+	// restartedSince reports whether the log has started again since it gave out the ticket.
+	restartedSince(*api.Ticket) bool
+	// withdraw keeps a request from acting, unless it has already.
+	withdraw(*api.Ticket) (*api.Withdrawal, error)
+}
+
 // allow uses the act's approval, or has the act wait for one.
-func (l *ledger) allow(act *api.GuardedAct, withdraw func(*api.Ticket) (*api.Withdrawal, error)) error {
-	a := l.approvals.find(func(a *api.Approval) bool { return a.By.GetSerial() == act.By.GetSerial() && a.Text == act.Text })
+func (l *ledger) allow(act *api.GuardedAct, log requestLog) error {
+	var a *api.Approval
+	for other := range l.approvals.all() {
+		switch {
+		case other.By.GetSerial() != act.By.GetSerial() || other.Text != act.Text:
+		case isUsedBy(other, act):
+			return nil
+		case log.restartedSince(other.Ticket):
+			// No withdrawal can show that its request has not acted, so it stays with that one, which may still be trying.
+		default:
+			a = other
+		}
+	}
+	// A request that cannot act must neither spend the approval nor withdraw the one that can (N74).
+	if err := log.admit(act.Ticket); err != nil {
+		return err
+	}
 	switch {
 	case a == nil || a.Used && a.GrantedBy == nil:
 		return l.refuse(act, a)
@@ -58,12 +83,10 @@ func (l *ledger) allow(act *api.GuardedAct, withdraw func(*api.Ticket) (*api.Wit
 	case !a.Used:
 		l.use(a, act)
 		return nil
-	case bytes.Equal(a.Ticket.GetRequest(), act.Ticket.GetRequest()) && bytes.Equal(a.Digest, act.Digest):
-		return nil // another try of the same request, or an act that cannot happen twice
 	case a.Ticket == nil:
 		return l.refuse(act, a)
 	}
-	earlier, err := withdraw(a.Ticket)
+	earlier, err := log.withdraw(a.Ticket)
 	if err != nil {
 		return vault.NoEffect(err)
 	}
@@ -72,6 +95,12 @@ func (l *ledger) allow(act *api.GuardedAct, withdraw func(*api.Ticket) (*api.Wit
 	}
 	l.use(a, act)
 	return nil
+}
+
+// isUsedBy is true for another try of the request that has used the approval, and for an act that cannot happen twice.
+func isUsedBy(a *api.Approval, act *api.GuardedAct) bool {
+	return a.Used && a.GrantedBy != nil &&
+		bytes.Equal(a.Ticket.GetRequest(), act.Ticket.GetRequest()) && bytes.Equal(a.Digest, act.Digest)
 }
 
 func (l *ledger) use(a *api.Approval, act *api.GuardedAct) {

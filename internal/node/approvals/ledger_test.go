@@ -16,10 +16,11 @@ import (
 
 // desk keeps the records of one log in memory.
 type desk struct {
-	state   rsm.Mem
-	now     int64
-	fast    int64 // how far the date has jumped
-	changes uint64
+	state    rsm.Mem
+	now      int64
+	fast     int64 // how far the date has jumped
+	changes  uint64
+	restarts uint64
 }
 
 func (d *desk) change(edit func(*ledger) error) error {
@@ -43,11 +44,20 @@ func (d *desk) grantAll() {
 	})
 }
 
+// fakeLog admits every request, and gives one answer to every withdrawal.
+type fakeLog struct {
+	token   uint64
+	earlier *api.Withdrawal
+}
+
+func (fakeLog) admit(*api.Ticket) error                         { return nil }
+func (f fakeLog) restartedSince(t *api.Ticket) bool             { return t != nil && t.Token != f.token }
+func (f fakeLog) withdraw(*api.Ticket) (*api.Withdrawal, error) { return f.earlier, nil }
+
 func (d *desk) try(text string, request byte, earlier *api.Withdrawal) error {
-	act := &api.GuardedAct{By: &api.Caller{Serial: "s"}, Text: text, Ticket: &api.Ticket{Request: []byte{request}}}
-	return d.change(func(l *ledger) error {
-		return l.allow(act, func(*api.Ticket) (*api.Withdrawal, error) { return earlier, nil })
-	})
+	ticket := &api.Ticket{Request: []byte{request}, Token: d.restarts}
+	act := &api.GuardedAct{By: &api.Caller{Serial: "s"}, Text: text, Ticket: ticket}
+	return d.change(func(l *ledger) error { return l.allow(act, fakeLog{d.restarts, earlier}) })
 }
 
 func (d *desk) erase(from, to int) error {
@@ -67,6 +77,20 @@ func TestAnApprovalPassesToARepeatOnlyIfTheFirstRequestNeverActs(t *testing.T) {
 		require.NoError(t, d.try("x", 2, nil), "another try of that request")
 		require.Equal(t, earlier.Final, d.try("x", 3, earlier) == nil)
 	}
+}
+
+func TestN74_AfterARestartAnApprovalStaysWithTheRequestThatHasIt(t *testing.T) {
+	d, inconclusive := new(desk), new(api.Withdrawal)
+	require.ErrorIs(t, d.try("x", 1, nil), vault.Denied)
+	d.grantAll()
+	require.NoError(t, d.try("x", 2, nil))
+	d.restarts++
+	require.ErrorIs(t, d.try("x", 3, inconclusive), vault.Denied)
+	require.NoError(t, d.try("x", 2, nil), "the rival's refusal leaves the first request its approval")
+
+	d.grantAll()
+	require.NoError(t, d.try("x", 4, nil))
+	require.ErrorIs(t, d.try("x", 5, &api.Withdrawal{Used: true}), vault.Denied)
 }
 
 func TestAnApprovalLapses(t *testing.T) {
