@@ -1,6 +1,6 @@
 //go:build unix
 
-package shapes_test
+package released_test
 
 import (
 	"context"
