@@ -466,7 +466,7 @@ No run lost a saved backup, broke a lock or a hold, or served erased or wrong by
 | N71 | Just after an emptied site served again, a listing at the untouched site exited 5 as "behind the other site". The client now asks again. The cause was found by reading. |
 | `date-changed` | A backup was parked under a clock that was ten minutes fast, and its commit corrected the date, [as designed](parking.md#smaller-decisions). The judge still reports that. |
 | `expiry-put-off-too-long` | On 256 starved nodes the pause fell from 15.2 to only 12.0 s in 16 s. One silence of 6 s between twins would explain it, but the logs show none. It was not reproduced on 48 nodes. |
-| N72 | Open. East was put on old disks about half a second after it had logged a `credential issue`, and the command's retry was audited again, under the same serial. By reading, west had copied the trail's entry and had yet to log the credential. |
+| N72 | [Fixed](bugs/N72-issue-audited-twice.md). East was put on old disks about half a second after it had logged a `credential issue`, and the command's retry was audited again, under the same serial. By reading, west had copied the trail's entry and had yet to log the credential. |
 | Stalls | The runs shared a crowded machine. The one run that had time to spare, 12107, kept every backup within 1.3 s while a leader or entry node failed. The other runs' stalls were not traced. The worst took 15.1 s, and wherever it was measured, the cores were at least 87% busy. |
 | N73 | Open, and old. Each retry of an erasure waits for the newest revision of the holds on sources, so it gives up after 10 s if such changes follow each other without a gap. They took 2.5 to 25 s each, on a machine with over 400 runnable threads. The cause was found by reading. It can fail CI's run on a machine as overloaded. |
 | N74 | [Fixed](bugs/N74-two-runs-withdraw-each-other.md). Two runs of one approved invitation raced through a restart of the nodes, and both exited 8. |

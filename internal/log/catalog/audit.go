@@ -132,6 +132,25 @@ func NoteCommand(note *Note) []byte {
 // Noted reports whether a nonce has been used.
 func Noted(r rsm.Reader, nonce uint64) bool { return r.Get(nonceTable.key().u64(nonce)) != nil }
 
+// recentEntries bounds the search for an event that an earlier try of its request has recorded.
+const recentEntries = 1 << 20
+
+// RecordedLately reports whether a site's trail has an entry that says the same as an event, under the same nonce.
+// The nonce alone does not show that, since a client chooses what it is made from.
+func RecordedLately(r rsm.Reader, origin vault.Site, event *Event) bool {
+	if !Noted(r, event.Nonce()) {
+		return false
+	}
+	length, _ := TrailEnd(r, origin)
+	for back := range min(length, recentEntries) {
+		e := decode[Event](TrailEntry(r, origin, length-back))
+		if e.Nonce() == event.Nonce() && e.Action == event.Action && e.By == event.By && e.Detail == event.Detail {
+			return e.Refused == event.Refused
+		}
+	}
+	return false
+}
+
 func (m *machine) note(c *Note) error {
 	if c.GetEvent().GetAction() == "" {
 		return malformed("note")

@@ -123,6 +123,11 @@ func bounded[Request, Reply any](serve handler[Request, Reply]) handler[Request,
 }
 
 func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Command) (*Dates, error) {
+	if command.Issues && command.Request != nil {
+		if err := s.omitRecorded(ctx, command.Request); err != nil {
+			return nil, err
+		}
+	}
 	result, err := command.Request.Propose(ctx, s.config.Log, s.config.Trail, rsm.Enrol, command.encode)
 	if err != nil {
 		return nil, err

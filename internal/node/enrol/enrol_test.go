@@ -516,3 +516,16 @@ func TestARevocationEndsWhatWasMadeFromTheSecretsFile(t *testing.T) {
 		require.Nil(t, f.revocations().of(bySerial.Serial), "that of a serial has lapsed")
 	})
 }
+
+func TestABatchThatBeginsWithAnEarlierSerialIsRecordedToo(t *testing.T) {
+	f := newFixture(t)
+	var batch []*api.Credential
+	for _, name := range []string{"laptop", "desk"} {
+		batch = append(batch, &api.Credential{
+			Serial: pki.NewSerial(), Name: name, Source: name, Roles: uint32(vault.RoleSource), PublicKey: newKey().PublicKey,
+		})
+		_, err := f.services[3].issue(t.Context(), admin, &api.IssueRequest{Ticket: testnet.Ticket(), Credentials: batch})
+		require.NoError(t, err)
+		require.Contains(t, f.lastEvent(decidingSite).Detail, name)
+	}
+}

@@ -57,9 +57,7 @@ func Lodge(ctx context.Context, peers site.Peers, trail requests.Trail, q *reque
 	}
 	d.Request = q.GetTicket().GetRequest()
 	q.Complete(trail)
-	for i, event := range d.Events {
-		event.SetNonce(KeyOf(d.Key, i))
-	}
+	SetNonces(d.Events, d.Key)
 	err := pace.Retry(ctx, site.ElectionPatience, func() error {
 		_, err := takeCall.Call(ctx, peers.Cell(keeper, 0), d)
 		return err
@@ -68,6 +66,13 @@ func Lodge(ctx context.Context, peers site.Peers, trail requests.Trail, q *reque
 		return vault.Errorf(vault.Unavailable, "%s cannot take the change now: %v", peers.Map().Sites[keeper].Name, err.Error())
 	}
 	return nil
+}
+
+// SetNonces names the events of the change with a key, alike in every try of it.
+func SetNonces(events []*catalog.Event, key uint64) {
+	for i, event := range events {
+		event.SetNonce(KeyOf(key, i))
+	}
 }
 
 // Unfinished reports whether the entry of a change to a machine has come from the first site, and the change has yet to be made.

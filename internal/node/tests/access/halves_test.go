@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -83,6 +84,47 @@ func TestAChangeAndItsEntryOutliveTheFirstSiteTogether(t *testing.T) {
 				}
 				_, err = s.Client("").VerifyAudit(ctx, nil)
 				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+// The first site logs an issue, the twin copies its entry, and the first site is on old disks when the client tries again.
+func TestN72_AnIssueThatIsRepeatedOnOldDisksIsRecordedOnce(t *testing.T) {
+	for name, grant := range map[string]client.Grant{
+		"at both sites": {Name: "reader", Roles: client.RoleRestore},
+		"for recovery":  {Name: "ward", Roles: client.RoleSource, Source: "ward", Recovery: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				s.Save("east", "ward")
+				rollBack := s.Snapshot(s.Site(0))
+				var logged atomic.Bool
+				s.Steer(func(h *nodetest.HeldCall) error {
+					if h.Method != "enrol.log" {
+						return h.Send()
+					}
+					if h.Request.(*enrol.Command).Issues && h.Send() == nil {
+						logged.Store(true)
+					}
+					return h.Until(nil)
+				})
+				east, issued := s.Client("east"), make(chan error, 1)
+				go func() {
+					_, err := east.Issue(t.Context(), []client.Grant{grant})
+					issued <- err
+				}()
+				s.Await("the first site has logged the issue", logged.Load)
+				require.Equal(t, 1, s.Recorded("west", "credential-issue"))
+
+				rollBack()
+				s.Steer(nil)
+				s.Boot(s.Site(0))
+				require.NoError(t, <-issued)
+				s.Healthy()
+				for _, siteName := range []string{"east", "west"} {
+					require.Equal(t, 1, s.Recorded(siteName, "credential-issue"), siteName)
+				}
 			})
 		})
 	}
