@@ -468,8 +468,8 @@ No run lost a saved backup, broke a lock or a hold, or served erased or wrong by
 | `expiry-put-off-too-long` | On 256 starved nodes the pause fell from 15.2 to only 12.0 s in 16 s. One silence of 6 s between twins would explain it, but the logs show none. It was not reproduced on 48 nodes. |
 | N72 | [Fixed](bugs/N72-issue-audited-twice.md). East was put on old disks about half a second after it had logged a `credential issue`, and the command's retry was audited again, under the same serial. By reading, west had copied the trail's entry and had yet to log the credential. |
 | Stalls | The runs shared a crowded machine. The one run that had time to spare, 12107, kept every backup within 1.3 s while a leader or entry node failed. The other runs' stalls were not traced. The worst took 15.1 s, and wherever it was measured, the cores were at least 87% busy. |
-| N73 | Open, and old. Each retry of an erasure waits for the newest revision of the holds on sources, so it gives up after 10 s if such changes follow each other without a gap. They took 2.5 to 25 s each, on a machine with over 400 runnable threads. The cause was found by reading. It can fail CI's run on a machine as overloaded. |
 | N74 | [Fixed](bugs/N74-two-runs-withdraw-each-other.md). Two runs of one approved invitation raced through a restart of the nodes, and both exited 8. |
+| N73 | Old, and since fixed. Each retry of an erasure waited for the newest revision of the holds on sources, so it gave up after 10 s if such changes followed each other without a gap. They took 2.5 to 25 s each, on a machine with over 400 runnable threads. The cause was found by reading. An erasure now waits only for the revision that it first confirmed: `TestR20_AnErasureDoesNotWaitForHoldsThatChangeAfterIt`. |
 | `restore-called-damaged` | In 12413, six disks of a cell went back 0.2 s after it had parked a backup, during a cut. Losing that backup is within the promise, and the restore rightly exited 1. The judge allows this for listings and `check`, and not yet for restores. |
 
 The runs from 12401 on dealt 183 faults, of which 44 were on 33ef0f8c or later. The 500 that are wanted on the final code were not reached. The aimed steps were not run.

@@ -19,8 +19,8 @@ import (
 // or nil. It also makes this node's next read linearizable.
 func (s *Service) Protection(ctx context.Context) (func(*catalog.Backup) *catalog.Refusal, error) {
 	var here *Reading
+	wanted := s.config.Peers.Map().HoldsRevision
 	err := pace.Retry(ctx, site.ElectionPatience, func() (err error) {
-		wanted := s.config.Peers.Map().HoldsRevision
 		if here, err = s.probe(ctx, &ProbeRequest{Tick: true}); err == nil && here.HoldsRevision < wanted {
 			return vault.Errorf(vault.Unavailable, "the cell has yet to learn of a change to the holds on sources") // it may be a release
 		}
