@@ -123,3 +123,32 @@ func TestR28_AnEditThatLeavesNoTraceIsSavedWithin30Nights(t *testing.T) {
 	}
 	m.night("m/srv", "m/srv")
 }
+
+// debugfs writes only the inodes for these edits, and leaves their times. The first extent of each is in block[3] to block[5].
+func TestR28_AFileThatWasGivenOtherBlocksOnAnUnmountedDiskIsSaved(t *testing.T) {
+	t.Parallel()
+	m, note, noteLive := newWatchedVolume(t)
+	shutDown := noteLive + stopClean + note
+	const edits = `for i in $(seq 10); do
+		debugfs -w -R "set_inode_field /srv/$i block[5] $(debugfs -R "bmap /srv/$((i + 20)) 0" disk)" disk
+		debugfs -w -R "set_inode_field /srv/$((i + 10)) block[4] $((32768 + $(debugfs -R "blocks /srv/$i" disk | wc -w)))" disk
+	done; ` // ten get their neighbours' blocks, and ten have theirs marked as unwritten
+	sources := []string{"first", "second"} // each must find the edits for itself
+	for range 2 {                          // the second night reads nothing, and hands on what the first has found
+		for _, source := range sources {
+			m.OK(append(m.backup("m/srv"), "--source", source)...)
+		}
+	}
+	m.sh(shutDown + edits + mountAgain)
+	for _, source := range sources {
+		read := m.night("m/srv", "m/srv", "--source", source)
+		require.GreaterOrEqual(t, read, 10) // unwritten blocks may count as holes
+		require.LessOrEqual(t, read, 20+mostInTurn)
+	}
+	m.sh(shutDown + mountAgain)
+	require.LessOrEqual(t, m.night("m/srv", "m/srv", "--source", "first"), mostInTurn)
+
+	require.NoError(t, os.RemoveAll(m.Cache))
+	m.sh(shutDown + spoil("disk", 77) + mountAgain)
+	require.GreaterOrEqual(t, m.night("m/srv", "m/srv", "--source", "first"), volumeFiles-10, "without the cache there is no proof")
+}

@@ -31,7 +31,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N15a | [A restore lost metadata, or gave files to the wrong user, with exit 0](N15a-metadata-lost-with-exit-0.md) | Fixed |
 | N18 | [The report, the dashboard and `status` misled](N18-reports-misled.md) | Fixed |
 | N13 | [A share's stale times kept old bytes for good, and a long write was saved torn](N13-unproved-files-were-not-read.md) | Fixed |
-| N34a | [An edit of an unmounted disk waited for its turn](N34a-edit-of-an-unmounted-disk.md) | Fixed where it leaves a trace; otherwise a limit |
+| N34a | [An edit of an unmounted disk waited for its turn](N34a-edit-of-an-unmounted-disk.md) | Fixed where it leaves a trace; otherwise a proved limit |
 | N34b | [`diff` called two equal images modified](N34b-diff-of-recut-images.md) | Fixed |
 | N34c | [A mount that ended in a crash was noted as clean](N34c-crash-noted-as-clean.md) | Fixed |
 | N36 | [A forbidden change was reported as in doubt](N36-forbidden-change-in-doubt.md) | Fixed |

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -193,4 +194,5 @@ func (r *run) finishReview(manifest *api.Manifest) {
 		missed(path, why)
 	})
 	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), missed)
+	r.review.Keep(r.Cache, time.Unix(0, manifest.ScanStarted))
 }

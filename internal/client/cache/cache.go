@@ -1,6 +1,6 @@
-// Package cache keeps copies of things that a client can fetch again. It holds only
-// ciphertext and news of the cluster (R15), and promises nothing: a value may be
-// missing, torn or wrong, so every reader checks what it gets.
+// Package cache keeps things that a client can fetch again, or do without. It holds only
+// ciphertext, news of the cluster and checksums of where files lie on their disk (R15). It
+// promises nothing: a value may be missing, torn or wrong, so every reader checks what it gets.
 package cache
 
 import (

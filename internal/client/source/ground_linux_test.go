@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -28,7 +29,7 @@ func TestR17_FilesOnAShareAreDoubtedUnderFoldersThatMayHaveBeenExchanged(t *test
 		d.IgnoreInode, d.TrustShareTimes = ignoreInode, true
 		d.volumes.Store(d.places[""].node.Device, on)
 		r := d.Review()
-		r.Follow(earlier, since)
+		r.Follow(earlier, since, cache.None{})
 		require.NoError(t, Walk(t.Context(), d, func(n *Node) error {
 			if stirred[n.Path] {
 				n.ChangeTime = since

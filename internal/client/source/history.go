@@ -21,8 +21,9 @@ func (b bridge) spans(n *Node, old *tree.Entry) bool {
 
 // passage is what is known of the way from an earlier ground to a present one.
 type passage struct {
-	bridge bridge // nil if there is none, or if they are the same
-	inTurn bool   // the night's part of the round is read
+	bridge bridge        // nil if there is none, or if they are the same
+	inTurn bool          // the night's part of the round is read
+	blocks *volumeBlocks // nil unless it is on ext4 whose unmounts are noted
 }
 
 // passageTo records the history of the volume that a footing starts on, and compares it with the earlier backup's.
@@ -35,12 +36,20 @@ func (g *grounds) passageTo(d *Disk, f footing, on handle) passage {
 	now := g.historyFor(d, f.now, on)
 	var p passage
 	var left uint64
-	switch before := g.earlierHistories[f.before]; {
+	var earlier blockSums
+	before := g.earlierHistories[f.before]
+	if now != nil && on.isOnExt4() {
+		if before != nil {
+			earlier = loadBlockSums(g.cache, blockSumsKey(before, g.since))
+		}
+		p.blocks = &volumeBlocks{earlier: earlier}
+	}
+	switch {
 	case now == nil || before == nil || now.Identity != before.Identity:
 	case f.now == f.before:
 		left = before.RoundLeft
 	default:
-		p.bridge = d.bridge(on, before, now)
+		p.bridge = d.bridge(on, before, now, earlier)
 		if p.bridge != nil {
 			left = circle
 		}

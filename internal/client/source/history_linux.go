@@ -52,7 +52,7 @@ func (d *Disk) btrfsHistory(h handle, sub btrfs.Subvolume) *api.VolumeHistory {
 }
 
 // bridge returns one between two records of the volume that holds h, or nil.
-func (d *Disk) bridge(h handle, before, now *api.VolumeHistory) bridge {
+func (d *Disk) bridge(h handle, before, now *api.VolumeHistory, earlier blockSums) bridge {
 	if now.Position < before.Position {
 		return nil
 	}
@@ -60,7 +60,7 @@ func (d *Disk) bridge(h handle, before, now *api.VolumeHistory) bridge {
 		if !ext4.SystemNotes().CleanSince(int(h), uint16(before.Position), before.MountedAt) {
 			return nil
 		}
-		return d.hasSameXattrs
+		return d.ext4Bridge(earlier)
 	}
 	written, err := btrfs.WrittenSince(int(h), before.Position)
 	if err != nil {
@@ -70,17 +70,6 @@ func (d *Disk) bridge(h handle, before, now *api.VolumeHistory) bridge {
 		_, found := slices.BinarySearch(written, file.Inode)
 		return !found && (before.Snapshot || !d.mayBeOverwritten(file))
 	}
-}
-
-// hasSameXattrs finds what debugfs can change without a trace in the superblock or the stamps.
-func (d *Disk) hasSameXattrs(file *Node, old *tree.Entry) bool {
-	h, err := d.open(file, false)
-	if err != nil {
-		return false
-	}
-	defer h.Close()
-	now := *file
-	return h.Stat(&now) == nil && slices.Equal(now.Xattrs, old.Xattrs)
 }
 
 func (d *Disk) mayBeOverwritten(file *Node) bool {

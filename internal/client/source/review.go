@@ -93,6 +93,7 @@ func (r *Review) Add(n *Node) {
 	r.walked.add(n, vanished)
 	r.noteACLs(n)
 	r.noteMarked(n)
+	r.grounds.noteBlocks(r.disk, n)
 
 	for len(r.entered) > 0 && !tree.Within(n.Path, r.entered[len(r.entered)-1].path) {
 		r.entered = r.entered[:len(r.entered)-1]
