@@ -72,7 +72,8 @@ type Finding struct {
 	Backup *Listing
 	// Protected says why it cannot be erased now, and Unreadable why it could not be searched, or cannot be redacted. Either may be empty.
 	Protected, Unreadable string
-	// Lookalikes are paths under another root, such as a snapshot's, that end as the case's do, or have their inodes.
+	// Lookalikes are other paths that end as the case's do, or hold a file with the same size, times and first bytes.
+	// Each may be a snapshot of the case's files, or somebody else's.
 	// Unreadable is then set, and the backup keeps the case open until IncludeInCase or RuleOutOfCase is called.
 	Lookalikes []string
 }
@@ -173,7 +174,7 @@ func (c *Client) survey(ctx context.Context, paths, sources []string, absent Abs
 		unreadable = unreadable || found.Unreadable != "" && len(found.Lookalikes) == 0
 	}
 	if lookalikes > maxLookalikes {
-		return nil, vault.Errorf(Invalid, "backups with other roots hold %d paths that end like these, and each would need a ruling: narrow the sources", lookalikes)
+		return nil, vault.Errorf(Invalid, "the backups hold %d other paths that look like these, and each would need a ruling: narrow the sources", lookalikes)
 	}
 	for i, path := range paths {
 		switch {

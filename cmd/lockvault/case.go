@@ -271,7 +271,7 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 		}
 		human.Table(w, []string{"ID", "CREATED", "STATUS", "LOCKED UNTIL", "SOURCE"}, rows)
 		if undecided := withLookalikes(found); len(undecided) > 0 {
-			human.Printf(w, "\nThese paths lie under another root, and end like the case's. Run \"case include\" or \"case rule-out\" for each.\n")
+			human.Printf(w, "\nRun \"case include\" or \"case rule-out\" for each of these backups.\n")
 			printLookalikes(w, undecided)
 		}
 	})

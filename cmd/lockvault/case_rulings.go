@@ -18,8 +18,9 @@ func (a *app) caseIncludeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "include REFERENCE (ID... | --all | --path P)",
 		Short: "Add backups' lookalikes, or more paths, to a case",
-		Long: `A backup with another root, such as a snapshot's, keeps a case open if a path in it ends like one of the case's,
-or has the same inode. "case show" lists these lookalikes.
+		Long: `A backup keeps a case open if another path in it ends like one of the case's, or holds a file with the same size,
+times and first bytes as one of its files. "case show" lists these lookalikes. Read them first: each may be a snapshot
+of the person's files, or somebody else's.
 To include a backup makes them count as the case's paths in that backup, and "case redact" then removes them.
 
 With --path it adds paths for all of the case's sources. A case that was reopened needs all of its paths again.`,
@@ -147,5 +148,7 @@ func printLookalikes(w io.Writer, found []*client.Finding) {
 			rows = append(rows, []string{f.Backup.ID.String(), f.Backup.Source, name})
 		}
 	}
+	human.Printf(w, "Each path ends like one of the case's, or holds a file with the same size, times and first bytes as one of its files.\n")
+	human.Printf(w, "It may be a snapshot of the person's files, or belong to somebody else who has the same name or form.\n")
 	human.Table(w, []string{"ID", "SOURCE", "LOOKALIKE"}, rows)
 }

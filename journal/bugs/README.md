@@ -44,7 +44,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N53 | [A hold was said to stand while its release was in doubt](N53-hold-repeated-beside-its-release.md) | Fixed |
 | N71 | [A site that never stopped was called behind](N71-running-site-called-behind.md) | Fixed |
 | N40 | [One site showed an object that the other then lacked](N40-object-shown-then-missing.md) | Fixed |
-| N50 | [A form that was copied in the same tick makes a neighbour a lookalike](N50-form-copied-in-one-tick.md) | Open |
+| N50 | [A form that was copied in the same tick makes a neighbour a lookalike](N50-form-copied-in-one-tick.md) | A limit. Its order and wording are fixed |
 | N34d | [Three gaps in snapshots and bitmaps passed with exit 0](N34d-gaps-in-snapshots-and-bitmaps.md) | Fixed |
 | N6 | [A case closed while backups of a snapshot held its file](N6-case-closes-over-snapshots.md) | Fixed |
 | N7 | [A backup expired seconds after a cut in which its hold was refused](N7-expiry-after-a-cut.md) | Fixed |

@@ -31,7 +31,7 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 	if len(wanted) == 0 {
 		return nil, nil
 	}
-	search := lookalikeSearch{Layout: l, ruledOut: map[string]bool{}, best: map[string][]string{}}
+	search := lookalikeSearch{Layout: l, ruledOut: map[string]bool{}, restored: in.restored, best: closest{}}
 	_, ruledOut := in.ruledOn(b)
 	for _, name := range ruledOut {
 		search.ruledOut[name] = true
@@ -43,11 +43,7 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 	if err := search.byPrints(ctx, searcher, in.prints, b.Source); err != nil {
 		return nil, err
 	}
-	// The surer ones show first and alone, so that to include them takes no namesake along.
-	names := search.same
-	if len(names) == 0 {
-		names = slices.Concat(slices.Collect(maps.Values(search.best))...)
-	}
+	names := search.surest(wanted)
 	if len(names) == 0 {
 		return nil, nil
 	}
@@ -60,7 +56,7 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 		}
 		finding.Lookalikes = append(finding.Lookalikes, []byte(name))
 	}
-	finding.Unreadable = fmt.Sprintf("it holds %q, which looks like one of the paths: include it in the case, or rule it out", names[0])
+	finding.Unreadable = fmt.Sprintf("it holds %q, which may be the case's or somebody else's: include it, or rule it out", names[0])
 	return finding, nil
 }
 
@@ -68,12 +64,52 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 type lookalikeSearch struct {
 	api.Layout
 	ruledOut map[string]bool
-	// best holds, for each path, the lookalikes that share the longest end with it. So to include /snap/patients/4471/scan
-	// does not take /snap/scan with it.
-	best map[string][]string
-	// same holds those that have a fingerprint of the case's files.
+	restored []string // see scope
+	// best holds the lookalikes by name, and same those that have a fingerprint of the case's files.
+	best closest
 	same []string
 }
+
+// surest returns the lookalikes to show now. The surer ones show first and alone, so that to include them takes
+// nobody else's files along: those with a fingerprint and the name, then those with a fingerprint, and then the namesakes.
+func (s *lookalikeSearch) surest(wanted []string) []string {
+	both := closest{}
+	for _, name := range s.same {
+		for _, of := range wanted {
+			both.add(of, name)
+		}
+	}
+	switch {
+	case len(both) > 0:
+		return both.all()
+	case len(s.same) > 0:
+		return s.same
+	}
+	return s.best.all()
+}
+
+// counts reports whether a lookalike matters to this search.
+func (s *lookalikeSearch) counts(name string) bool {
+	place, _ := s.Place(name)
+	return !s.ruledOut[name] && (s.restored == nil || overlaps(place, s.restored))
+}
+
+// closest holds, for each path, the lookalikes that share the longest end with it. So to include /snap/patients/4471/scan
+// does not take /snap/scan with it.
+type closest map[string][]string
+
+func (c closest) add(of, name string) {
+	shared, best := sharedEnd(of, name), c[of]
+	switch {
+	case shared == 0:
+	case len(best) == 0 || shared > sharedEnd(of, best[0]):
+		c[of] = []string{name}
+	case shared == sharedEnd(of, best[0]):
+		c[of] = append(best, name)
+	}
+}
+
+func (c closest) all() []string { return slices.Concat(slices.Collect(maps.Values(c))...) }
 
 // aboveRoots notes the lookalikes among the paths that the backup was given, and the folders above those.
 func (s *lookalikeSearch) aboveRoots(wanted []string) {
@@ -136,15 +172,8 @@ func (s *lookalikeSearch) isNeighbour(e *tree.Entry, of string) bool {
 
 // note passes over a folder that the path itself lies in, since all its other files would go with it.
 func (s *lookalikeSearch) note(of, name string) {
-	if s.ruledOut[name] || tree.Within(of, name) {
-		return
-	}
-	shared, best := sharedEnd(of, name), s.best[of]
-	switch {
-	case len(best) == 0 || shared > sharedEnd(of, best[0]):
-		s.best[of] = []string{name}
-	case shared == sharedEnd(of, best[0]):
-		s.best[of] = append(best, name)
+	if s.counts(name) && !tree.Within(of, name) {
+		s.best.add(of, name)
 	}
 }
 

@@ -19,7 +19,8 @@ import (
 // A case learns those as a fingerprint of each of its files. A folder that holds a file with one is a lookalike.
 //
 // The change time tells the blank form in one patient's folder from its copy in another's, since no program can set it.
-// Inode numbers play no part: file systems reuse them, and some snapshots show other ones.
+// Inode numbers play no part: file systems reuse them, and some snapshots show other ones. So a copy that was made
+// in the same tick of the clock is a lookalike: see journal/bugs/N50-form-copied-in-one-tick.md.
 
 // A case that has this many other names learns no more fingerprints, which leaves its room to rulings and hard links.
 const maxNamesWithPrints = 4096
@@ -130,7 +131,7 @@ func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher,
 			same := slices.ContainsFunc(known[seen.Fingerprint], func(k *api.Link) bool {
 				return samePrint(k, seen) && (k.Source == "" || k.Source == source)
 			})
-			if name := s.Name(place); same && name != "" && name != "/" && !s.ruledOut[name] {
+			if name := s.Name(place); same && name != "" && name != "/" && s.counts(name) {
 				s.same = append(s.same, name)
 			}
 			if place == "" {

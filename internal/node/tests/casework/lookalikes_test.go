@@ -249,10 +249,10 @@ func TestTheSameFormInAnotherPatientsFolderIsNoLookalike(t *testing.T) {
 	})
 }
 
-// A program that fills several folders from a template makes many copies in one tick of the file system's clock.
-func TestKnownBug_N50_AFormThatIsCopiedInTheSameTickMakesANeighbourALookalike(t *testing.T) {
+// withFormsOfOneTick runs a test on a clinic in which patients 4471 and 4472 got a form in one tick of the file
+// system's clock, as from a program that fills folders from a template.
+func withFormsOfOneTick(t *testing.T, test func(c clinic)) {
 	var sameTick bool
-	var err error
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		forms := []string{"srv/patients/4471/form", "srv/patients/4472/form"}
 		c := newClinic(o, forms...)
@@ -266,14 +266,62 @@ func TestKnownBug_N50_AFormThatIsCopiedInTheSameTickMakesANeighbourALookalike(t 
 			}
 			sameTick = changeTime(c, forms[0]) == changeTime(c, forms[1])
 		}
-		c.backUp("s", "srv")
-		o.Opened("DSR", c.at("srv/patients/4471"))
-		err = answer(o, "DSR")
+		if sameTick {
+			test(c)
+		}
 	})
 	if !sameTick {
 		t.Skip("this file system gives each file its own change time")
 	}
+}
+
+// This is a limit: a snapshot in the neighbour's place that shows other inode numbers stores the same tree.
+func TestKnownBug_N50_AFormThatIsCopiedInTheSameTickMakesANeighbourALookalike(t *testing.T) {
+	var err error
+	withFormsOfOneTick(t, func(c clinic) {
+		c.backUp("s", "srv")
+		c.Opened("DSR", c.at("srv/patients/4471"))
+		err = answer(c.Office, "DSR")
+	})
 	knowntest.Expect(t, err == nil, "the same form in another patient's folder is no lookalike")
+}
+
+func TestN50_IncludingASnapshotTakesNoNeighbourWithTheSameFormAlong(t *testing.T) {
+	for _, below := range []string{"", "/form"} {
+		withFormsOfOneTick(t, func(c clinic) {
+			c.backUp("s", "srv/patients/4471")
+			require.NoError(c, os.Rename(c.at("srv"), c.at("snap")))
+			c.backUp("proxy", "snap")
+			c.Opened("DSR", c.at("srv/patients/4471"+below))
+
+			require.ErrorIs(c, answer(c.Office, "DSR"), client.Failed)
+			snapshot := undecided(c.Office, "DSR")
+			require.Equal(c, []string{c.at("snap/patients/4471" + below)}, snapshot.Lookalikes)
+			require.NoError(c, c.IncludeInCase(c.Ctx, "DSR", snapshot))
+
+			require.ErrorIs(c, answer(c.Office, "DSR"), client.Failed)
+			neighbour := undecided(c.Office, "DSR")
+			require.Equal(c, []string{c.at("snap/patients/4472" + below)}, neighbour.Lookalikes)
+			require.NoError(c, c.RuleOutOfCase(c.Ctx, "DSR", neighbour, "another patient"))
+
+			require.NoError(c, answer(c.Office, "DSR"))
+			require.Equal(c, []string{"patients/4472/form"}, found(c.Office, "form", "proxy"))
+		})
+	}
+}
+
+func TestN50a_ARestoreOfALookalikeThatIsNotShownYetNamesTheCase(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, liveScan, "snap/patients/4471/scan", "snap/4471/scan", "snap/patients/4472/scan")
+		c.backUp("s", "srv")
+		id := c.backUp("s", "snap")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		for restored, cases := range map[string]int{"patients/4471": 1, "4471": 1, "patients/4472": 0} {
+			named, err := o.OpenCasesIn(o.Ctx, id, restored)
+			require.NoError(o, err)
+			require.Len(o, named, cases, restored)
+		}
+	})
 }
 
 func changeTime(c clinic, path string) unix.Timespec {
