@@ -542,6 +542,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N51 | [A listing of versions started again](N51-listing-of-versions-starts-again.md) | Fixed |
 | N74 | [Two runs of an approved command withdrew each other](N74-two-runs-withdraw-each-other.md) | Fixed |
 | N52 | [A redaction uncovered a deleted object](N52-redaction-uncovers-a-deleted-object.md) | Fixed |
+| N64 | [A mount's `latest` moves during a copy](N64-latest-moves-during-a-copy.md) | A proved limit |
 | N70 | [A listed date named a later backup](N70-listed-date-names-a-later-backup.md) | Fixed |
 | N58 | [Erasing the unusual backup made encrypted ones look normal](N58-erased-alarm-hides-the-attack.md) | Fixed |
 | N57 | [A fork of the trail passed for a move](N57-fork-passed-for-a-move.md) | Fixed |
