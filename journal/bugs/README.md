@@ -548,3 +548,4 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N57 | [A fork of the trail passed for a move](N57-fork-passed-for-a-move.md) | Fixed |
 | N28b | [The last large packs may find no room](N28b-last-packs-find-no-room.md) | Open |
 | N72 | [One `credential issue` was in the audit trail twice](N72-issue-audited-twice.md) | Fixed |
+| N76 | [The commit of a parked backup let a closed secret open again](N76-closed-secret-opens-again.md) | Fixed |

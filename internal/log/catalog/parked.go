@@ -31,6 +31,10 @@ const (
 	aloneTable          table = 'M'
 )
 
+// FirstParkedRevision is a new parked record's. Its commit closes any fresh secret and counts from zero again, so the two
+// counts must never meet: a repeat of the command that opened that secret would open it anew, without its shards (R14).
+const FirstParkedRevision = 1 << 32
+
 // aloneEvent says that the cell has taken something that the leader must hand over to the twin.
 var aloneEvent = []byte{'p'}
 
