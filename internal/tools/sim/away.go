@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -26,17 +25,35 @@ type parkedBackup struct {
 	id      client.BackupID
 	content string
 	held    bool
-	// These are set if one site took the backup or its hold alone, and count each site's losses of its log before that.
-	parkedIn, heldIn *eras
+	// These are set if one site took the backup or its hold alone.
+	parkedAt, heldAt *loneSite
+}
+
+// loneSite is a site that took something alone, and how often it had lost its log before that.
+type loneSite struct {
+	site vault.Site
+	era  int64
 }
 
 type eras [vault.Sites]int64
 
-func (w *world) erasNow() *eras { return &eras{w.cells[0][0].era.Load(), w.cells[1][0].era.Load()} }
+func (w *world) erasNow() eras { return eras{w.cells[0][0].era.Load(), w.cells[1][0].era.Load()} }
 
-// lostSince reports whether one of some sites has been on old disks, or been replaced, since it took something alone.
-func (w *world) lostSince(then *eras, sites ...vault.Site) bool {
-	return then != nil && slices.ContainsFunc(sites, func(at vault.Site) bool { return w.erasNow()[at] != then[at] })
+func (e eras) of(at vault.Site) *loneSite { return &loneSite{at, e[at]} }
+
+// lostSince reports whether a site has been on old disks, or been replaced, since it took something alone.
+func (w *world) lostSince(then *loneSite) bool {
+	return then != nil && w.erasNow()[then.site] != then.era
+}
+
+// holder returns the site that a lone hold's answer names.
+func (w *world) holder(answer error) vault.Site {
+	for at, info := range w.admin.Map.Sites {
+		if strings.Contains(answer.Error(), "in force at "+info.Name) {
+			return vault.Site(at)
+		}
+	}
+	panic("a lone hold names no site: " + answer.Error())
 }
 
 // withParking ends the name of a kind that strikes while parked backups and lone holds are on their way to the other site.
@@ -98,13 +115,14 @@ func (w *world) keepParking(stop context.Context, r *rand.Rand, source string) {
 		if w.acknowledged("backup", err) {
 			made := parkedBackup{id: result.ID, content: string(content)}
 			if result.Parked {
-				made.parkedIn = before
+				made.parkedAt = before.of(made.id.Home())
 			}
 			if r.IntN(3) == 0 {
+				before = w.erasNow()
 				_, err := c.Hold(stop, made.id, "away", "a simulation")
 				made.held = w.acknowledged("hold", err)
-				if err != nil {
-					made.heldIn = before
+				if errors.Is(err, client.OneSite) {
+					made.heldAt = before.of(w.holder(err))
 				}
 			}
 			w.mu.Lock()
@@ -145,11 +163,11 @@ func (w *world) checkParked(ctx context.Context) {
 				return err
 			})
 			switch row := listed[b.id]; {
-			case row == nil && w.lostSince(b.parkedIn, b.id.Home()):
+			case row == nil && w.lostSince(b.parkedAt):
 				w.count("one site: a parked backup is lost with its disks")
 			case row == nil || row.Unconfirmed || err != nil || content.String() != b.content:
 				w.fail(history.SavedTwice, "%v was acknowledged, and %s does not list or restore it: %v", b.id, at.Name, err)
-			case b.held && len(row.Holds) == 0 && !w.lostSince(b.heldIn, 0, 1):
+			case b.held && len(row.Holds) == 0 && !w.lostSince(b.heldAt):
 				w.fail(history.LocksHold, "the hold on %v has not reached %s", b.id, at.Name)
 			}
 		}
