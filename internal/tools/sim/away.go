@@ -6,18 +6,21 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/tools/bench/history"
 )
 
 const (
 	parkers     = 3
 	parkedBytes = 24 << 10
+	holdName    = "away"
 )
 
 // parkedBackup is one that a client was told is parked, or saved.
@@ -29,21 +32,21 @@ type parkedBackup struct {
 	parkedAt, heldAt *loneSite
 }
 
-// loneSite is a site that took something alone, and how often it had lost its log before that.
+// loneSite is a site that took something alone, and how many disks it had lost before that.
 type loneSite struct {
 	site vault.Site
-	era  int64
+	lost int64
 }
 
-type eras [vault.Sites]int64
+type losses [vault.Sites]int64
 
-func (w *world) erasNow() eras { return eras{w.cells[0][0].era.Load(), w.cells[1][0].era.Load()} }
+func (w *world) lossesNow() losses { return losses{w.lostDisks[0].Load(), w.lostDisks[1].Load()} }
 
-func (e eras) of(at vault.Site) *loneSite { return &loneSite{at, e[at]} }
+func (l losses) of(at vault.Site) *loneSite { return &loneSite{at, l[at]} }
 
-// lostSince reports whether a site has been on old disks, or been replaced, since it took something alone.
+// lostSince reports whether a site has lost more disks than a cell outlasts, since it took something alone.
 func (w *world) lostSince(then *loneSite) bool {
-	return then != nil && w.erasNow()[then.site] != then.era
+	return then != nil && w.lostDisks[then.site].Load()-then.lost > vault.CellFailures
 }
 
 // holder returns the site that a lone hold's answer names.
@@ -110,7 +113,7 @@ func (w *world) keepParking(stop context.Context, r *rand.Rand, source string) {
 			content[i] = byte(r.Uint32())
 		}
 		c := must(client.New(w.admin, client.Options{Site: pick(r, "", "east", "west"), Cache: client.NoCache{}, Network: w}))
-		before := w.erasNow()
+		before := w.lossesNow()
 		result, err := c.Backup(stop, history.OneFile(string(content)), client.BackupOptions{Source: source, Park: true})
 		if w.acknowledged("backup", err) {
 			made := parkedBackup{id: result.ID, content: string(content)}
@@ -118,8 +121,8 @@ func (w *world) keepParking(stop context.Context, r *rand.Rand, source string) {
 				made.parkedAt = before.of(made.id.Home())
 			}
 			if r.IntN(3) == 0 {
-				before = w.erasNow()
-				_, err := c.Hold(stop, made.id, "away", "a simulation")
+				before = w.lossesNow()
+				_, err := c.Hold(stop, made.id, holdName, "a simulation")
 				made.held = w.acknowledged("hold", err)
 				if errors.Is(err, client.OneSite) {
 					made.heldAt = before.of(w.holder(err))
@@ -139,6 +142,36 @@ func (w *world) acknowledged(what string, err error) bool {
 		return true
 	}
 	return err == nil
+}
+
+// giveUpDamaged is the officer who, by the manual, erases each parked backup that is damaged. Until then status is not healthy.
+func (w *world) giveUpDamaged(ctx context.Context) {
+	for pace.Sleep(ctx, 50*lookGap+1) {
+		var damaged []client.BackupID
+		w.look(func(all states) {
+			for _, state := range slices.Concat(all[:]...) {
+				if state == nil {
+					continue
+				}
+				for b := range catalog.Parked(state) {
+					if b.Damaged {
+						damaged = append(damaged, b.ID())
+					}
+				}
+			}
+		})
+		for _, id := range damaged {
+			if !w.lostSince(&loneSite{site: id.Home()}) {
+				w.fail(history.SavedTwice, "the parked backup %v is damaged, though its site has kept its disks", id)
+			}
+			w.givenUp.Store(id, true)
+			officer := w.connect()
+			_, releasing := officer.Release(ctx, id, holdName, "it is damaged")
+			_, erasing := officer.Erase(ctx, id)
+			w.note("the damaged parked backup %v is given up: release: %v; erasure: %v", id, releasing, erasing)
+			officer.Close()
+		}
+	}
 }
 
 // checkParked demands that all which one site acknowledged is now at both, unless that site has lost its disks since (R24, R26).
@@ -162,8 +195,9 @@ func (w *world) checkParked(ctx context.Context) {
 				}
 				return err
 			})
+			_, givenUp := w.givenUp.Load(b.id)
 			switch row := listed[b.id]; {
-			case row == nil && w.lostSince(b.parkedAt):
+			case (row == nil || givenUp) && w.lostSince(b.parkedAt):
 				w.count("one site: a parked backup is lost with its disks")
 			case row == nil || row.Unconfirmed || err != nil || content.String() != b.content:
 				w.fail(history.SavedTwice, "%v was acknowledged, and %s does not list or restore it: %v", b.id, at.Name, err)

@@ -96,6 +96,7 @@ func (s *striker) replace(at vault.Site) {
 	}
 	s.note("destroyed: %v", lost)
 	s.forget(at)
+	s.lostDisks[at].Add(config.MinCellNodes)
 	s.replaced++
 	for _, c := range lost {
 		for _, m := range c.machines {
