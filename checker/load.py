@@ -7,11 +7,12 @@ from checker.clients import cast
 from checker.faults import deck, mounts
 from checker.faults.dealer import Dealer
 from checker.rig import cores, network
-from checker.rig.record import KEEP_ALL, QUOTA, now
+from checker.rig.record import KEEP_ALL, MAX_SKEW, QUOTA, now
 from checker.rig.run import ROLES, SECOND_OFFICER, Run
 from checker.rig.source import Source
 
 CALM_BACKUPS = 60  # are saved before the first fault, however slow the machine
+ERASURES_PER_DAY = 100  # the default, by docs/approvals.md
 PHASE = 12  # seconds for which each client keeps one pace
 
 
@@ -20,9 +21,12 @@ def start_cluster(run: Run) -> None:
     if args.network:
         network.set_up()
     flags = ["--nodes", str(args.nodes), "--chunk-size", args.chunk_size, "--wan-rtt", args.wan_rtt]
-    flags += ["--max-skew", "1s", "--policy-delay", "1s", "--upload-timeout", "6s"]
+    flags += ["--max-skew", f"{MAX_SKEW}s", "--policy-delay", "1s", "--upload-timeout", "6s"]
     flags += ["--cleanup-interval", args.cleanup_interval]
-    flags += ["--erasures-per-day", "65535"]  # they are all counted, but none waits for an approval
+    if "approvals" in args.without.split(","):
+        flags += ["--erasures-per-day", "65535"]  # they are all counted, but none waits for an approval
+    else:
+        run.record.note("daily-limit", backups=ERASURES_PER_DAY)
     if args.catalog_cells:
         flags += ["--catalog-cells", str(args.catalog_cells)]
     run.cluster.dev("up", *flags)

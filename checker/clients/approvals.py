@@ -1,11 +1,10 @@
 """Solo clients that ask for what needs a second person: see docs/approvals.md."""
 import random
-import re
 from collections.abc import Callable
 
 from checker.clients.solo import Solo
 from checker.rig.record import REUSED_HOLD, SITES, Event
-from checker.rig.run import ANY, SECOND_OFFICER, Run
+from checker.rig.run import ANY, SECOND_OFFICER, Run, approval_asked
 from checker.rig.threads import for_each
 
 Act = Callable[[str | None], Event]  # makes the request at a site
@@ -20,10 +19,9 @@ class Request(Solo):
 
     def is_refused(self, act: Act, kind: str) -> bool:
         event = act(self.rng.choice(ANY))
-        named = re.search(r"approval grant ([0-9a-f]+)", event["err"])
-        self.run.demand(event["rc"] in (5, 6) or event["rc"] == 8 and named, kind, event)
-        self.id = named[1] if named else ""
-        return bool(event["rc"] == 8 and named)
+        self.id = approval_asked(event)
+        self.run.demand(event["rc"] in (5, 6) or self.id, kind, event)
+        return bool(self.id)
 
     def grant(self, officer: str) -> bool:
         """A wrong clock may have let the request lapse."""

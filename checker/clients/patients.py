@@ -67,7 +67,8 @@ def vault(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
 
 def redact_for_case(run: Run, name: str, path: str, site: str | None) -> None:
     """The ward has no lookalike: shared/1 is only a neighbour of patients/1, even if it has taken over its inode."""
-    event = run.call("case-redact", "case", "redact", name, "--yes", who="compliance", site=site, path=path)
+    argv = ("case", "redact", name, "--yes")
+    event = run.with_approval(lambda: run.call("case-redact", *argv, who="compliance", site=site, path=path))
     if event["rc"] in (1, 3, 7):
         shown = run.show_case("change", name, site=site)
         wrong = [backup for backup in shown["out"] or [] if backup[1] in ("lookalike", "unreadable")]

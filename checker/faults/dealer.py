@@ -90,12 +90,18 @@ class Dealer:
         return healed
 
     def prove(self, site: str) -> bool:
-        if site in self.stage.rotted:  # status cannot know of unread rot, which would be a third lost shard
-            self.stage.rotted.remove(site)
+        rotten = {node for node in self.stage.rotted if node.site == site}
+        if 0 < len(rotten) <= SPARE:
+            self.stand_alone("prove_beside_rot", site, rotten)
+        if rotten:  # status cannot know of unread rot, which would be a third lost shard
+            self.stage.rotted -= rotten
             self.run.call("must", "check", "--read-data", site=site)
             self.run.heal("rot_node")
-        step, began = self.fault("prove", site), now()
-        standing_alone.prove(step)
+        return self.stand_alone("prove", site, set())
+
+    def stand_alone(self, name: str, site: str, rotten: set[Node]) -> bool:
+        step, began = self.fault(name, site), now()
+        standing_alone.prove(step, rotten)
         healed = self.run.heal(step.name)
         self.note([step], began)
         return healed

@@ -10,7 +10,7 @@ from checker.rig.record import now, other
 
 
 def rot_node(f: Fault) -> None:
-    f.stage.rotted.add(f.site)
+    f.stage.rotted.add(f.members[0])
     f.lose(f.members[:1], partial(disks.rot, f.rng))
 
 

@@ -4,7 +4,7 @@ import contextlib
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from checker.rig.cluster import Node
 from checker.rig.record import SITES, now
@@ -25,7 +25,7 @@ class Stage:
         self.retired: set[Node] = set()  # nodes that were replaced or removed
         self.image_dir = f"{run.cluster.dir}.images"
         self.images: dict[str, list[str]] = {site: [] for site in SITES}  # older copies of each site's folders
-        self.rotted: set[str] = set()  # the sites with rot that nothing may have read yet
+        self.rotted: set[Node] = set()  # the nodes with rot that nothing may have read yet
 
 
 class Fault:
@@ -57,9 +57,14 @@ class Fault:
     def cell_at(self, cell: int, *sites: str) -> list[Node]:
         return [node for node in self.everyone if node.cell == cell and node.site in (sites or SITES)]
 
-    def two_of_each_cell(self, site: str) -> list[Node]:
-        cells = sorted({node.cell for node in self.at(site)})
-        return [node for cell in cells for node in self.rng.sample(self.cell_at(cell, site), SPARE)]
+    def two_of_each_cell(self, site: str, rotten: Collection[Node] = ()) -> list[Node]:
+        """Each rotten node stays up, and takes the place of one of the two."""
+        chosen = []
+        for cell in sorted({node.cell for node in self.at(site)}):
+            members = self.cell_at(cell, site)
+            sound = [node for node in members if node not in rotten]
+            chosen += self.rng.sample(sound, SPARE - (len(members) - len(sound)))
+        return chosen
 
     def leader(self) -> list[Node]:
         """The leader of the cell, or nobody if `status` names none."""

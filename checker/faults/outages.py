@@ -77,8 +77,10 @@ def stutter(f: Fault) -> None:
         for _ in range(8 if pid else 0):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGSTOP)
+                began = now()
                 time.sleep(f.rng.choice((0.2, 0.5, 1.2, 2)))
                 os.kill(pid, signal.SIGCONT)
+                f.run.record.note("stutter", t0=began, nodes=[node.name])
             f.nap(0.4)
 
 

@@ -4,6 +4,7 @@ from collections.abc import Collection
 from typing import Any
 
 from checker.faults.fault import Fault
+from checker.rig.cluster import Node
 from checker.rig.record import now, other
 from checker.rig.run import Run
 from checker.rig.threads import for_each
@@ -49,9 +50,9 @@ def just_saved(f: Fault, since: float) -> None:
         restore_some(f, since=since)
 
 
-def prove(f: Fault) -> None:
+def prove(f: Fault, rotten: Collection[Node]) -> None:
     """The cluster has just been called healthy, so this site must do without the other and two nodes of each cell."""
-    away = f.at(other(f.site)) + f.two_of_each_cell(f.site)
+    away = f.at(other(f.site)) + f.two_of_each_cell(f.site, rotten)
     with f.down(away):
         if f.rng.random() < 0.5:  # it has lost its power too
             f.restart([node for node in f.at(f.site) if node not in away])

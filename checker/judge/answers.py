@@ -2,6 +2,7 @@
 import collections
 import re
 
+from checker.judge.daily_limit import is_over_limit
 from checker.judge.history import History, command, done
 from checker.rig.record import SITES, Event
 
@@ -47,6 +48,8 @@ def kind_of_wrong_exit(h: History, e: Event) -> str | None:
             return None
         return "revoked-accepted" if e.get("revoked") else f"role-exceeded-{e['argv'][0]}"
     if ("issue" in e or op == "probe") and rc == 8:  # credentials.py and one_site.py judge these
+        return None
+    if is_over_limit(h, e):
         return None
     if rc in (2, 8) and not e.get("refusable") and "no backup's source matches" not in e["err"]:
         return "wrong-exit-code"

@@ -1,6 +1,6 @@
 """No client sees an error while each cell lacks two nodes at most, and one whole site answers every read: M67, M79."""
-from checker.judge.history import History, command, done, may_have_acted, stands_during, unknown
-from checker.rig.record import SITES, Event
+from checker.judge.history import History, command, done, is_original, may_have_acted, stands_during, unknown
+from checker.rig.record import ONE_SITE, SITES, Event
 
 ONE_SITE_OPS = "restore list parked latest find recover holds use probe recovery-issue serve view".split()
 BACKUP_OPS = ("backup", "save", "twice", "once")
@@ -42,10 +42,23 @@ def had_a_rival(h: History, e: Event) -> bool:
     return any(o["t0"] < e["t1"] and e["t0"] < o["t1"] + (SETTLED if unknown(o) else 0) for o in others)
 
 
+def called_damaged(e: Event) -> bool:
+    return e["op"] == "restore" and e["rc"] == 1 and ("damaged" in e["err"] or "lost" in e["err"])
+
+
+def lost_while_parked(h: History, e: Event) -> bool:
+    """Whether a restore found damage after the site had lost over two disks of a cell, and before the commit."""
+    made = h.origin.get(e["id"]) if called_damaged(e) else None
+    if not made or made["rc"] != ONE_SITE or not is_original(e["id"], made):
+        return False
+    committed = any(row.saved and listing["t0"] < e["t1"] for listing, row in h.shown[e["id"]])
+    return h.may_be_lost(made, by=e["t1"]) and not committed
+
+
 def expected(h: History, e: Event) -> bool:
     """Whether the checker asked for this error, or another check judges it."""
     op, err = e["op"], e["err"]
-    if e.get("doomed") or e.get("struck"):
+    if e.get("doomed") or e.get("struck") or lost_while_parked(h, e):
         return True
     if op in ("must", "heal", "reshape") or "since" in e or e.get("final"):
         return True

@@ -173,10 +173,10 @@ class History:
     def healthy_after(self, e: Event) -> float:
         return earliest(heal["t1"] for heal in done(self.by["heal"]) if heal["t0"] > e["t1"])
 
-    def may_be_lost(self, e: Event) -> bool:
+    def may_be_lost(self, e: Event, by: float = NEVER) -> bool:
         """Whether the site that took a change alone lost over two disks of a cell before the other had to have it."""
         shared = self.healthy_after(e)
-        faults = [f for f in self.by["fault"] if e["t0"] < f["t1"] and f["t0"] < shared]
+        faults = [f for f in self.by["fault"] if e["t0"] < f["t1"] and f["t0"] < min(shared, by)]
         return any(e["site"] in (None, site) for f in faults for site in f.get("lost_disks", ()))
 
     def parked_damage_during(self, e: Event) -> set[tuple[str, str]]:

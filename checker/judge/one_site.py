@@ -3,8 +3,10 @@
 Once the cluster is healthy again, History counts a parked backup as saved, and such a hold as standing at both sites.
 The other checks then apply to them as to any.
 """
-from checker.judge.history import History, command, done, has_reached
-from checker.rig.record import ONE_SITE, UNIT, Event, Row
+from datetime import datetime
+
+from checker.judge.history import History, command, done, earliest, has_reached
+from checker.rig.record import MAX_SKEW, ONE_SITE, UNIT, Event, Row
 
 NOTICED = 10  # seconds after which a site must know that the other is away
 PROMPT = 7  # seconds: half of the time for which a client tries before it gives up on a site
@@ -44,11 +46,28 @@ def parked_backups(h: History) -> None:
         early = [e for e, _ in h.shown[id] if e["t1"] < h.counts_from(made)]
         if early:
             h.violation("parked-backup-listed", early[0], id)
-        dates = {row.created for e in done(h.by["parked"]) for row in e["out"] if row.id == id}
-        if len(dates | {row.created for _, row in h.shown[id]}) > 1:
+        if not keeps_its_date(h, id, made):
             h.violation("date-changed", made, id)
         if not h.may_be_lost(made):
             stays_at_its_site(h, id, made)
+
+
+def is_ahead(h: History, date: str, moment: float) -> bool:
+    """Whether a date was still in the future at a moment of the record."""
+    true_date: float = h.by["begin"][0]["wall"] + moment - h.zero
+    return datetime.fromisoformat(date.replace("Z", "+00:00")).timestamp() > true_date + MAX_SKEW
+
+
+def keeps_its_date(h: History, id: str, made: Event) -> bool:
+    """Only a date from a fast clock may change, only at the commit, and only to one that has passed."""
+    parked = {row.created for e in done(h.by["parked"]) for row in e["out"] if row.id == id}
+    committed = {row.created for _, row in h.shown[id]}
+    if len(parked | committed) <= 1:
+        return True
+    if len(parked) > 1 or len(committed) > 1:
+        return False
+    first_listed = earliest(listing["t1"] for listing, _ in h.shown[id])
+    return is_ahead(h, parked.pop(), made["t1"]) and not is_ahead(h, committed.pop(), first_listed)
 
 
 def stays_at_its_site(h: History, id: str, made: Event) -> None:

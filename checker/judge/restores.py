@@ -1,5 +1,5 @@
 """A restore gives the bytes that were saved, and either site gives them alone: B1, B2, M56 to M62."""
-from checker.judge.errors import in_doubt
+from checker.judge.errors import called_damaged, in_doubt, lost_while_parked
 from checker.judge.history import History, command, done, is_original
 from checker.rig.record import Event
 
@@ -31,8 +31,8 @@ def failure(h: History, e: Event, made: Event) -> None:
         if e.get("left") and "before" not in e:
             h.violation("restore-left-files", e, f"{id} {e['left']}")
     elif e["rc"] == 1 and e.get("struck") != "SIGINT":
-        called_damaged = "damaged" in e["err"] or "lost" in e["err"]
-        h.violation("restore-called-damaged" if called_damaged else "restore-exit-1", e, id)
+        if not lost_while_parked(h, e):
+            h.violation("restore-called-damaged" if called_damaged(e) else "restore-exit-1", e, id)
     elif in_doubt(h, e):
         pass  # errors.py reports it
     elif e.get("final"):

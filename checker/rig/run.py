@@ -4,6 +4,7 @@ import io
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import tarfile
@@ -210,16 +211,33 @@ class Run:
 
         return self.call("restore", "restore", id, "--tar", who=who, site=site, id=id, parse=parse, **more)
 
+    def with_approval(self, remove: Callable[[], Event]) -> Event:
+        """Beyond the day's limit, has the second officer approve an erasure or a redaction, and repeats it once."""
+        first = remove()
+        request = approval_asked(first)
+        if not request:
+            return first
+        covers = {fact: first.get(fact) for fact in ("op", "id", "path")}
+        grant = self.call("grant", "approval", "grant", request, who=SECOND_OFFICER, site=first["site"], covers=covers)
+        self.demand(grant["rc"] != 4 or self.skewed, "request-forgotten", grant)
+        if grant["rc"] != 0:
+            return first
+        second = remove()
+        if "id" in second:  # a case may have gained backups meanwhile
+            self.demand(second["rc"] != 8 or self.skewed, "approval-forgotten", second)
+        return second
+
     def erase(self, id: str, *flags: str, **more: Any) -> Event:
-        event = self.call("erase", "erase", id, "--yes", *flags, who="compliance", id=id, **more)
+        more.update(who="compliance", id=id)
+        event = self.with_approval(lambda: self.call("erase", "erase", id, "--yes", *flags, **more))
         if event["rc"] == 0:
             self.erased.append(id)
         return event
 
     def redact(self, id: str, path: str, **more: Any) -> Event:
         argv = ("redact", id, "--path", path, "--yes")
-        more.update(who="compliance", id=id, path=path)
-        return self.ask("redact", *argv, extract=lambda out: {"replacement": out["replacement"]}, **more)
+        more.update(who="compliance", id=id, path=path, extract=lambda out: {"replacement": out["replacement"]})
+        return self.with_approval(lambda: self.ask("redact", *argv, **more))
 
     def lock(self, id: str, seconds: int, **more: Any) -> Event:
         return self.ask("lock", "lock", id, "--for", f"{seconds}s", id=id, length=seconds, **more)
@@ -242,6 +260,12 @@ class Run:
                 return event
             if self.stop.wait(1):
                 return event
+
+
+def approval_asked(event: Event) -> str:
+    """The ID of the request that a refusal names, or nothing."""
+    named = re.search(r"approval grant ([0-9a-f]+)", event["err"])
+    return named[1] if named and event["rc"] == 8 else ""
 
 
 def describe_machine(work: str) -> str:

@@ -48,7 +48,8 @@ def small_backup(t0, took=0.1):
 def kinds(*events):
     calm = [small_backup(-t) for t in range(10, 40)]
     later = fault("last", 1000, 1001)  # errors after the last fault of an unfinished run are not judged
-    return set(judge([{"op": "begin", "t0": -50, "t1": -50}, *calm, later, *events], stall_limit=2).violations)
+    begin = {"op": "begin", "t0": -50, "t1": -50, "wall": -50}
+    return set(judge([begin, *calm, later, *events], stall_limit=2).violations)
 
 
 class Lives(unittest.TestCase):
@@ -235,6 +236,29 @@ class OneSite(unittest.TestCase):
         self.assertEqual(verdict(status(1, 0)), set())
         self.assertEqual(verdict(status(1, 1)), {"status-cried-wolf"})
 
+    def test_a_restore_finds_it_damaged_only_after_that_loss(self):
+        def verdict(t0, *events):
+            return kinds(*self.CUT, *events, restore(t0, 1, err="it is damaged"))
+
+        self.assertEqual(verdict(15, self.parked(), self.EAST_EMPTIED), set())
+        self.assertIn("restore-called-damaged", verdict(15, self.parked()))
+        self.assertIn("restore-called-damaged", verdict(5, self.parked(), self.EAST_EMPTIED))
+        self.assertIn("restore-called-damaged", verdict(15, backup(0), self.EAST_EMPTIED))
+        self.assertIn("restore-called-damaged", verdict(23, self.parked(), self.EAST_EMPTIED, listing(21)))
+
+    def test_only_a_date_from_a_fast_clock_is_corrected(self):
+        def verdict(parked, *committed):
+            def rows(state, date):
+                return [[ID, "s", state, 1, None, [], False, f"1970-01-01T00:{date}.000Z"]]
+
+            later = [request("list", 25 + n, rows=rows("committed", date)) for n, date in enumerate(committed)]
+            return kinds(*self.CUT, self.parked(), request("parked", 5, out=rows("parked", parked)), *later)
+
+        self.assertEqual(verdict("10:02", "00:02"), set())
+        self.assertEqual(verdict("00:02", "00:01"), {"date-changed"})
+        self.assertEqual(verdict("10:02", "09:00"), {"date-changed"})
+        self.assertIn("date-changed", verdict("10:02", "00:02", "00:01"))
+
     def test_its_lock_counts_from_the_commit(self):
         self.assertEqual(kinds(*self.CUT, self.parked(lock=8), request("erase", 25, id=ID)), {"lock-broken"})
         self.assertEqual(kinds(*self.CUT, self.parked(lock=8), request("erase", 29, id=ID)), set())
@@ -261,6 +285,27 @@ class OneSite(unittest.TestCase):
         self.assertEqual(verdict(5, "west"), set())
         self.assertEqual(verdict(5, "east"), {"revoked-accepted"})
         self.assertEqual(verdict(25, "west"), {"revoked-accepted"})
+
+
+class DailyLimit(unittest.TestCase):
+    def verdict(self, *events):
+        return kinds({"op": "daily-limit", "t0": -49, "t1": -49, "backups": 2}, *events)
+
+    def erase(self, t0, id, rc=0):
+        return request("erase", t0, rc, id=id, who="compliance", err="beyond the limit of 2" if rc else "")
+
+    def test_the_third_erasure_needs_its_own_approval(self):
+        three = self.erase(1, "a"), self.erase(2, "b"), self.erase(5, "c")
+        for approved, found in ("c", set()), ("d", {"erased-beyond-limit"}):
+            self.assertEqual(self.verdict(*three, request("grant", 4, covers={"op": "erase", "id": approved})), found)
+
+    def test_once_the_limit_is_spent_only_a_counted_backup_may_go(self):
+        self.assertEqual(self.verdict(self.erase(1, "a", 8), self.erase(2, "a")), {"erased-beyond-limit"})
+        self.assertEqual(self.verdict(self.erase(1, "a", 8), self.erase(2, "b")), {"erased-beyond-limit"})
+        self.assertEqual(self.verdict(self.erase(0, "b", -9), self.erase(1, "a", 8), self.erase(2, "b")), set())
+
+    def test_without_a_limit_no_erasure_waits(self):
+        self.assertEqual(kinds(self.erase(1, "a", 8)), {"wrong-exit-code"})
 
 
 class Upgrades(unittest.TestCase):
