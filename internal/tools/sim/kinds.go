@@ -92,9 +92,29 @@ func (s *striker) loseCells(vault.Site) {
 		s.count("faults: a cell is short of nodes")
 		s.note("switched off: %v", lost)
 		s.switchOff(lost)
+		relief := s.relieveIfMoreFail(lost)
 		s.JustSaved(5 * time.Second)
+		relief.Stop()
 		s.switchOn(lost)
 	}
+}
+
+// relieveIfMoreFail gives a cell back all but two of its lost nodes after a while, if one of the others has restarted.
+// That one must wait for five voters before it serves, so no demand could be met.
+func (w *world) relieveIfMoreFail(lost []*machine) *time.Timer {
+	running := map[*machine]*process{}
+	for _, m := range except(lost[0].cell.machines, lost...) {
+		running[m] = m.serving()
+	}
+	return time.AfterFunc(patience/6, func() {
+		for m, p := range running {
+			if p == nil || m.serving() != p {
+				w.note("%v has restarted too, so %v come back", m, lost[vault.CellFailures:])
+				w.switchOn(lost[vault.CellFailures:])
+				return
+			}
+		}
+	})
 }
 
 // splitCells pauses some nodes of a cell, parts them from the rest, or restarts them together.
