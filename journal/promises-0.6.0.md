@@ -53,7 +53,7 @@ The last column says how [the recorded check](recorded-check.md) judges each pro
 | --- | --- | --- |
 | F30 | Hosts upgrade and go back one at a time, with no error. No new format is written until `upgrade finish`, which needs every node and is final. | `needless-error`, `new-format-before-finish` (wide packs only), `upgrade-finished-too-soon`, `old-release-runs-after-upgrade`. The older release is this source, limited to level 1. |
 | F31 | A guarded act waits for another officer. An approval serves once, and ends with its officer's credential. | `acted-without-approval`, `approved-own-request`, `approval-used-twice`, `approval-forgotten`, `approval-outlives-officer`, for restore credentials and releases |
-| F32 | Erasures beyond the day's limit, policies that keep less and S3 keys need approval too. | No |
+| F32 | Erasures beyond the day's limit, policies that keep less and S3 keys need approval too. | `erased-beyond-limit`, `approval-forgotten`. Not policies or S3 keys. |
 | F33 | Both sites show a changed job, and an agent follows it at `job run`. | `job-differs`, and `job-not-run` under mild faults |
 | F34 | An agent keeps to its window, catches up, and reports causes. | No |
 | F35 | A backup that replaces a source's files is unusual, and `last-normal` is the one before it, even once it has been erased. | `wrong-alarm`, `wrong-last-normal`. Only until a run's first wrong clock or new cell. |
