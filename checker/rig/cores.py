@@ -4,13 +4,16 @@ import threading
 
 from checker.rig.record import Record, now
 
+NICE, IDLE, WAITING = 1, 3, 4  # columns of /proc/stat
+
 
 def ticks() -> tuple[int, int]:
-    """Idle and total clock ticks of the cores that this process may use."""
+    """Idle and total clock ticks of the cores that this process may use. Work at a lower priority counts as idle."""
     cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
     with open("/proc/stat") as file:
         rows = [[int(n) for n in words[1:9]] for words in map(str.split, file) if words[0] in cores]
-    return sum(row[3] + row[4] for row in rows), sum(sum(row) for row in rows)
+    spare = (IDLE, WAITING) if os.nice(0) > 0 else (NICE, IDLE, WAITING)
+    return sum(row[column] for row in rows for column in spare), sum(sum(row) for row in rows)
 
 
 def watch(record: Record, stop: threading.Event) -> None:
