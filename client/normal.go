@@ -29,8 +29,8 @@ func churnOf(c *api.Churn) *Churn {
 func (l *Listing) Whole() bool { return l.ShrunkFrom == 0 && !l.Damaged }
 
 // lastNormal goes back before the first alarm, and not the last: the nights after an attack look quiet,
-// and putting the files back raises an alarm of its own.
-func (c *Client) lastNormal(ctx context.Context, newest *Listing, alarmsSince time.Time) (*Listing, error) {
+// and putting the files back raises an alarm of its own. Unless sameSeries is set, it takes the series that raised the alarm.
+func (c *Client) lastNormal(ctx context.Context, newest *Listing, alarmsSince time.Time, sameSeries bool) (*Listing, error) {
 	if alarmsSince.IsZero() {
 		alarmsSince = newest.Created.Add(-policy.AlarmWindow)
 	}
@@ -40,7 +40,9 @@ func (c *Client) lastNormal(ctx context.Context, newest *Listing, alarmsSince ti
 			return nil, err
 		}
 		if !l.Alarmed.Before(alarmsSince) {
-			series = l.Series
+			if !sameSeries {
+				series = l.Series
+			}
 			break
 		}
 		if l.Whole() {

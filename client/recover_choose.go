@@ -31,11 +31,11 @@ func (t *task) fail(err error) { t.State, t.Err = NotRecovered, err }
 // tasksOf finds the plan's sources. One that is named goes by the steps that name it. Any
 // other goes by the first critical step whose pattern matches, or else by the first of any.
 func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string) (tasks []*task, err error) {
-	taken := map[string]bool{}
+	taken := map[string][]string{} // for each source, the Saved of its steps
 	add := func(i int, source string) *task {
 		step := &plan.Steps[i]
 		t := &task{RecoveredSource: RecoveredSource{Source: source, Dest: step.Destination(source), Critical: step.Critical, State: Waiting}, step: step, order: i, key: step.Key(source)}
-		taken[source], tasks = true, append(tasks, t)
+		taken[source], tasks = append(taken[source], step.Saved), append(tasks, t)
 		return t
 	}
 	for i, step := range plan.Steps {
@@ -64,20 +64,25 @@ func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string)
 					t.fail(vault.Errorf(NotFound, "no source that has a backup matches"))
 				}
 				for _, name := range names {
-					if !taken[name] {
+					if isLeft(taken[name], step.Saved) {
 						add(i, name)
 					}
 				}
 			}
 		}
 	}
-	if at := slices.IndexFunc(only, func(name string) bool { return !taken[name] }); at >= 0 {
+	if at := slices.IndexFunc(only, func(name string) bool { return taken[name] == nil }); at >= 0 {
 		return nil, vault.Errorf(Invalid, "the plan has no step for source %q", only[at])
 	}
 	if len(tasks) == 0 {
 		return nil, vault.Errorf(Invalid, "the plan has no steps")
 	}
 	return tasks, nil
+}
+
+// isLeft reports whether a pattern's step still has a part in a source, of which other steps take some things.
+func isLeft(taken []string, saved string) bool {
+	return len(taken) == 0 || saved != "" && !slices.Contains(taken, "") && !slices.Contains(taken, saved)
 }
 
 func (c *Client) sourcesLike(ctx context.Context, pattern string, among []string) ([]string, error) {
@@ -131,6 +136,28 @@ func (c *Client) chooseBackups(ctx context.Context, tasks []*task, journal *reco
 	})
 }
 
+func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err error) {
+	step, inTurn := t.step, false
+	if step.Saved != "" {
+		chosen, err = c.newestThatSaved(ctx, t.Source, step.Saved, step.At)
+	} else {
+		chosen, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: step.At})
+		if err == nil {
+			t.Beside, inTurn, err = c.otherSeries(ctx, chosen)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case inTurn:
+		return nil, vault.Errorf(Invalid, `it saves several things, as "list" shows: give it a step with "saved" for each`)
+	case step.LastNormal:
+		return c.lastNormal(ctx, chosen, step.AlarmsSince, step.Saved != "")
+	}
+	t.Parked = c.NewerParked(ctx, chosen, step.At)
+	return chosen, nil
+}
+
 func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
 	var err error
 	journal.Want(t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source))
@@ -141,9 +168,7 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 		journal.Note(t.step.ChoiceKey(t.Source), recovery.Record{Backup: record.Backup, Stage: recovery.Chosen})
 	}
 	if t.earlier = record.Stage; !known {
-		if t.Backup, err = c.Newest(ctx, NewestOptions{
-			Source: t.Source, At: t.step.At, Normal: t.step.LastNormal, AlarmsSince: t.step.AlarmsSince,
-		}); err == nil {
+		if t.Backup, err = c.chooseAnew(ctx, t); err == nil {
 			t.noteChoice(journal, t.Backup.ID, recovery.Chosen)
 		}
 	} else if t.Backup, err = c.Describe(ctx, record.Backup); KindOf(err) == NotFound && record.Stage == recovery.Done {

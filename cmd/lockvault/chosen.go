@@ -56,8 +56,16 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 	}
 	if of.Normal {
 		a.note("the last normal backup is %s, made %s", newest.ID, human.Time(newest.Created))
+	} else if of.Stream == "" {
+		a.noteParked(c.NewerParked(ctx, newest, of.At))
 	}
 	return c, newest.ID, nil
+}
+
+func (a *app) noteParked(l *client.Listing) {
+	if l != nil {
+		a.note("%s has a newer backup that is only parked: %s, made %s", human.Name(l.Source), l.ID, human.Time(l.Created))
+	}
 }
 
 // suggestEarlier follows a failure to read a backup that the site has yet to copy, or is removing. "latest" never passes over one.

@@ -135,6 +135,7 @@ func (a *app) recover(ctx context.Context, c *client.Client, plan *client.Recove
 	if result.Unremembered != nil {
 		a.note("warning: the journal of this recovery could not be kept: %v", result.Unremembered)
 	}
+	a.notePassedOver(result)
 	for _, s := range result.Sources {
 		a.noteOpenCases(human.Name(s.Source), s.OpenCases)
 		if s.CasesUnknown != nil {
@@ -164,6 +165,7 @@ func (a *app) rehearse(ctx context.Context, c *client.Client, plan *client.Recov
 	if result.Unrecorded != nil {
 		a.note("the cluster's status does not show this rehearsal: %v", result.Unrecorded)
 	}
+	a.notePassedOver(result.Recovery)
 	out, r := recoveryAsJSON(result.Recovery), result.Result
 	out.Rehearsal = r
 	return cmp.Or(err, a.print(out, func(w io.Writer) {
@@ -171,6 +173,16 @@ func (a *app) rehearse(ctx context.Context, c *client.Client, plan *client.Recov
 		human.Printf(w, "\nRead and verified %s from %s in %v, and wrote nothing.\n%s.\nThe limit was %s.\n",
 			human.Bytes(r.Bytes), human.Name(r.Site), rounded(result.Took), r.Verdict(), human.Line(r.Limit))
 	}))
+}
+
+func (a *app) notePassedOver(r *client.Recovery) {
+	for _, s := range r.Sources {
+		if s.Beside != nil && s.State == client.Recovered {
+			a.note("%s has also saved other paths, last in backup %s of %s; if you need those too, add a step with \"saved\"",
+				human.Name(s.Source), s.Beside.ID, human.Time(s.Beside.Created))
+		}
+		a.noteParked(s.Parked)
+	}
 }
 
 func rounded(d time.Duration) time.Duration { return d.Round(time.Second / 10) }

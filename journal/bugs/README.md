@@ -549,3 +549,6 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N28b | [The last large packs may find no room](N28b-last-packs-find-no-room.md) | Open |
 | N72 | [One `credential issue` was in the audit trail twice](N72-issue-audited-twice.md) | Fixed |
 | N76 | [The commit of a parked backup let a closed secret open again](N76-closed-secret-opens-again.md) | Fixed |
+| N62 | [`recover` restored one of several things](N62-recover-brought-back-one-of-several.md) | Fixed |
+| N66 | [Any job with paths stopped the timer](N66-any-job-stopped-the-timer.md) | Fixed |
+| N69 | [A job could save the machine's secrets](N69-job-saved-the-secrets.md) | Fixed |

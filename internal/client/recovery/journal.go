@@ -74,6 +74,9 @@ func (s *Step) ChoiceKey(source string) string {
 
 func (s *Step) moment() string {
 	at := cmp.Or(s.at, s.At.UTC().String())
+	if s.Saved != "" {
+		at += ", of " + s.Saved
+	}
 	if s.LastNormal {
 		return at + ", before the alarms since " + cmp.Or(s.alarmsSince, s.AlarmsSince.UTC().String())
 	}

@@ -5,6 +5,7 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"path"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -51,6 +52,8 @@ type Step struct {
 	Sources []string
 	// To is an absolute path, in which {source} stands for the source's name.
 	To string
+	// Saved, if set, leaves out all but the backups that name this path or stream. It may be a glob.
+	Saved string
 	// At, if set, leaves out the backups made after it.
 	At time.Time
 	// LastNormal takes each source's last backup before any unusual one since AlarmsSince, which may be zero.
@@ -152,6 +155,7 @@ func (p *parser) readStep(entry *yaml.Node, s Step) (Step, error) {
 		"sources": p.readList(&s.Sources, checkSource), "paths": p.readList(&s.Paths, func(string) error { return nil }),
 		"to":       planfile.Text(func(text string) error { s.To = text; return checkDestination(text) }),
 		"at":       p.readTime(&s),
+		"saved":    planfile.Text(func(text string) error { s.Saved = path.Clean(text); return nil }),
 		"critical": planfile.Switch(&s.Critical), "overwrite": overwrite, "delete": planfile.Switch(&s.Delete),
 		"numeric-owner": planfile.Switch(&s.NumericOwners),
 	})

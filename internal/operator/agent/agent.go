@@ -38,8 +38,9 @@ type Config struct {
 	Connect func() (*client.Client, error)
 	// StateDir keeps the jobs and how they stand. CommandDir has the programs that a job may name.
 	StateDir, CommandDir string
-	// CoveredFile, if set, exists while a job saves paths of this machine.
+	// CoveredFile, if set, exists while jobs save paths of this machine, and all of TimerPaths.
 	CoveredFile string
+	TimerPaths  []string
 	Logger      *slog.Logger
 }
 

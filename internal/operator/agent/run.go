@@ -25,9 +25,6 @@ var (
 	errCommand = errors.New("the job's command is not on this machine")
 )
 
-// secretFolders are left out of every job, so that no backup hands out this machine's key or the master secret.
-var secretFolders = []string{"/etc/lockvault", "/run/credentials"}
-
 func (a *agent) run(ctx context.Context, t *task) {
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -64,6 +61,9 @@ func (a *agent) run(ctx context.Context, t *task) {
 func (a *agent) backUp(ctx context.Context, job *api.Job, progress func(uint64)) (*client.BackupResult, error) {
 	terms, err := jobfile.Check(job) // the machine does not take the cluster's word for a command's name
 	if err != nil {
+		return nil, err
+	}
+	if err := checkNoSecrets(job, secretFolders); err != nil {
 		return nil, err
 	}
 	input, err := a.inputOf(job)

@@ -72,7 +72,7 @@ func readState(file string) (*state, error) {
 
 // save only warns, since a full disk must not stop the backups. The caller holds mu.
 func (a *agent) save() {
-	covered := slices.ContainsFunc(a.Tasks, func(t *task) bool { return len(t.Job.Paths) > 0 })
+	covered := covers(a.Tasks, a.TimerPaths)
 	if err := errors.Join(config.WriteJSON(a.stateFile(), a.state), a.setCovered(covered)); err != nil {
 		a.Logger.Warn("cannot save how the jobs stand", "error", err)
 	}

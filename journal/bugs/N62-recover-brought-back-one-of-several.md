@@ -1,0 +1,16 @@
+# N62: `recover` called a source back after restoring one of the things that it saves
+
+A tester gave a server two jobs, one for its files and one for a dump. `recover` restored the newest backup, which was the dump, said "1 of 1 source came back", and exited 0. A rehearsal passed too.
+0.5.0 did the same for a machine with two lines in cron.
+
+| Option | Verdict |
+| --- | --- |
+| Restore every series | A step has one `to`, which becomes the backup's top. A dump would land in `/`. |
+| Fail whenever another series exists | A change to the list of paths starts a new series, and so does one backup by hand. Either would stop a recovery on the day. |
+| **Fail if the source saves several things in turn, and let a step choose with `saved`** | Chosen. A rehearsal shows it beforehand. |
+
+"In turn" means that, within 65 days, another series has a second backup after the first of the chosen one's. A machine's first night looks just like a change of paths, so it gets a note that names the other backup.
+
+N67 was found beside it: during an outage, `latest` and `recover` said nothing of newer backups that were parked at the site which answered. They now name the newest.
+
+The test is `TestN62_ASourceThatSavesSeveralThingsIsNotCalledBackWithOne`.
