@@ -36,6 +36,9 @@ func TestEndpoints(t *testing.T) {
 	}
 	run("an upload outlives its endpoint", uploadOutlivesItsEndpoint)
 	run("a bad body stores nothing", badBodyStoresNothing)
+	run("a body needs no length", bodyNeedsNoLength)
+	run("a part that is sent again replaces the first", resentPartReplacesTheFirst)
+	run("metadata reads as it was written", metadataReadsAsWritten)
 	run("the cluster judges locks and holds", clusterJudgesLocks)
 	run("a delete cuts a download off", deleteCutsDownloadOff)
 	run("cases and quotas cover objects", casesAndQuotasCoverObjects)
@@ -78,15 +81,65 @@ func badBodyStoresNothing(t *testing.T, _ *e2e.S3, east, west user) {
 		require.Equal(t, "BadDigest", codeOf(east.PutObject(ctx, wrong)))
 		wrong = &s3.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(data), ContentMD5: new("AAAAAAAAAAAAAAAAAAAAAA==")}
 		require.Equal(t, "BadDigest", codeOf(east.PutObject(ctx, wrong)))
-		require.Contains(t, sendByHand(east, *key, size, data[:size-1]), status)
+		require.Contains(t, sendByHand(east, *key, fmt.Sprint("Content-Length: ", size), data[:size-1]), status)
 		require.Equal(t, "NoSuchKey", codeOf(west.get(*key)))
 	}
-	require.Contains(t, sendByHand(east, *key, 5, []byte("whole")), " 200 ")
+	require.Contains(t, sendByHand(east, *key, "Content-Length: 5", []byte("whole")), " 200 ")
 	west.requireHas(*key, []byte("whole"))
 }
 
+func bodyNeedsNoLength(t *testing.T, _ *e2e.S3, east, west user) {
+	const chunked, end = "Transfer-Encoding: chunked", "0\r\n\r\n"
+	for _, size := range []int{0, 3, 3 << 20} {
+		key, data := fmt.Sprint("unsized-", size), e2e.RandomBytes(5, size)
+		var body []byte
+		for chunk := range slices.Chunk(data, 100_000) {
+			body = fmt.Appendf(body, "%x\r\n%s\r\n", len(chunk), chunk)
+		}
+		for _, cut := range [][]byte{body, body[:len(body)/2]} {
+			require.Contains(t, sendByHand(east, key, chunked, cut), " 400 ")
+			require.Equal(t, "NoSuchKey", codeOf(west.get(key)))
+		}
+		require.Contains(t, sendByHand(east, key, chunked, append(body, end...)), " 200 ")
+		west.requireHas(key, data)
+	}
+}
+
+func resentPartReplacesTheFirst(t *testing.T, _ *e2e.S3, east, west user) {
+	ctx, key := t.Context(), new("resent")
+	upload, err := east.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
+	require.NoError(t, err)
+	send := func(text string) types.CompletedPart {
+		in := &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1))}
+		in.Body = bytes.NewReader([]byte(text))
+		out, err := east.UploadPart(ctx, in)
+		require.NoError(t, err)
+		return types.CompletedPart{PartNumber: in.PartNumber, ETag: out.ETag}
+	}
+	complete := func(parts ...types.CompletedPart) string {
+		return codeOf(east.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: bucket, Key: key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		}))
+	}
+	first, second := send("first"), send("second")
+	require.Equal(t, "InvalidPart", complete(second, first))
+	require.Equal(t, "InvalidPartOrder", complete(second, second))
+	require.Empty(t, complete(first, second))
+	west.requireHas(*key, []byte("second"))
+}
+
+func metadataReadsAsWritten(t *testing.T, _ *e2e.S3, east, west user) {
+	ctx, key, written := t.Context(), new("named"), map[string]string{"city": "Zürich", "name": "Łukasz"}
+	require.Empty(t, codeOf(east.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, Metadata: written})))
+	for program, want := range map[string]map[string]string{"rclone": written, "Botocore": {"city": "Z\xfcrich", "name": "Łukasz"}} {
+		got, err := west.HeadObject(ctx, &s3.HeadObjectInput{Bucket: bucket, Key: key}, func(o *s3.Options) { o.AppID = program })
+		require.NoError(t, err)
+		require.Equal(t, want, got.Metadata)
+	}
+}
+
 // sendByHand makes a presigned put, with the bucket in the host's name and no checksum, and returns the answer.
-func sendByHand(u user, key string, length int, body []byte) string {
+func sendByHand(u user, key, framing string, body []byte) string {
 	signed, err := s3.NewPresignClient(u.Client, s3.WithPresignClientFromClientOptions(func(o *s3.Options) {
 		o.UsePathStyle, o.BaseEndpoint, o.RequestChecksumCalculation = false, new("http://localhost"), aws.RequestChecksumCalculationWhenRequired
 	})).PresignPutObject(u.t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: &key})
@@ -97,7 +150,7 @@ func sendByHand(u user, key string, length int, body []byte) string {
 	conn, err := net.Dial("tcp", u.Address)
 	require.NoError(u.t, err)
 	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", target.RequestURI(), target.Host, length, body)
+	_, err = fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n%s\r\n\r\n%s", target.RequestURI(), target.Host, framing, body)
 	require.NoError(u.t, err)
 	require.NoError(u.t, conn.(*net.TCPConn).CloseWrite())
 	answer, err := io.ReadAll(conn)
@@ -115,6 +168,9 @@ func clusterJudgesLocks(t *testing.T, s *e2e.S3, east, west user) {
 	require.NoError(t, err)
 	listed := s.List()
 	require.True(t, until.Equal(*listed[len(listed)-1].LockedUntil))
+	weaker := &types.ObjectLockRetention{Mode: types.ObjectLockRetentionModeGovernance, RetainUntilDate: &until}
+	_, err = west.PutObjectRetention(ctx, &s3.PutObjectRetentionInput{Bucket: bucket, Key: key, Retention: weaker})
+	require.Equal(t, "AccessDenied", codeOf(nil, err))
 	s.Fails(3, "erase", *locked.VersionId, "--yes")
 	s.SkewSites("2h", e2e.BothSites...)
 	erase := &s3.DeleteObjectInput{Bucket: bucket, Key: key, VersionId: locked.VersionId, BypassGovernanceRetention: new(true)}

@@ -58,10 +58,13 @@ func newHash(algorithm string) (hash.Hash, error) {
 	return h, nil
 }
 
+// unknownSize is that of a body which came without a length.
+const unknownSize = -1
+
 // content is the bytes of a new object or part, and works out its ETag and checksums as they are read.
 type content struct {
 	reader io.Reader
-	// size is how many it must give.
+	// size is how many it must give, or unknownSize.
 	size, read int64
 	// stated is the client's checksum, or nil. It has no value if that comes in a trailer, which the library checks.
 	stated *api.Checksum
@@ -78,6 +81,9 @@ func newContent(reader io.Reader, size int64) *content {
 // body returns the content that a client sends. in points to the library's request, which may name an algorithm.
 func (r *request) body(in any, body io.Reader, size int64, algorithm types.ChecksumAlgorithm) *content {
 	c := newContent(clientBody{body}, size)
+	if r.http.UserValue(unsizedKey{}) != nil {
+		c.size = unknownSize
+	}
 	if trailer, ok := body.(middlewares.ChecksumReader); ok {
 		algorithm = cmp.Or(types.ChecksumAlgorithm(strings.ToUpper(trailer.Algorithm())), algorithm)
 	}
@@ -115,6 +121,9 @@ func (c *content) compute(algorithm string) (err error) {
 func (c *content) Read(into []byte) (int, error) {
 	n, err := c.reader.Read(into)
 	c.read += int64(n)
+	if c.read > maxPutBytes {
+		return 0, s3err.GetEntityTooLargeErr(c.read, maxPutBytes)
+	}
 	if c.md5 != nil {
 		c.md5.Write(into[:n])
 	}
@@ -130,7 +139,7 @@ func (c *content) sum(algorithm string) *api.Checksum {
 
 // finish checks all that was read, and gives an object its ETag and the checksum that compute was asked for.
 func (c *content) finish(o *api.Object, algorithm string) error {
-	if c.read != c.size {
+	if c.size != unknownSize && c.read != c.size {
 		return apiError(s3err.ErrIncompleteBody)
 	}
 	if c.stated.GetValue() != "" && c.stated.Value != c.sum(c.stated.Algorithm).Value {

@@ -51,7 +51,8 @@ func (e *endpoint) CompleteMultipartUpload(
 func (r *request) complete(in *s3.CompleteMultipartUploadInput) (*api.StoredObject, error) {
 	upload, notOpen := r.upload(*in.Key, *in.UploadId)
 	current, err := r.bucket.Find(r.life, nameOf(api.Object_VERSION, *in.Key), nil)
-	made, etag := current.GetObject().GetUpload(), etagOfParts(in.MultipartUpload.Parts)
+	named := withoutReplaced(in.MultipartUpload.Parts)
+	made, etag := current.GetObject().GetUpload(), etagOfParts(named)
 	if len(made) > 0 && vault.BackupID(made).String() == *in.UploadId && current.Object.Etag == etag {
 		return current, nil // the client has missed the answer to its first try
 	}
@@ -60,7 +61,7 @@ func (r *request) complete(in *s3.CompleteMultipartUploadInput) (*api.StoredObje
 	}
 	parts, err := r.bucket.Parts(r.life, upload.Backup.Id)
 	if err == nil {
-		parts, err = chooseParts(upload, parts, in.MultipartUpload.Parts)
+		parts, err = chooseParts(upload, parts, named)
 	}
 	if err != nil {
 		return nil, err
@@ -80,6 +81,22 @@ func (r *request) complete(in *s3.CompleteMultipartUploadInput) (*api.StoredObje
 		_ = r.endUpload(upload) // if not, the cluster does it
 	}
 	return version, err
+}
+
+// withoutReplaced is for a client that has sent a part again with other bytes, and names it once for each answer that
+// it got. Only the last counts, and that must still be the part which is stored.
+func withoutReplaced(named []types.CompletedPart) (kept []types.CompletedPart) {
+	for i, part := range named {
+		if i+1 == len(named) || !replaces(named[i+1], part) {
+			kept = append(kept, part)
+		}
+	}
+	return kept
+}
+
+func replaces(later, earlier types.CompletedPart) bool {
+	return aws.ToInt32(later.PartNumber) == aws.ToInt32(earlier.PartNumber) &&
+		!backend.AreEtagsSame(aws.ToString(later.ETag), aws.ToString(earlier.ETag))
 }
 
 // chooseParts returns those of an upload's parts that a client has named.

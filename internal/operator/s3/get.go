@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"strings"
 	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -13,6 +15,7 @@ import (
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -58,6 +61,9 @@ func (r *request) get(in *s3.GetObjectInput, withBody bool) (*s3.GetObjectOutput
 		return nil, err
 	}
 	out := describe(r.bucket, o)
+	if strings.Contains(r.header("User-Agent"), "Botocore") { // it sends headers in UTF-8, and reads them as Latin-1
+		out.Metadata = inLatin1(out.Metadata)
+	}
 	if err != nil {
 		if aws.ToString(in.VersionId) == "" {
 			out.LastModified = nil // a key that is deleted has no date, though its marker has
@@ -89,6 +95,17 @@ func (r *request) get(in *s3.GetObjectInput, withBody bool) (*s3.GetObjectOutput
 		out.Body, err = r.download(r.bucket, o, offset, length)
 	}
 	return out, err
+}
+
+// inLatin1 leaves a value as it is unless it is UTF-8, and Latin-1 has all its characters.
+func inLatin1(metadata map[string]string) map[string]string {
+	recoded := maps.Clone(metadata)
+	for name, value := range metadata {
+		if latin1, err := charmap.ISO8859_1.NewEncoder().String(value); err == nil {
+			recoded[name] = latin1
+		}
+	}
+	return recoded
 }
 
 // checksumOf returns that of a part or of a range of some length, or nil if that is not known. The part may be nil.

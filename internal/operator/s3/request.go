@@ -147,6 +147,9 @@ func doInBucket(ctx context.Context, e *endpoint, bucket string, call func(*requ
 // awaitTurn returns once a transfer of some size fits in a budget. Call done when it is over.
 func (e *endpoint) awaitTurn(budget *semaphore.Weighted, size int64) (done func(), _ error) {
 	share := min(max(size, 0), mostBuffered)
+	if size == unknownSize {
+		share = mostBuffered
+	}
 	ctx, cancel := context.WithTimeout(e.life, turnPatience)
 	defer cancel()
 	if budget.Acquire(ctx, share) != nil {

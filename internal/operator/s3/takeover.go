@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 )
@@ -36,6 +37,20 @@ func (r *request) takeOver() error {
 		return checkRetentionPeriod(r.http.PostBody())
 	}
 	return nil
+}
+
+type unsizedKey struct{}
+
+// admitUnsized lets in a put whose body has only HTTP's chunked coding to mark its end. The library demands a length,
+// and does not hold a body to one of 0. The HTTP server has chosen how to read the body by now, and fails one that is cut.
+func admitUnsized(ctx fiber.Ctx) error {
+	const chunked = -1
+	header := &ctx.Request().Header
+	if header.IsPut() && header.ContentLength() == chunked && !utils.IsStreamingPayload(ctx.Get("X-Amz-Content-Sha256")) {
+		header.Set("Content-Length", "0")
+		ctx.RequestCtx().SetUserValue(unsizedKey{}, true)
+	}
+	return ctx.Next()
 }
 
 // checkRetentionPeriod leaves all other faults of a bucket's lock configuration to the library.
