@@ -144,6 +144,7 @@ For one NAME it prints the token alone. Otherwise each line is a name, a tab and
 			if err != nil {
 				return flags.explain(err)
 			}
+			a.noteOfficer(grants[0])
 			result := make([]map[string]string, len(grants))
 			for i, grant := range grants {
 				result[i] = map[string]string{"name": grant.Name, "token": tokens[i]}
@@ -202,6 +203,7 @@ every administrator's credential is lost. It is revoked by name, like any other.
 			if secretsPath != "" {
 				a.register(command.Context(), made)
 			}
+			a.noteOfficer(grant)
 			return a.printCredentialFile(made, out)
 		},
 	}
@@ -210,6 +212,14 @@ every administrator's credential is lost. It is revoked by name, like any other.
 	command.Flags().StringVar(&secretsPath, "secrets", "", "sign with the secrets `FILE` that init wrote")
 	_ = command.MarkFlagRequired("out")
 	return command
+}
+
+// noteOfficer tells whoever makes an officer's credential not to keep it. The cluster cannot tell who holds a key.
+func (a *app) noteOfficer(grant client.Grant) {
+	if grant.Roles&client.RoleCompliance != 0 {
+		a.note("whoever holds this credential counts as the second person, and can approve requests: " +
+			"an administrator should give it to somebody else, and keep no copy")
+	}
 }
 
 func (a *app) issue(ctx context.Context, grant client.Grant, secretsPath string) (*client.Config, error) {

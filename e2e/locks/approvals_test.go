@@ -26,7 +26,10 @@ func TestR29_NoOnePersonDestroysOrReadsEverything(t *testing.T) {
 	}
 	c.OK("credential", "issue", "root", "--role", "admin", "--out", admin.Config)
 	putAside := admin.OK("credential", "invite", "spare", "--role", "compliance")
-	require.Zero(t, enrol("alice", admin.OK("credential", "invite", "alice", "--role", "compliance")).Code)
+	invited := admin.Pipe(nil, "credential", "invite", "alice", "--role", "compliance")
+	require.Zero(t, invited.Code)
+	require.Contains(t, invited.Stderr, "counts as the second person")
+	require.Zero(t, enrol("alice", invited.Stdout).Code)
 
 	admin.Fails(8, "credential", "issue", "root", "--role", "compliance", "--out", file("own.json"))
 	require.NoFileExists(t, file("own.json"))
