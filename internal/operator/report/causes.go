@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // unknownCause is every missed source's if the agents' word cannot be had.
@@ -24,18 +25,43 @@ type JobSummary struct {
 	Machines, Running, Failed int
 }
 
-// explainMisses gives each missed source its cause. The report stands without them, as it must while a site is alone.
-func (r *Report) explainMisses(ctx context.Context, cluster Cluster) {
+// readMachines gets the agents' word. The report stands without it, as it must while a site is alone.
+func (t *tally) readMachines(ctx context.Context, cluster Cluster) {
 	machines, err := cluster.Machines(ctx)
-	bySource := map[string]*client.Machine{}
-	for _, m := range machines {
-		bySource[m.Source] = m
+	if err == nil {
+		t.machines = map[string]*client.Machine{}
+		for _, m := range machines {
+			t.machines[m.Source] = m
+		}
 	}
+	if c := t.Catalogue; c != nil {
+		c.noteUnread("The agents", err)
+		c.Machines = t.machines
+		c.readJobs(ctx, cluster)
+	}
+}
+
+// failureOf returns why the last run of some job of a machine's did not save everything, or "". m may be nil.
+// A parked backup does not count, since the agent never hears of its commit. The report counts those by themselves.
+func failureOf(m *client.Machine) string {
+	if m == nil {
+		return ""
+	}
+	for _, job := range m.Jobs {
+		if job.Cause != "" && job.Cause != api.CauseParked {
+			return job.Cause
+		}
+	}
+	return ""
+}
+
+// explainMisses gives each missed source its cause.
+func (r *Report) explainMisses(bySource map[string]*client.Machine) {
 	counts := map[string]int{}
 	for i := range r.Missed {
 		missed := &r.Missed[i]
 		missed.Cause = unknownCause
-		if err == nil {
+		if bySource != nil {
 			missed.Cause = bySource[missed.Name].Cause()
 		}
 		counts[missed.Cause]++
@@ -48,11 +74,6 @@ func (r *Report) explainMisses(ctx context.Context, cluster Cluster) {
 		r.Causes = append(r.Causes, Cause{cause, counts[cause]})
 	}
 	slices.SortStableFunc(r.Causes, func(a, b Cause) int { return cmp.Compare(b.Sources, a.Sources) })
-	if c := r.Catalogue; c != nil {
-		c.noteUnread("The agents", err)
-		c.Machines = bySource
-		c.readJobs(ctx, cluster)
-	}
 }
 
 func (c *Catalogue) readJobs(ctx context.Context, cluster Cluster) {

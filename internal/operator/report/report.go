@@ -49,8 +49,8 @@ type Report struct {
 	// New is how many more first appeared after it. CaughtUp is how many of Missed have backed up after it.
 	New      int `json:"new_sources"`
 	CaughtUp int `json:"caught_up"`
-	// Missed have none, Incomplete have only ones that lack files, and Damaged have a backup of any age
-	// with lost data. Retired would have missed, but all their credentials are revoked.
+	// Missed have none, Incomplete have only ones that lack files or a job that has failed, and Damaged have a backup
+	// of any age with lost data. Retired would have missed, but all their credentials are revoked.
 	Missed     []Source `json:"missed"`
 	Incomplete []Source `json:"incomplete"`
 	Damaged    []Source `json:"damaged"`
@@ -106,7 +106,7 @@ type Source struct {
 	GrowthBytes int64 `json:"growth_bytes"`
 	// CaughtUp means that it missed the window, and has backed up since.
 	CaughtUp bool `json:"caught_up,omitempty"`
-	// Cause is set only for a source that missed the window.
+	// Cause is set only for a source that missed the window, or is incomplete since one of its jobs has failed.
 	Cause string `json:"cause,omitempty"`
 	// Alarm is set only under Unusual.
 	Alarm *Alarm `json:"alarm,omitempty"`
@@ -201,8 +201,9 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	if catalogue != nil {
 		catalogue.readWaiting(ctx, cluster, t.Parked > 0)
 	}
+	t.readMachines(ctx, cluster)
 	r := t.finish()
-	r.explainMisses(ctx, cluster)
+	r.explainMisses(t.machines)
 	r.Space.compare(status)
 	if r.Erasures, err = erasures(ctx, cluster); err != nil {
 		return nil, fmt.Errorf("list the erasure requests: %w", err)

@@ -26,6 +26,7 @@ type fake struct {
 	credentials []client.Credential
 	cases       []*client.Case
 	listings    []*client.Listing
+	machines    []*client.Machine
 	listErr     error
 	locksLeft   map[client.BackupID]time.Duration
 }
@@ -277,4 +278,20 @@ func (*fake) Backups(context.Context, client.ListOptions) iter.Seq2[*client.List
 
 func (*fake) Jobs(context.Context) ([]*client.Job, error) { return nil, nil }
 
-func (*fake) Machines(context.Context) ([]*client.Machine, error) { return nil, nil }
+func (f *fake) Machines(context.Context) ([]*client.Machine, error) { return f.machines, nil }
+
+func TestN63_AJobThatSavesDoesNotHideOneThatFails(t *testing.T) {
+	f := &fake{status: client.Status{Time: now}}
+	for source, cause := range map[string]string{"db-1": "command-failed", "db-2": "", "db-3": "parked"} {
+		jobs := []client.JobState{{Job: "files"}, {Job: "dump", Cause: cause}}
+		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-time.Hour)})
+		f.machines = append(f.machines, &client.Machine{Source: source, Jobs: jobs})
+	}
+	r, err := MakeWithCatalogue(t.Context(), f, LastDay, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
+	require.Equal(t, "incomplete", r.Catalogue.Source("db-1").State)
+	var text strings.Builder
+	r.WriteText(&text, 10)
+	require.Regexp(t, `db-1 .* command-failed`, text.String())
+}

@@ -19,6 +19,8 @@ const lateSlack = time.Hour
 type tally struct {
 	Report
 	sources map[string]*history
+	// machines has what each source's agent last said. It is nil if that cannot be had.
+	machines map[string]*client.Machine
 	// closed is the last moment that counts as in the window.
 	closed    time.Time
 	dayStarts []time.Time // one more than Days
@@ -267,6 +269,7 @@ func (t *tally) judge(r *Report, h *history, s *Source) string {
 		return "new"
 	}
 	r.Sources++
+	s.Cause = failureOf(t.machines[s.Name])
 	switch {
 	case h.inWindow == nil:
 		if s.CaughtUp = s.Created.After(t.closed); s.CaughtUp {
@@ -274,10 +277,11 @@ func (t *tally) judge(r *Report, h *history, s *Source) string {
 		}
 		r.Missed = append(r.Missed, *s)
 		return "missed"
-	case !h.complete:
+	case !h.complete || s.Cause != "":
 		incomplete := *s
 		if h.inWindow != h.newest { // the newest may be whole
 			incomplete = describe(s.Name, h.inWindow)
+			incomplete.Cause = s.Cause
 		}
 		r.Incomplete = append(r.Incomplete, incomplete)
 		return "incomplete"
