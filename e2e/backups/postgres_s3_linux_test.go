@@ -26,21 +26,32 @@ func s3Recipe(t *testing.T, program, heading string) (*recipe, []string) {
 	return r, recipes[heading]
 }
 
-// requireRecoversToAMoment loses the server, and then a site, before it recovers.
+// requireRecoversToAMoment loses the server, and recovers it to a moment that proves too early.
+// It then loses a site, and recovers to a later moment.
 func (r *recipe) requireRecoversToAMoment(archiving, backup, recovery string) {
 	stop := r.start("old", archiving)
 	r.sql("CREATE TABLE visits AS SELECT i FROM generate_series(1, 1000) i")
 	r.run(backup)
 	r.sql("INSERT INTO visits SELECT generate_series(1001, 50000); SELECT pg_sleep(1)") // pgBackRest dates backups in seconds
 	r.env = append(r.env, "MOMENT="+r.sql("SELECT clock_timestamp()"))
+	r.sql("INSERT INTO visits VALUES (0)")
+	later := r.sql("SELECT clock_timestamp()")
 	r.sql("DELETE FROM visits WHERE i > 10")
 	r.archiveAll()
 	stop(syscall.SIGQUIT)
 
+	r.run("rm -r old\nmkdir -m 700 old\n" + recovery)
+	stop = r.start("old", "")
+	require.Equal(r.T, "50000", r.sql("SELECT count(*) FROM visits"))
+	r.sql("CREATE TABLE meanwhile ()")
+	r.archiveAll()
+	stop(syscall.SIGQUIT)
+
 	r.Dev("kill", "east")
+	r.env = append(r.env, "MOMENT="+later)
 	r.run("rm -r old\nmkdir -m 700 old\n" + recovery)
 	r.start("old", "archive_mode = off\n")
-	require.Equal(r.T, "50000", r.sql("SELECT count(*) FROM visits"))
+	require.Equal(r.T, "50001", r.sql("SELECT count(*) FROM visits"))
 }
 
 func TestPgBackRestRecoversToAMomentOverS3(t *testing.T) {
@@ -54,4 +65,16 @@ func TestPgBackRestRecoversToAMomentOverS3(t *testing.T) {
 func TestBarmanRecoversToAMomentOverS3(t *testing.T) {
 	r, blocks := s3Recipe(t, "barman-cloud-backup", "Barman")
 	r.requireRecoversToAMoment(blocks[0], blocks[1], blocks[2])
+}
+
+func TestTheBarmanRecipeRefusesAClonesWAL(t *testing.T) {
+	r, blocks := s3Recipe(t, "barman-cloud-backup", "Barman")
+	const segment = "000000010000000000000001"
+	archive := strings.NewReplacer("%f", segment, "%p", "./"+segment).Replace(strings.Split(blocks[0], "'")[1])
+	archive = "set +e; " + archive // as in PostgreSQL's shell
+	r.run("echo real > " + segment + "\n" + archive)
+	r.run(archive) // as after a crash
+	require.Error(t, r.shell("echo clone > "+segment+"\n"+archive).Run())
+	require.Equal(t, "real", r.run(
+		`aws --endpoint-url "$AWS_ENDPOINT_URL" s3 cp s3://db-records/barman/records/wals/0000000100000000/`+segment+" -"))
 }

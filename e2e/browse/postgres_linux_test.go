@@ -11,6 +11,14 @@ import (
 )
 
 func TestPostgreSQLAnswersFromAMountedBackupAsTheManualSays(t *testing.T) {
+	requireMountedPostgreSQLAnswers(t, "")
+}
+
+func TestAMountedPostgreSQLLeavesTheRealServersWALAlone(t *testing.T) {
+	requireMountedPostgreSQLAnswers(t, "--waldir $dir/wal")
+}
+
+func requireMountedPostgreSQLAnswers(t *testing.T, initFlags string) {
 	needFUSE(t)
 	programs, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
 	if os.Geteuid() != 0 || len(programs) == 0 {
@@ -19,16 +27,19 @@ func TestPostgreSQLAnswersFromAMountedBackupAsTheManualSays(t *testing.T) {
 	t.Parallel()
 	c, dir, bin := e2e.StartCluster(t), e2e.ShortTempDir(t), filepath.Dir(programs[0])
 	c.Env = []string{"dir=" + dir, "bin=" + bin}
-	c.Shell(`chown postgres $dir; cd $dir
-		runuser -u postgres -- $bin/initdb --pgdata live --no-sync --locale C
+	c.Shell(`install -d -o postgres $dir $dir/wal; cd $dir
+		runuser -u postgres -- $bin/initdb --pgdata live --no-sync --locale C ` + initFlags + `
 		sql() { echo "$2" | runuser -u postgres -- $bin/postgres --single -F -D live $1; }
 		sql postgres 'CREATE DATABASE records'
 		sql records 'CREATE TABLE admissions AS SELECT generate_series(1, 44710)'
 		lockvault backup live --source records-db; rm -r live`)
+	const walSums = "find $dir/wal -type f -exec sha256sum {} + | sort"
+	liveWAL := c.Shell(walSums)
 	places := []string{"/var/tmp", dir, "/mnt/backups", mount(t, c.User).path, "/usr/lib/postgresql/15/bin", bin}
 	output, err := c.TryShell(e2e.Recipe(t, "mount.md", "pg_ctl start", places...))
 	_, _ = t.Output().Write([]byte(output))
 	c.Shell("look=$dir/look; cd $look; " + e2e.Recipe(t, "mount.md", "pg_ctl stop"))
 	require.NoError(t, err)
 	require.Contains(t, output, "44710")
+	require.Equal(t, liveWAL, c.Shell(walSums), "the second server wrote to the real one's WAL")
 }
