@@ -38,6 +38,32 @@ The same week was typed again after 0.2.0, with an upgrade in the middle, a scra
 The plan, the list of names, a token, an exclude file, a config, a receipt and a saved `audit verify` were then saved again in some 200 ways that editors and spreadsheets do.
 All were read right or refused, except a title above the names, which is taken for a name.
 
+## A newcomer's trial of 0.6.0
+
+A model that had read no code, journal or design page followed the README, the operator's pages and the changelog, with the package of 1c0bf4a8.
+It was installed with `apt` over overlays. Twelve hosts were network namespaces on a bridge, each with its own mounts. No systemd ran, so the nodes were started
+with the unit's command, user and state folder, but without its sandbox. The timer's command was typed by hand.
+
+| Step | Result |
+| --- | --- |
+| Build and install the package, start 16 nodes, enrol a machine, back up 35 MiB | Worked. |
+| Kill a site and drop its links | `status` named the runbook's sections. A backup exited 5 after 16 s, and with `--park` 9 after 2.4 s. |
+| `recover`, as an operator and with a recovery credential | Both exited 0. The first copy was compared, and matched the last committed backup. |
+| `site replace`, on four new hosts | Healthy 5 s after the nodes started. The parked backup was committed, and `check --read-data` passed at both sites. |
+| Start again from one site's disks and the secrets file | Restored the same files. |
+| Upgrade a cluster of 0.5.0 by the changelog | The lock and the hold stayed. Clients of both releases backed up. |
+| Upgrade host by host, to a later build of the same release | All 45 backups that ran meanwhile exited 0 and read back right. The slowest took 0.54 s. |
+
+| Stumble | Change |
+| --- | --- |
+| The page on policies had the administrator make himself an officer. | [N61](bugs/N61-manual-made-the-administrator-an-officer.md) |
+| Without systemd, the node's user could not read the config where the manual put it. | The manual says who runs it, and from where. |
+| On an enrolled machine, `list` and `agent` exited 2 for want of a config. | The manual gives the flag, and a first backup to try. |
+| `site replace east NEW` used a shorthand from three sections earlier, and the new nodes' names came unannounced. | The runbook has the whole command. |
+| Nothing said how a replacement server backs up before the site is replaced. | It parks, with a credential from the secrets file. That was run. |
+| The first example of a job exited 8, since its `keep` needs approval. That `keep` also overrides the policies' protections. | The example has none. |
+| The changelog's steps lacked `upgrade finish`, so `status` went on saying that an upgrade was under way. | The step is added. |
+
 ## The end-to-end tests on two cores
 
 They took 470 s of the 600 that `go test` gives a package. Sharing clusters would have let one test's faults reach another, and a longer

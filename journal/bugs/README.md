@@ -553,3 +553,5 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N62 | [`recover` restored one of several things](N62-recover-brought-back-one-of-several.md) | Fixed |
 | N66 | [Any job with paths stopped the timer](N66-any-job-stopped-the-timer.md) | Fixed |
 | N69 | [A job could save the machine's secrets](N69-job-saved-the-secrets.md) | Fixed |
+| N61 | [By the manual, the administrator became his own second person](N61-manual-made-the-administrator-an-officer.md) | Fixed |
+| N68 | [Three recipes for PostgreSQL did harm when followed as printed](N68-postgresql-recipes.md) | Fixed |
