@@ -135,7 +135,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The recorded check](recorded-check.md) | An independent check of [0.4.0's promises](promises-0.4.0.md) and [0.6.0's](promises-0.6.0.md), with its changes and every run. | |
 | [Changed tests](changed-tests.md) | Whether each test that a fix changed is as strict as before. | |
 | [Power loss](power-loss.md) | File systems that are shut down under load. | |
-| [The manual's warnings](warnings.md) | Each was read for a wrong result, a loss or a leak that it excuses. Twelve did. | |
+| [The manual's warnings](warnings.md) | Each was read for a wrong result, a loss or a leak that it excuses. Twelve did in 0.5.0, and eight more in the pages of 0.6.0. | |
 | [What the fixes cost](cost-of-the-fixes.md) | A night of small backups takes a fifth longer than with 0.4.0. | |
 | [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |

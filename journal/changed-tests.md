@@ -307,3 +307,21 @@ N50's fix was removed, so its known-bug test is back, and the blank form's test 
 
 The large-pack half of `TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups` became N28b's known-bug test. The second reader holds that this excuses the product, and that the assertion should come back. It has been put back.
 That reader accepted 33f11ec8.
+
+## Changes after 1c0bf4a8
+
+Each change that removes or alters a line of a test, a checker or a rig was read by a model that did not write it. Those that only follow a new signature, or move a test, are left out.
+
+| Test, checker or rig | Change | Verdict |
+| --- | --- | --- |
+| `TestKnownBug_N50_...` | Its set-up became a helper. | As strict. |
+| `TestR29_NoOnePersonDestroysOrReadsEverything` | It also demands the note about a second person. | Stricter. |
+| The recorded check's erasures | They meet the default daily limit, and get approvals. | Stricter. |
+| Its proof of a site alone | It also runs once with rot unread, where each rotten node stands for a dead one. | Stricter. The old proof still follows. |
+| Its parked backups' dates | One may change at the commit, if it was ahead and no longer is. | It allows more, but only what the manual states. |
+| Its restores | Damage passes for a backup that is still parked at a site which has lost over two disks of a cell. | It allows more, but only what exit 9 leaves open. |
+| Its stalls | Work at a lower priority counts as idle. | Stricter: fewer stalls are put down to busy cores. |
+| The simulation's lone holds (963509ea) | Only a loss at the site that took the hold excuses it. | Stricter. It found N77. |
+| Its damaged parked backups (1f27706d) | An officer erases them. The excuse counts lost disks, where it asked for a lost log. | Stricter in failing damage that has no cause. Looser in that it adds up the disks of separate faults. |
+| Its cells that are short of nodes (291bfe85) | If a fourth node restarts while three are off, one comes back. | It stands. No promise covers four, and with three the demand is as before. |
+| Its order of calls (760c1fa3) | Where stalls are judged, each node begins with the same member. | It stands. `Peers.Cell` does so, and the limit is unchanged. |

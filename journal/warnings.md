@@ -4,7 +4,7 @@ The worst bugs of 0.5.0 were not among its known issues, because the manual warn
 caveat of 0.5.0 was read with one question: **under default settings, does it excuse a wrong result, a loss or a leak?**
 
 The reading covered the README, `docs/`, `docs/formats/`, each command's help and `packaging/`. Limits of size and rate, and warnings
-that cost only time, space or a retry, are not listed one by one. The verdicts are model-labelled.
+that cost only time, space or a retry, are not listed one by one. The verdicts are model-labelled. [A second reading](#the-pages-of-060) covers what 0.6.0 added.
 
 ## Real faults
 
@@ -49,11 +49,11 @@ Each was run on the program of 0.5.0, on a development cluster of 16 nodes, unle
 | credentials.md: an administrator makes any credential. | N35 |
 | Every limit of "a client up to 0.3.0" or "0.4.0": late commits, quotas, P-256, unchecked answers, saved credentials. | Those clients are refused. What they stored keeps its limits. |
 
-Three more are gaps that a fix can close, and 0.6.0 plans one. None has a proof.
+Three more were gaps that a fix can close. None has a proof, and 0.6.0 closed only the second.
 
 | The warning | What closes it |
 | --- | --- |
-| install.md, runbook.md: the master secret cannot be changed. credentials.md: whoever has read a node can pose as one for 7 days. | Rotating the secret. That must drop the session keys too. |
+| install.md, runbook.md: the master secret cannot be changed. credentials.md: whoever has read a node can pose as one for 7 days. | Rotating the secret, which [was not built](master-secret.md). That must drop the session keys too. |
 | credentials.md: revoking needs both sites, and what a site issued alone is unknown to the other. | Revocations that need one site, and exit 9. |
 | quotas.md: there is no quota until one is set, and any machine may lock for seven years. So one can fill the cluster for good. Backups then exit 5, and none is lost. | Not planned. A default quota would. |
 
@@ -109,3 +109,57 @@ Each proof was read again for what it assumes.
 | The timer can miss a night, and gives up after exits 2, 4, 7 and 8. | The report lists the source as missed or incomplete. |
 | Losing the cache, the index, a recovery's journal or the table of shards. | Each costs time or space. |
 | Only Linux is tested; nothing has run at a hospital's size. | These say what is unknown, and excuse no result. |
+
+## The pages of 0.6.0
+
+The operator's pages were read again with the same question, by a model that had written none of them or of the code. The new ones are those on S3, jobs, approvals,
+ransomware, images, snapshots, mounts and parking. The design pages, `docs/formats/` and most commands' help were not read again.
+
+Most of the faults had one cause. Jobs invite a machine to save several things, while `latest`, `recover` and the report still took a source for one thing, under the old advice to "give each set of paths a source of its own".
+
+### Real faults
+
+Each was run on the real programs.
+
+| ID | The warning | What happened | State |
+| --- | --- | --- | --- |
+| N61 | retention.md: "locking takes both roles". | By the manual, the administrator became the first officer, and approved his own requests. | [Fixed](bugs/N61-manual-made-the-administrator-an-officer.md) |
+| N62 | backup.md: "Give each set of paths a source of its own." | `recover` brought back only a machine's dump, without its files, and exited 0. | [Fixed](bugs/N62-recover-brought-back-one-of-several.md) |
+| N62a | The same. | `restore latest DEST --delete` took another job's backup, and replaced all of `DEST` by it. | Open |
+| N63 | monitoring.md: missed means "no backup from the window". | A dump failed while the machine's files were saved. The report and its metrics showed nothing. | [Fixed](bugs/N63-one-job-hides-another.md) |
+| N65 | approvals.md: an administrator can enrol as "any one source". | One `invite --names` gave him every source, with no approval. | Open |
+| N66 | jobs.md: the timer goes on "until a running agent has a job with `paths`". | A job for `/srv/files` made the agent set the file that stops the timer's backups of `/etc` and `/home`. | [Fixed](bugs/N66-any-job-stopped-the-timer.md) |
+| N68 | mount.md: a second server "will write to the real" tablespaces. postgresql.md's warnings of timelines and clones. | It wrote to the real WAL. The recipes for S3 recovered too few rows, and let a clone replace WAL. | [Fixed](bugs/N68-postgresql-recipes.md), but for two Barman clients at the same moment |
+| N69 | backup.md: "A path that you name is never excluded." | A job that named `/etc/lockvault` saved the secrets in it. | [Fixed](bugs/N69-job-saved-the-secrets.md) |
+
+### With a proof that no fix exists
+
+| The warning | Proof | What it assumes |
+| --- | --- | --- |
+| A mount's `latest` moves during a copy. One got 17 files of one backup and 183 of the next. | [N64](bugs/N64-latest-moves-during-a-copy.md) | That the link is offered at all. |
+| A write with `dd` past the file system waits up to 30 backups. So does one that a dirty bitmap missed. | [N34a](bugs/N34a-edit-of-an-unmounted-disk.md) | That a backup may skip files after a restart. 0.5.0 did not, so this proves a trade, and not a law. A bitmap is no default. |
+| A clone in a disk's very place passes for the disk. | [N37](bugs/N37-bitmap-of-a-clone.md) | Nothing more. |
+| An NBD export, or a device that another machine writes, can change unnoticed. | Neither reports writes, and one can come just after any reading. | That a second reading of the whole disk, which would catch most, costs too much. |
+| A parked backup, a lone hold or a lone revocation is lost with its site or its disks. A replaced site parks for a client that reaches nothing else. | Only one site could be reached, and exit 9 says so. The replaced site sees what a cut-off one sees. | Nothing more. |
+| Two cut-off sites park different bytes under one name, and one serves a credential that the other revoked. | Neither can hear of the other. The clash exits 3 afterwards, and those backups await an officer. | Nothing more. |
+| The first officer needs no approval, and nobody can tell who holds a token. | Before the first, there is nobody to ask. A key does not show whose hands it is in. | Nothing more. |
+| An erasure does not reach mapped pages, overlays, an NBD client's cache, S3 replies under way or a half-written device. | They are copies outside, as above. | Nothing more. |
+| An image, a stream or restic's repository can hide credentials, or a patient's files. | Compressed or encrypted content cannot be searched. | Nothing more. |
+| Ransomware can go unnoticed, and `last-normal` then gives an encrypted backup. | Slow encryption leaves the same backups as ordinary edits of encrypted files, so no rule marks all of one and none of the other. | That false alarms must stay rare. The case of [copies beside the originals](ransomware.md#what-is-still-missed) is a choice of that kind. |
+
+### Harmless
+
+| The warning | Why |
+| --- | --- |
+| `latest` never means a parked backup. | Such a backup is not saved, and its command said so. `restore` and `recover` now mention a newer one (N67). |
+| A backup with `--keep` expires even after an alarm. | It was asked for. The first example of a job no longer has one. |
+| Nodes forget what agents said. | The source is still missed. Only the cause is lost. |
+| An endpoint does not renew its credential, and nothing removes old versions. | The first stops writes with an error. The second costs space. |
+| Without versioning, a PUT erases the old object. An S3 key lifts its own hold. | That is S3's meaning of those calls. |
+| A snapshot lacks the volumes under it, or fills up. | The backup names them, and exits 7. |
+| An absolute link leads out of a mount. | It does so in a restored folder too. |
+| With one officer, she can erase every unlocked backup. | There is no second person to ask. |
+
+### With neither a fix nor a proof
+
+The master secret still [cannot be changed](master-secret.md). Whoever has copied it can make any credential, and so pass every approval. The first use of such a credential now raises an alert.
