@@ -399,6 +399,7 @@ func (n *node) openGateway() error {
 	n.reporters = append(n.reporters, parked.Report)
 	logHolds := cases.Register(cases.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
+		MergeMaps:   n.settings.MergeWithCells,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), Credential: n.config.Credential, ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
 		Compared: n.rebuild.Compared, Covers: n.objects.Covers, Guard: n.guard,
 	})

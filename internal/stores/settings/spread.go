@@ -119,6 +119,20 @@ func (s *Service) trade(ctx context.Context, from wire.Caller) (taking, giving e
 	return err, giving
 }
 
+// MergeWithCells trades maps with a node of each open cell, and so takes up now what the next polls would bring.
+// It passes over a cell that does not answer.
+func (s *Service) MergeWithCells(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, cell := range s.Map().OpenCells() {
+		for at := range vault.Site(vault.Sites) {
+			asking.Go(func() { _ = s.fetch(ctx, s.config.Peers.Cell(at, cell)) })
+		}
+	}
+	asking.Wait()
+}
+
 // serveOffer passes a map from another cell on to this one's leader, who would otherwise find it only at its next poll.
 func (s *Service) serveOffer(ctx context.Context, from *vault.Identity, offer *Offer) (*Noted, error) {
 	had := s.edition()

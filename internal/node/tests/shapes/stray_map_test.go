@@ -5,12 +5,14 @@ package shapes_test
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/config"
@@ -66,13 +68,12 @@ func TestR8_ACellGivesUpAMapThatItsLostCell0NeverPassedOn(t *testing.T) {
 
 // Here it comes back on empty disks while that other cell is cut off, and so gives later changes the same numbers.
 func TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged(t *testing.T) {
-	t.Run("the numbers collide", func(t *testing.T) { strayHoldMeetsAnother(t, true) })
-	t.Run("cell 0 skips them", func(t *testing.T) { strayHoldMeetsAnother(t, false) })
+	t.Run("the numbers collide", func(t *testing.T) { strayHoldMeetsAnother(t, true, false) })
+	t.Run("cell 0 skips them", func(t *testing.T) { strayHoldMeetsAnother(t, false, false) })
+	t.Run("the repeat comes before any poll", func(t *testing.T) { strayHoldMeetsAnother(t, true, true) })
 }
 
-func isOrder(h client.Hold) bool { return h.Name == "order" }
-
-func strayHoldMeetsAnother(t *testing.T, collide bool) {
+func strayHoldMeetsAnother(t *testing.T, collide, latePolls bool) {
 	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
 		ctx, lost, stays, id := t.Context(), c.First[:config.MinCellNodes], c.Second[:config.MinCellNodes], c.Save("east", c.Source)
 		west := slices.Concat(c.First[config.MinCellNodes:], c.Second[config.MinCellNodes:])
@@ -103,29 +104,30 @@ func strayHoldMeetsAnother(t *testing.T, collide bool) {
 		_, err := c.Client("").SetPolicy(ctx, new(client.Policies), "p", rules) // it takes the stray one's version
 		require.NoError(t, err)
 		require.ErrorIs(t, hold("", "order"), client.Unknown)
+		var pollsLost atomic.Bool
+		if latePolls {
+			pollsLost.Store(true)
+			c.Steer(func(h *nodetest.HeldCall) error {
+				if pollsLost.Load() && (h.Method == "settings.fetch" || h.Method == "leaderless.map") {
+					return vault.Errorf(vault.Unavailable, "the poll was lost")
+				}
+				return h.Send()
+			})
+		}
 		nodetest.Join(stays, slices.Concat(lost, west))
 		c.Healthy()
+		pollsLost.Store(false)
 
-		recorded, err := c.Client("").SourceHolds(ctx)
-		require.NoError(t, err)
-		require.True(t, slices.ContainsFunc(recorded, isOrder), "the hold stands before it is repeated")
-		repeat := hold("", "order") // until the cells have settled their maps, it finishes the first, and so succeeds
-		if repeat != nil {
-			require.ErrorContains(t, repeat, "already has a hold")
-		}
+		require.ErrorContains(t, hold("", "order"), "already has a hold")
 		for _, at := range nodetest.SiteNames {
 			listing, err := c.Client(at).Describe(ctx, id)
 			require.NoError(t, err)
-			require.True(t, slices.ContainsFunc(listing.Holds, isOrder), at)
+			require.True(t, slices.ContainsFunc(listing.Holds, func(h client.Hold) bool { return h.Name == "order" }), at)
 			require.True(t, collide || len(listing.Holds) == 1, "%s has a hold that is void", at)
 		}
 		if collide { // nothing has shown the stray one to be unacknowledged
 			_, err := c.Client("").ReleaseSources(ctx, "*", "stray", "why")
-			if repeat == nil && err != nil { // a repeat that finishes the hold may replace the stray one
-				require.ErrorContains(t, err, "no hold named")
-			} else {
-				require.NoError(t, err)
-			}
+			require.NoError(t, err)
 		}
 		_, err = c.Client("east").Erase(ctx, id)
 		require.ErrorContains(t, err, `"order"`)
