@@ -298,8 +298,9 @@ Runs 2 and 3 lost some packages when the build cache was pruned, run 4 was start
 
 `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` failed about once in 40 runs, because a repeated hold succeeded where it expected "already has a hold". The hold stood in all 526 runs that looked.
 There were two causes. A node could still take a returned cell for down, so the product now asks again for a few seconds. And `status` can be healthy before the cells have settled their maps, when a repeat rightly finishes the hold.
-A first change had the test wait for that, and a second reader found it weaker. As that reader proposed, it now repeats at once, accepts success or that refusal, and then demands the hold at both sites.
-After a success it also lets the stray hold, which was never acknowledged, be gone. Nobody else has read that last part.
+A first change had the test wait for that, and a second reader found it weaker. A second accepted either answer, and after a success let the stray hold be gone. That was weaker too.
+
+The test is now back as it was, and the product was changed: a repeat merges the cells' maps before it is judged. A third case loses every poll until the repeat, and fails without that change.
 
 ## N50 and N28b stay open
 

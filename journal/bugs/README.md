@@ -60,8 +60,6 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N28a | [Scarce room goes to packs that still have parity](N28a-scarce-room-misspent.md) | Fixed |
 | N29a | [A refill over a thin link slows small backups over threefold](N29a-refill-slows-small-backups.md) | Fixed |
 | P90 | [A wholly scattered restore from spinning disks misses the hour](P90-scattered-restore-misses-the-hour.md) | Open |
-| N28a | [Scarce room goes to packs that still have parity](N28a-scarce-room-misspent.md) | Open |
-| N29a | [A refill over a thin link slows small backups over threefold](N29a-refill-slows-small-backups.md) | Open |
 | P90 | [A wholly scattered restore from spinning disks misses the hour](P90-scattered-restore-misses-the-hour.md) | Partly fixed |
 
 ## Old, empty and mistaken disks
@@ -547,7 +545,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N70 | [A listed date named a later backup](N70-listed-date-names-a-later-backup.md) | Fixed |
 | N58 | [Erasing the unusual backup made encrypted ones look normal](N58-erased-alarm-hides-the-attack.md) | Fixed |
 | N57 | [A fork of the trail passed for a move](N57-fork-passed-for-a-move.md) | Fixed |
-| N28b | [The last large packs may find no room](N28b-last-packs-find-no-room.md) | Open |
+| N28b | [The last large packs found no room](N28b-last-packs-find-no-room.md) | Fixed |
+| N28c | [A cell that has restarted without its twin makes no room for them](N28b-last-packs-find-no-room.md#n28c) | Open |
 | N72 | [One `credential issue` was in the audit trail twice](N72-issue-audited-twice.md) | Fixed |
 | N76 | [The commit of a parked backup let a closed secret open again](N76-closed-secret-opens-again.md) | Fixed |
 | N62 | [`recover` restored one of several things](N62-recover-brought-back-one-of-several.md) | Fixed |

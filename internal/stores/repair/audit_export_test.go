@@ -13,7 +13,7 @@ func (s *Service) AuditOnce() {
 func (s *Service) Urgencies() (gone []int) {
 	var members roster
 	members.refresh(s.config.Peers)
-	for _, j := range s.audit(&members, false, s.askLacks()).jobs {
+	for _, j := range s.audit(&members, false, s.lacksOf(s.askHealth())).jobs {
 		gone = append(gone, j.gone)
 	}
 	return gone

@@ -18,6 +18,7 @@ import (
 
 // A pack needs a node with room for each shard. So a node that is low on space offers its shards to cellmates that have
 // far more, in rounds, and frees their space after each. Its copies go as any others do that have lost their place.
+// A node whose repairs are stuck offers them to any cellmate with room: see scarcity.go.
 
 const (
 	// reliefTick is how often a node looks whether it is crowded.
@@ -34,10 +35,14 @@ const (
 // keepRoomy does nothing while the disk has room.
 func (s *Service) keepRoomy(ctx context.Context) {
 	for pause := reliefTick; pace.Tick(ctx, pause); {
-		if pause = reliefTick; !s.packs.SpaceIsLow() || s.store.Space().Used == 0 || !s.mayTrade() {
+		pause = reliefTick
+		space := s.store.Space()
+		toFree := s.health.lastScarcity().bytesToFree(space)
+		if toFree == 0 && !s.packs.SpaceIsLow() || space.Used == 0 || !s.mayTrade() {
 			continue
 		}
 		r := s.newRound()
+		r.toFree = toFree
 		err := r.run(ctx)
 		s.warn(ctx, "moving shards to emptier nodes failed", err)
 		if r.moved == 0 {
@@ -62,6 +67,7 @@ type round struct {
 	sound   map[uint32]bool  // the nodes that stay, answer, and can name all the shards that they lack
 	lacking map[vault.PackID]bool
 	space   shard.Space // as it was before any move
+	toFree  int64       // if it is set, the round makes room for stuck repairs
 	moved   int64
 	scan    time.Duration
 }
@@ -94,14 +100,28 @@ func (s *Service) newRound() *round {
 func (r *round) free() int64 { return r.space.Free + r.moved }
 
 // left returns the bytes that the round may yet move.
-func (r *round) left() int64 { return min(r.space.Used/roundPart+1, maxRoundBytes) - r.moved }
+func (r *round) left() int64 {
+	most := min(r.space.Used/roundPart+1, maxRoundBytes)
+	if r.toFree > 0 {
+		most = min(most, r.toFree)
+	}
+	return most - r.moved
+}
 
-// takers returns the nodes that have far more room, the emptiest first, unless the round has moved enough.
+// isTaker reports whether a node has enough room to be offered shards.
+func (r *round) isTaker(id uint32) bool {
+	if r.toFree > 0 {
+		return r.rooms[id] > 0
+	}
+	return r.farMore(r.rooms[id], r.free())
+}
+
+// takers returns the nodes that have enough room, the emptiest first, unless the round has moved enough.
 func (r *round) takers() []uint32 {
 	if r.left() <= 0 {
 		return nil
 	}
-	takers := slices.DeleteFunc(slices.Sorted(maps.Keys(r.rooms)), func(id uint32) bool { return !r.farMore(r.rooms[id], r.free()) })
+	takers := slices.DeleteFunc(slices.Sorted(maps.Keys(r.rooms)), func(id uint32) bool { return !r.isTaker(id) })
 	slices.SortStableFunc(takers, func(a, b uint32) int { return cmp.Compare(r.rooms[b], r.rooms[a]) })
 	return takers
 }
@@ -140,11 +160,23 @@ func (r *round) offerAll(ctx context.Context, pressed bool) (err error) {
 	return errors.Join(err, r.offer(ctx, some, pressed))
 }
 
-// mayOffer leaves alone a pack that needs repair, or may.
+// mayOffer leaves alone a pack that needs repair, or may. To make room for stuck repairs, it is enough that the pack
+// has parity left: with two nodes down, few packs are whole.
 func (r *round) mayOffer(h shard.Held, to uint32, pressed bool) bool {
 	p := r.packs.Record(h.Pack)
-	return r.isMine(p, h) && !r.lacking[h.Pack] && !slices.ContainsFunc(p.Stripe.Nodes, func(id uint32) bool { return !r.sound[id] }) &&
-		r.evensOut(r.rooms[to], r.free(), int64(h.Bytes)) && mayMove(r.config.Peers.Map(), p, r.self.Id, to, pressed)
+	if !r.isMine(p, h) || r.lacking[h.Pack] || !mayMove(r.config.Peers.Map(), p, r.self.Id, to, pressed) {
+		return false
+	}
+	unsound := 0
+	for _, id := range p.Stripe.Nodes {
+		if !r.sound[id] {
+			unsound++
+		}
+	}
+	if r.toFree > 0 {
+		return unsound < p.Stripe.Geometry().Parity() && int64(h.Bytes) <= r.rooms[to]
+	}
+	return unsound == 0 && r.evensOut(r.rooms[to], r.free(), int64(h.Bytes))
 }
 
 // offer gives each taker in turn what the others have left. One that fails gets no more in this round.
@@ -156,7 +188,7 @@ func (r *round) offer(ctx context.Context, held []shard.Held, pressed bool) (err
 				offer.Shards = append(offer.Shards, &Offered{Pack: h.Pack[:], Bytes: int64(h.Bytes)})
 			}
 		}
-		if len(offer.Shards) == 0 || !r.farMore(r.rooms[to], r.free()) {
+		if len(offer.Shards) == 0 || !r.isTaker(to) {
 			continue
 		}
 		began := time.Now()

@@ -26,11 +26,11 @@ type reserve struct {
 }
 
 // refresh takes up the roster of an audit, and reports whether the twin has just gone or come back.
-// It asks after the twin only while takeovers wait for room.
-func (r *reserve) refresh(ctx context.Context, members *roster, waiting bool) (changed bool) {
+// It asks after the twin only while room is wanted.
+func (r *reserve) refresh(ctx context.Context, members *roster, roomWanted bool) (changed bool) {
 	r.applies = slices.ContainsFunc(r.config.Peers.Members(), func(n *site.Node) bool { return !n.Leaving && !members.keeping[n.Id] })
 	switch {
-	case !r.applies || r.config.ProbeTwin == nil || !waiting && r.silentSince.IsZero():
+	case !r.applies || r.config.ProbeTwin == nil || !roomWanted && r.silentSince.IsZero():
 		r.silentSince = time.Time{}
 	case r.config.ProbeTwin(ctx) == nil:
 		r.silentSince = time.Time{}
@@ -50,15 +50,16 @@ func (r *reserve) binds(j job) bool {
 
 // fitting returns the jobs for which there is room now, if they are done in order.
 // Only urgent ones may use the last standby bytes, since the node that should repair such a pack may prove to be full.
-func (r *reserve) fitting(jobs []job, standby int64) (fit []job) {
+// With onlyUrgent, the other takeovers get no room at all (see scarcity.go).
+func (r *reserve) fitting(jobs []job, standby int64, onlyUrgent bool) (fit []job) {
 	space := r.store.Space()
 	room := site.SpareRoom(space.Used, space.Free)
 	for _, j := range jobs {
-		needed := shardBytes(j.pack)
+		fits := shardBytes(j.pack) < room
 		if !j.urgent() {
-			needed += standby
+			fits = !onlyUrgent && shardBytes(j.pack)+standby < room
 		}
-		if needed < room || !r.binds(j) {
+		if fits || !r.binds(j) {
 			fit, room = append(fit, j), room-shardBytes(j.pack)
 		}
 	}

@@ -40,7 +40,13 @@ func (s *Service) mayTrade() bool {
 
 // room returns the free bytes that a crowded cellmate may have. Repairs go first.
 func (s *Service) room() int64 {
-	if !s.mayTrade() || !s.health.idle() {
+	if !s.mayTrade() {
+		return 0
+	}
+	if scarce := s.health.lastScarcity(); scarce.exposed {
+		return max(scarce.surplus(s.store.Space()), 0)
+	}
+	if !s.health.idle() {
 		return 0
 	}
 	return max(s.store.Space().Free, 0)
@@ -67,12 +73,14 @@ func (s *Service) serveTake(ctx context.Context, _ *vault.Identity, offer *Offer
 	}
 	var records []*packdir.Pack
 	indexes, room, free := map[*packdir.Pack]int{}, s.room(), offer.Free
+	exposed := s.health.lastScarcity().exposed
 	for _, one := range offer.Shards {
 		id, err := vault.ID16[vault.PackID](one.Pack)
 		if err != nil {
 			return nil, err
 		}
-		if p := s.packs.Record(id); s.evensOut(room, free, one.Bytes) && mayMove(s.config.Peers.Map(), p, offer.From, s.self.Id, offer.Pressed) {
+		fits := s.evensOut(room, free, one.Bytes) || exposed && one.Bytes <= room
+		if p := s.packs.Record(id); fits && mayMove(s.config.Peers.Map(), p, offer.From, s.self.Id, offer.Pressed) {
 			records, indexes[p] = append(records, p), slices.Index(p.Stripe.Nodes, offer.From)
 			room, free = room-one.Bytes, free+one.Bytes
 		}

@@ -55,6 +55,9 @@ type Space struct {
 
 func (s Space) roomFor(of share) int64 { return s.Free + s.Headroom*int64(of)/int64(wholeHeadroom) }
 
+// TakeoverRoom returns the bytes that shards of other nodes may take.
+func (s Space) TakeoverRoom() int64 { return s.roomFor(takeoverShare) }
+
 // Space returns the figures.
 func (s *Store) Space() Space {
 	disk := s.disk()

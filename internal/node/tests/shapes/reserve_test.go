@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -126,6 +127,59 @@ func TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups(t *testing.T) {
 		time.Sleep(7 * time.Minute)
 		east, _ = c.eastsStatus()
 		require.Equal(c.T, 1, east.FailuresTolerated)
+	})
+}
+
+// shrinkTwo restarts the first two nodes with disks of that size.
+func (c *crowded) shrinkTwo(capacity uint64) {
+	c.Halt(c.east[:2])
+	c.east[0].Config.Capacity, c.east[1].Config.Capacity = capacity, capacity
+	c.Boot(c.east[:2])
+	time.Sleep(nodetest.SettleTime)
+}
+
+// toleratedAfter returns the further failures that east can outlast after a while, with two nodes down.
+func (c *crowded) toleratedAfter(wait time.Duration) int {
+	time.Sleep(wait)
+	east, _ := c.eastsStatus()
+	require.Equal(c.T, len(c.east)-2, east.NodesUp)
+	return east.FailuresTolerated
+}
+
+// Some packs can be repaired only by two nodes, and both are full. The other four have room.
+func TestFullNodesMakeRoomForPacksThatOnlyTheyCanRepair(t *testing.T) {
+	t.Parallel()
+	t.Run("beside the reserve", func(t *testing.T) {
+		withCrowded(t, func(c *crowded) {
+			c.fillTo(50)
+			c.Halt(c.east[4:6])
+			c.shrinkTwo(smallDisk / 2)
+			require.Equal(c.T, 1, c.toleratedAfter(7*time.Minute-nodetest.SettleTime))
+		})
+	})
+	t.Run("in the reserve, once the twin is gone", func(t *testing.T) {
+		withCrowded(t, func(c *crowded) {
+			saved := c.fillTo(71)
+			c.shrinkTwo(smallDisk * 5 / 8)
+			c.Halt(c.west)
+			c.Halt(c.east[4:6])
+			require.Equal(c.T, 1, c.toleratedAfter(17*time.Minute-nodetest.SettleTime))
+			east := c.Client("east")
+			for seed, id := range saved {
+				nodetest.Restores(c.T, east, id, nodetest.NoiseBytes(seed, smallBytes))
+			}
+		})
+	})
+}
+
+// A cell that has lost its quorum frees no shard until it has compared itself with its twin (R16).
+func TestKnownBug_N28c_ACellThatRestartedWithoutItsTwinMakesNoRoom(t *testing.T) {
+	withCrowded(t, func(c *crowded) {
+		c.fillTo(71)
+		c.Halt(c.west)
+		c.Halt(c.east[4:6])
+		c.shrinkTwo(smallDisk * 5 / 8)
+		knowntest.Expect(c.T, c.toleratedAfter(17*time.Minute-nodetest.SettleTime) == 1, "every pack gets a spare shard")
 	})
 }
 
