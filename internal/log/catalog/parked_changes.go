@@ -5,8 +5,12 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// A parked backup takes two requests. An officer may admit one that waits. And it may be erased, by the steps of R5:
+// A parked backup takes three requests. An officer may admit one that waits. It may be erased, by the steps of R5:
 // the twin has no record of it, so it judges by its holds alone, and files a tombstone that no commit can pass.
+// And a hold may be released from one that is stuck. Each site ends its own row, and refuses an erasure until it has.
+
+// Stuck reports whether the backup is parked, and may never be committed.
+func (b *Backup) Stuck() bool { return b.GetParking() != nil && (b.AwaitsOfficer() || b.Damaged) }
 
 // changeable returns the record that a request is judged by, or nil.
 func changeable(r rsm.Reader, id vault.BackupID) *Backup {
@@ -22,9 +26,14 @@ func checkParked(r rsm.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 		return nil
 	case in.Action == Action_ADMIT:
 		return Refused(vault.Failed, "backup %s is not waiting for an officer", b.ID())
+	case in.Action == Action_RELEASE && b.Stuck():
+		if !GetHolds(r).HasLone(b.ID(), in.Hold.Name) {
+			return Refused(vault.NotFound, "backup %s has no hold named %q", b.ID(), in.Hold.Name)
+		}
+		return nil
 	case in.Action != Action_ERASE || in.Redacts:
 		return Refused(vault.Unavailable, "backup %s is parked: that can be done once it is committed", b.ID())
-	case NewPeriod(b.Created, b.Parking.Lock) != nil && !b.AwaitsOfficer() && !b.Damaged: // those two may never be committed
+	case NewPeriod(b.Created, b.Parking.Lock) != nil && !b.Stuck():
 		return Refused(vault.Locked, "backup %s is parked, and has asked for a lock", b.ID())
 	}
 	return checkRemoval(r, now, b, in)
@@ -37,10 +46,28 @@ func (m *machine) intendParked(b *Backup, in *Intent) {
 		m.putIntent(b.ID(), in)
 		return
 	}
+	if in.Action == Action_RELEASE {
+		for _, h := range EndedByRelease(m, b.ID(), in.Hold.Name) {
+			m.mergeHold(h)
+		}
+		m.conclude(b, in, nil)
+		return
+	}
 	b.Parking.Clearance = Clearance_ADMITTED
 	m.putParked(b)
 	m.changeTotals(func(t *AloneTotals) { t.AwaitingOfficer-- })
 	m.conclude(b, in, nil)
+}
+
+// EndedByRelease returns a backup's lone holds of a name, as they are once they have ended.
+func EndedByRelease(r rsm.Reader, id vault.BackupID, name string) (holds []*LoneHold) {
+	for _, raw := range values(r, append(loneHoldTable.key(), inForce).id(id)) {
+		if h := decode[LoneHold](raw); h.Hold.Name == name {
+			h.State = LoneState_ENDED
+			holds = append(holds, h)
+		}
+	}
+	return holds
 }
 
 // decideParked keeps a refusal under the intent's name, so that a late copy gets the same answer.

@@ -3,6 +3,7 @@ package twin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -20,7 +21,13 @@ func (r request) askGuard(ctx context.Context, in *catalog.Intent, b *catalog.Ba
 		act := &api.GuardedAct{By: r.Caller, Text: of, FromOfficers: 2, ByOfficer: true, Erases: [][]byte{r.Id}}
 		return r.config.Guard.Check(ctx, act)
 	}
-	for _, hold := range b.Holds {
+	holds := slices.Clone(b.Holds)
+	for _, lone := range r.endedLoneHolds(b) {
+		if lone.Hold.PlacedBy != r.Caller.GetName() { // each site may have taken one of that name, and all of them end
+			holds = append(holds, lone.Hold)
+		}
+	}
+	for _, hold := range holds {
 		if in.Action == catalog.Action_RELEASE && hold.Name == in.Hold.GetName() {
 			return r.config.Guard.CheckRelease(ctx, r.Caller, hold, "backup "+r.id.String()+of, fmt.Sprint(b.Released))
 		}

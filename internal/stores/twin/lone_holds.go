@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -209,5 +210,34 @@ func (r request) awaitsLoneHold(ctx context.Context, b *catalog.Backup) bool {
 	if _, err := r.probeTwin(ctx, &ProbeRequest{Quorum: true}); err != nil {
 		return true
 	}
-	return r.config.Log.Barrier(ctx) != nil || view(r.Service, catalog.GetHolds).HasLone(r.id, r.Intent.Hold.GetName())
+	if r.config.Log.Barrier(ctx) != nil {
+		return true
+	}
+	return !b.Stuck() && view(r.Service, catalog.GetHolds).HasLone(r.id, r.Intent.Hold.GetName())
+}
+
+// endedLoneHolds returns those that the request ends if it releases a hold from a stuck parked backup.
+// No ordinary hold would ever take their place.
+func (r request) endedLoneHolds(b *catalog.Backup) []*catalog.LoneHold {
+	if r.Intent.Action != catalog.Action_RELEASE || !b.Stuck() {
+		return nil
+	}
+	return view(r.Service, func(state rsm.Reader) []*catalog.LoneHold {
+		return catalog.EndedByRelease(state, r.id, r.Intent.Hold.GetName())
+	})
+}
+
+// endAtTwin has the twin end those holds too, if the home has. After a failure the twin hears of it at its next handOverHolds.
+func (r request) endAtTwin(ctx context.Context, holds []*catalog.LoneHold) error {
+	if len(holds) == 0 {
+		return nil
+	}
+	verdict := view(r.Service, func(state rsm.Reader) *catalog.Verdict { return catalog.GetVerdict(state, r.id, r.Intent.Request) })
+	if verdict == nil || verdict.Refusal != nil {
+		return nil
+	}
+	return pace.Retry(ctx, site.ElectionPatience, func() error {
+		_, err := mergeHoldsCall.Call(ctx, r.twin(), &catalog.LoneHolds{Holds: holds})
+		return err
+	})
 }

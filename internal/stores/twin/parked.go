@@ -74,7 +74,7 @@ func matchingParked(r rsm.Reader, source string, request *api.ListRequest) iter.
 // awaitsCommit reports whether a request about a parked backup should be judged only once that is committed.
 // So a lock that follows the sites' return succeeds, and an erasure meets the lock that a policy will owe (R20).
 func (r request) awaitsCommit(b *catalog.Backup) bool {
-	if b.Parking == nil || b.AwaitsOfficer() || b.Damaged || r.Intent.Action == catalog.Action_ADMIT {
+	if b.Parking == nil || b.Stuck() || r.Intent.Action == catalog.Action_ADMIT {
 		return false
 	}
 	return r.Intent.Action != catalog.Action_ERASE || b.Parking.Lock == nil && r.config.Peers.Map().Policies.Locks(b.Source)

@@ -213,7 +213,7 @@ func TestR24_ParkedBackupsAreCommittedToASiteThatWasReplaced(t *testing.T) {
 
 func TestR24_ADamagedParkedBackupHasAWayOut(t *testing.T) {
 	const size = 8 << 20 // so that it is kept as shards
-	for _, way := range []string{"erased", "mended"} {
+	for _, way := range []string{"erased", "mended", "released and erased"} {
 		t.Run(way, func(t *testing.T) {
 			withSites(t, 1, func(t *testing.T, c twoSites) {
 				losing := c.at(east)[3:] // any pack then loses three shards
@@ -226,6 +226,10 @@ func TestR24_ADamagedParkedBackupHasAWayOut(t *testing.T) {
 						m.Disk, spare[i] = spare[i], m.Disk
 					}
 					c.BootAndSettle(losing)
+				}
+				if way == "released and erased" {
+					_, err := c.Client("east").Hold(c.ctx, id, "order", "Order of 4 May")
+					require.ErrorIs(t, err, client.OneSite)
 				}
 				swap()
 				nodetest.Join(c.at(east), c.at(west))
@@ -240,6 +244,11 @@ func TestR24_ADamagedParkedBackupHasAWayOut(t *testing.T) {
 					c.Healthy()
 					nodetest.Restores(t, c.Client("west"), id, nodetest.NoiseBytes(1, size))
 					return
+				}
+				if way == "released and erased" {
+					require.ErrorIs(t, c.erase(id), client.Locked)
+					_, err := admin.Release(c.ctx, id, "order", "It was lifted")
+					require.NoError(t, err)
 				}
 				_, err := admin.Erase(c.ctx, id)
 				require.NoError(t, err)

@@ -132,3 +132,32 @@ func TestR24_ABackupThatWasParkedAfterARevocationWaitsForAnOfficer(t *testing.T)
 		c.restores("west", trusted, 2)
 	})
 }
+
+func TestR26_AHoldIsReleasedFromABackupThatWaitsForAnOfficer(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		admin, laptop := c.Client(""), c.issue("laptop", client.RoleSource)[east]
+		c.cut()
+		_, err := c.Client("west").Revoke(c.ctx, "laptop")
+		require.ErrorIs(t, err, client.OneSite)
+		stolen, err := laptop.Backup(c.ctx, nodetest.Text("a"), client.BackupOptions{Source: "laptop", Park: true})
+		require.ErrorIs(t, err, client.OneSite)
+		for _, name := range []string{"first", "second"} {
+			_, err = c.Client("east").Hold(c.ctx, stolen.ID, name, "Order of 4 May")
+			require.ErrorIs(t, err, client.OneSite)
+		}
+		release := func(name string) error { _, err := admin.Release(c.ctx, stolen.ID, name, "It was lifted"); return err }
+		nodetest.Join(c.at(east), c.at(west))
+		c.Healthy()
+
+		c.cut()
+		require.ErrorIs(t, release("first"), client.Unavailable, "a release needs both sites")
+		nodetest.Join(c.at(east), c.at(west))
+		c.Healthy()
+		require.NoError(t, release("first"))
+		require.ErrorIs(t, release("first"), client.NotFound)
+		require.ErrorContains(t, c.erase(stolen.ID), `"second"`)
+		require.NoError(t, release("second"))
+		require.NoError(t, c.erase(stolen.ID))
+		require.Empty(t, c.parked(""))
+	})
+}
