@@ -77,6 +77,7 @@ Each row is one run of real processes on a crowded machine.
 
 A later build took 0.08 s usually and 0.24 s at most at 10 Mbit/s, which is at the aim's very edge.
 On the unlimited link, it twice sent 800 MB or more for 600. In the run that was traced, the cell's leader was demoted as slow and changed twice, and each change gave up the copies under way.
+A copy now goes on for up to a minute after its leader has gone, and the next leader asks the same node for that pack. `TestCopiesUnderWayOutlastTheRefillingCellsLeader` fails without that.
 
 **The cost** is 1 to 5% more bytes on the link, for the padded answers and the smaller steps. While backups alone keep a queue on the link, the refill falls to 4 KiB for each round trip.
 

@@ -88,6 +88,8 @@ type Service struct {
 	// logHolds has the catalog take up the holds on sources that are in this node's map.
 	logHolds func(context.Context) error
 
+	running atomic.Pointer[context.Context] // set by Run, and ends when the node stops
+
 	stage     atomic.Int32
 	joined    atomic.Bool            // the node has caught up with its own cell
 	wasBehind atomic.Bool            // as leader, it found the twin ahead

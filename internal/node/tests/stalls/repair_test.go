@@ -21,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -226,4 +227,59 @@ func refillOverAThinLink(t *testing.T, bytesPerSecond, backupBytes int) (usual t
 		nodetest.Restores(t, c.Client("west"), archive.ID, nodetest.NoiseBytes(1, stored))
 	})
 	return usual, beside
+}
+
+func TestCopiesUnderWayOutlastTheRefillingCellsLeader(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.ChunkSize = 64 << 10 }, func(t *testing.T, s *nodetest.Steered) {
+		const size = 1 << 20
+		east, west := s.Client("east"), s.Site(1)
+		for seed := range uint64(4) {
+			_, err := east.Backup(t.Context(), nodetest.Noise(seed, size), client.BackupOptions{Source: fmt.Sprint("db-", seed)})
+			require.NoError(t, err)
+		}
+		var mu sync.Mutex
+		var leader *nodetest.Machine
+		begun, waiting, linkOpens := map[string]int{}, 0, make(chan struct{})
+		s.Steer(func(h *nodetest.HeldCall) error {
+			reads := h.Method == "packs.read" || h.Method == "packs.slice"
+			mu.Lock()
+			switch {
+			case h.Method == "rebuild.echo" && leader == nil:
+				leader = h.From
+			case h.Method == "packs.describe":
+				begun[fmt.Sprintf("%s, pack %x", h.From.Config.Self().Name, h.Request.(*packs.DescribeRequest).Pack)]++
+			case reads:
+				waiting++
+			}
+			mu.Unlock()
+			if reads {
+				<-linkOpens
+			}
+			return h.Send()
+		})
+		s.Halt(west)
+		for _, m := range west {
+			m.Disk = disktest.New()
+		}
+		s.Boot(west)
+		s.Await("copies are under way", func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			return waiting > 0 && leader != nil
+		})
+		deposed := []*nodetest.Machine{leader}
+		others := slices.DeleteFunc(slices.Clone(west), func(m *nodetest.Machine) bool { return m == leader })
+		nodetest.Split(deposed, others)
+		time.Sleep(site.CallTimeout / 4)
+		nodetest.Join(deposed, others)
+		time.Sleep(site.CallTimeout / 2)
+		close(linkOpens)
+		s.Healthy()
+		mu.Lock()
+		defer mu.Unlock()
+		for which, times := range begun {
+			assert.Equal(t, 1, times, "copies begun by %s", which)
+		}
+	})
 }
