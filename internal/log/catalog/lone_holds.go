@@ -249,6 +249,18 @@ func (h *LoneHold) Superseded(r rsm.Reader) bool {
 	return slices.ContainsFunc(lastingHolds(r, id, b), named) || slices.Contains(b.Released, h.Digest())
 }
 
+// AwaitsOwnRecord reports whether a site must not end the hold on its twin's word. The twin ends its row when it decides
+// the ordinary hold, and may lose that decision with its disks before the home has settled it. So the home goes by its own record.
+// Only a release can have taken from that record the sign that the hold has ended.
+func (h *LoneHold) AwaitsOwnRecord(r rsm.Reader, at vault.Site) bool {
+	if len(h.Backup) != idSize || h.Superseded(r) {
+		return false
+	}
+	id := vault.BackupID(h.Backup)
+	b := liveBackup(r, id)
+	return id.Home() == at && b != nil && (GetIntent(r, id) != nil || len(b.Released) == 0)
+}
+
 // lastingHolds returns the holds in a record, which may be nil, but for one whose release the twin may have decided.
 func lastingHolds(r rsm.Reader, id vault.BackupID, b *Backup) []*api.Hold {
 	in := GetIntent(r, id)

@@ -152,6 +152,13 @@ func (s *Service) copyLoneHolds(ctx context.Context) error {
 		if err != nil {
 			return twinFailed(err)
 		}
+		s.config.Log.View(func(r rsm.Reader) {
+			for _, h := range there.Holds {
+				if h.AwaitsOwnRecord(r, s.site) {
+					h.State = catalog.LoneState_COPIED
+				}
+			}
+		})
 		if !proto.Equal(there, before) {
 			if _, err := s.propose(ctx, catalog.ToMergeHolds(there.Holds)); err != nil {
 				return err

@@ -175,11 +175,15 @@ func TestR26_AHoldTellsOfARemovalThatWasUnderWay(t *testing.T) {
 	}
 }
 
+func asksForADecision(call *nodetest.HeldCall) bool {
+	command, _ := call.Request.(*catalog.Command)
+	return slices.ContainsFunc(command.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil })
+}
+
 // cutAtTheDecision cuts the link just after the twin has decided the next change, or just before.
 func (c twoSites) cutAtTheDecision(decided bool) {
 	c.Steer(func(call *nodetest.HeldCall) error {
-		command, _ := call.Request.(*catalog.Command)
-		if !slices.ContainsFunc(command.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil }) {
+		if !asksForADecision(call) {
 			return call.Send()
 		}
 		if decided {
@@ -211,4 +215,32 @@ func TestR26_AHoldThatIsRepeatedAfterAReleaseInDoubtStands(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestR26_AHoldOutlastsATwinThatDecidedItAndLostItsDisks(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		id := c.Save("east", "records")
+		c.cut()
+		require.ErrorIs(t, holdKinds["backup"].place(c.ctx, c.Client("east"), id), client.OneSite)
+		c.Steer(func(call *nodetest.HeldCall) error {
+			err := call.Send()
+			if asksForADecision(call) {
+				return vault.Errorf(vault.Unknown, "the answer was lost")
+			}
+			return err
+		})
+		nodetest.Join(c.at(east), c.at(west))
+		time.Sleep(time.Minute)
+		c.stop(west)
+		for _, m := range c.at(west) {
+			m.Disk = disktest.New()
+		}
+		c.Steer(nil)
+		c.start(west)
+		time.Sleep(nodetest.SettleTime)
+		for _, at := range nodetest.SiteNames {
+			require.Equal(t, []string{"court"}, c.holdsOn(at, id))
+		}
+		require.ErrorIs(t, c.erase(id), client.Locked)
+	})
 }
