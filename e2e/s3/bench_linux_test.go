@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,6 +22,11 @@ import (
 
 // Each benchmark starts a cluster, so run them with -benchtime 1x.
 
+var (
+	smallObjects = flag.Int("objects", 50_000, "how many objects BenchmarkSmallObjects puts")
+	largeMiB     = flag.Int("mib", 512, "the size of BenchmarkLargeObjects' objects")
+)
+
 func startBucket(t testing.TB) (*e2e.S3, user) {
 	s := startCluster(t, "--wan-rtt", "20ms")
 	u := userOf(t, s.Start(), s.Key)
@@ -37,19 +43,32 @@ func inParallel(t testing.TB, count, atOnce int, do func(i int) error) {
 	require.NoError(t, all.Wait())
 }
 
+func statOf(t testing.TB, pid int) procfs.ProcStat {
+	process, err := procfs.NewProc(pid)
+	require.NoError(t, err)
+	stat, err := process.Stat()
+	require.NoError(t, err)
+	return stat
+}
+
 func cpuSeconds(t testing.TB, pids ...int) (total float64) {
 	for _, pid := range pids {
-		process, err := procfs.NewProc(pid)
-		require.NoError(t, err)
-		stat, err := process.Stat()
-		require.NoError(t, err)
-		total += stat.CPUTime()
+		total += statOf(t, pid).CPUTime()
 	}
 	return total
 }
 
+// mostMemory returns what the largest node has in memory, in bytes.
+func mostMemory(t testing.TB, s *e2e.S3) (most int) {
+	for _, node := range s.Nodes() {
+		most = max(most, statOf(t, node.PID).ResidentMemory())
+	}
+	return most
+}
+
 func BenchmarkSmallObjects(b *testing.B) {
-	const count = 50_000
+	const gets, pages, deletes = 5000, 100, 1000
+	count := *smallObjects
 	s, u := startBucket(b)
 	measure := func(unit string, count, atOnce int, do func(i int) error) {
 		var nodes []int
@@ -67,32 +86,57 @@ func BenchmarkSmallObjects(b *testing.B) {
 		_, err := u.put(key(i), e2e.RandomBytes(uint64(i), 4096))
 		return err
 	})
-	measure("get", count/10, 64, func(i int) error {
-		got, err := u.get(key(i * 10))
-		if err == nil && !bytes.Equal(got, e2e.RandomBytes(uint64(i*10), 4096)) {
-			err = fmt.Errorf("%s has other bytes", key(i*10))
+	measure("get", gets, 64, func(i int) error {
+		i *= count / gets
+		got, err := u.get(key(i))
+		if err == nil && !bytes.Equal(got, e2e.RandomBytes(uint64(i), 4096)) {
+			err = fmt.Errorf("%s has other bytes", key(i))
 		}
 		return err
 	})
-	page := func(i int) error {
-		out, err := u.ListObjectsV2(b.Context(), &s3.ListObjectsV2Input{Bucket: bucket, StartAfter: new(key(i * 7))})
-		if err == nil && len(out.Contents) != 1000 {
-			err = fmt.Errorf("a page has %d keys", len(out.Contents))
-		}
-		return err
+	sorted := make([]string, count)
+	for i := range sorted {
+		sorted[i] = key(i)
 	}
-	require.NoError(b, page(0))
-	measure("page", 100, 1, page)
-	measure("delete", count/50, 128, func(i int) error {
+	slices.Sort(sorted)
+	// page lists 1,000 keys from some place in the bucket, and returns the milliseconds that it took.
+	page := func() float64 {
+		after, began := rand.N(count-1000), time.Now()
+		out, err := u.ListObjectsV2(b.Context(), &s3.ListObjectsV2Input{Bucket: bucket, StartAfter: &sorted[after]})
+		for codeOf(out, err) == "SlowDown" { // the names are being loaded
+			out, err = u.ListObjectsV2(b.Context(), &s3.ListObjectsV2Input{Bucket: bucket, StartAfter: &sorted[after]})
+		}
+		took := time.Since(began)
+		require.NoError(b, err)
+		require.Len(b, out.Contents, 1000)
+		for i, o := range out.Contents {
+			require.Equal(b, sorted[after+1+i], *o.Key)
+		}
+		return took.Seconds() * 1000
+	}
+	b.ReportMetric(page(), "first-page-ms") // a node starts to keep a new bucket's names within 15 s, or when asked
+	times := make([]float64, pages)
+	for i := range times {
+		times[i] = page()
+	}
+	slices.Sort(times)
+	b.ReportMetric(times[pages/2], "page-ms")
+	b.ReportMetric(times[pages-1], "slowest-page-ms")
+	b.ReportMetric(float64(mostMemory(b, s))/1e6, "largest-node-MB")
+	u.Kill()
+	u = userOf(b, s.Start(), s.Key)
+	b.ReportMetric(page(), "new-endpoint-page-ms")
+	s.Dev("down")
+	s.Dev("up")
+	b.ReportMetric(page(), "new-nodes-page-ms")
+	measure("delete", deletes, 128, func(i int) error {
 		_, err := u.DeleteObject(b.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: new(key(i))})
 		return err
 	})
-	s.Dev("down")
-	s.Dev("up")
-	measure("cold-page", 1, 1, page)
 }
 
-func (u user) putInParts(key string, data []byte, partBytes int) {
+// putInParts returns how long the completion took.
+func (u user) putInParts(key string, data []byte, partBytes int) time.Duration {
 	ctx, parts := u.t.Context(), slices.Collect(slices.Chunk(data, partBytes))
 	upload, err := u.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key, ChecksumAlgorithm: "CRC32"})
 	require.NoError(u.t, err)
@@ -106,16 +150,18 @@ func (u user) putInParts(key string, data []byte, partBytes int) {
 		return err
 	})
 	complete := &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: done}
+	began := time.Now()
 	require.Empty(u.t, codeOf(u.CompleteMultipartUpload(ctx, complete)))
+	return time.Since(began)
 }
 
 func BenchmarkLargeObjects(b *testing.B) {
-	const size = 512 << 20
+	size := *largeMiB << 20
 	s, u := startBucket(b)
 	measure := func(name string, do func()) {
 		began := time.Now()
 		do()
-		b.ReportMetric(size/1e6/time.Since(began).Seconds(), name+"-MB/s")
+		b.ReportMetric(float64(size)/1e6/time.Since(began).Seconds(), name+"-MB/s")
 	}
 	folder, whole, parted := b.TempDir(), e2e.RandomBytes(2, size), e2e.RandomBytes(3, size)
 	e2e.WriteFile(b, filepath.Join(folder, "dump"), e2e.RandomBytes(1, size))
@@ -130,7 +176,7 @@ func BenchmarkLargeObjects(b *testing.B) {
 		_, err = io.Copy(io.Discard, out.Body) // the client checks the checksum
 		require.NoError(b, err)
 	})
-	measure("multipart", func() { u.putInParts("parted", parted, 8<<20) })
+	measure("multipart", func() { b.ReportMetric(u.putInParts("parted", parted, 8<<20).Seconds(), "completion-s") })
 }
 
 // BenchmarkNightlyDumps reports the space that ten dumps take. Each night rewrites a hundredth of the dump, and shifts the rest.
