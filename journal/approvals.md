@@ -31,7 +31,7 @@ Only policies with nothing waiting now count as cover.
 The cluster cannot tell who holds a key. An administrator who keeps the first officer's credential, or one that an officer has approved for somebody else, is two people to it.
 Barring every officer whom the requester has invited would leave a cluster with one administrator unable to approve anything. The manual has the procedure instead.
 
-An administrator can still read machines one at a time, by enrolling under their names. Asking for approval there would put an officer into every reinstallation, and stop recovery while a site is down.
+At first an administrator could read machines one at a time, by enrolling under their names. That [needs approval now](bugs/N65-one-name-at-a-time.md), unless a site is away.
 
 ## What the first tests found
 

@@ -1,5 +1,6 @@
 """Clients that get, use, overstep and lose credentials."""
 import random
+import re
 from typing import Any
 
 from checker.clients.patients import Ward
@@ -17,7 +18,14 @@ def issue_of(event: Event, *sites: str) -> Event:
 
 def issue_for_recovery(run: Run, name: str, source: str, site: str) -> Event:
     flags = ("--source", source, "--recovery", "--out", f"{run.work}/{name}.json")
-    return run.call("recovery-issue", "credential", "issue", name, *flags, who="admin", site=site)
+    argv = ("recovery-issue", "credential", "issue", name, *flags)
+    issued = run.call(*argv, who="admin", site=site, refusable=True)
+    waiting = re.search(r"approval grant ([0-9a-f]+)", issued["err"])  # unless the other site is away
+    run.demand(issued["rc"] not in (2, 8) or waiting, "wrong-exit-code", issued)
+    if waiting and run.call("grant", "approval", "grant", waiting[1], who="compliance")["rc"] == 0:
+        issued = run.call(*argv, who="admin", site=site, refusable=True)
+        run.demand(issued["rc"] not in (2, 8) or run.skewed, "approval-forgotten", issued)
+    return issued
 
 
 def replacement(run: Run, rng: random.Random) -> float:

@@ -349,7 +349,7 @@ func (n *node) openEnrolment() error {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
 		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
-		Guard: n.guard,
+		Guard: n.guard, HasBackups: n.twin.HasBackups, TwinAway: n.twin.TwinAway,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)

@@ -54,6 +54,9 @@ type Config struct {
 	Records     *recordstore.Store
 	Revocations Revocations
 	Guard       api.Guard
+	HasBackups  func(ctx context.Context, source string) (bool, error)
+	// TwinAway reports whether this cell is without the other site.
+	TwinAway func(context.Context) bool
 	// Spread returns once this node's records are in force in every catalog cell.
 	Spread func(context.Context) error
 	// UpdateMap changes the map, which has the cluster's date, at both sites.

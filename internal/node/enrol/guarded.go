@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/requests"
@@ -15,6 +18,9 @@ import (
 
 // maxMakers bounds a chain of administrators of whom each has made the next.
 const maxMakers = 64
+
+// sourcesAtOnce are looked up in the catalogs for one request.
+const sourcesAtOnce = 32
 
 // needsApproval reports whether a credential can destroy backups, or read more than one machine's.
 func needsApproval(r *api.Credential) bool {
@@ -46,16 +52,21 @@ func (s *Service) guardIssue(
 	ctx context.Context, from *vault.Identity, request *requests.Request, records []*api.Credential,
 ) (first bool, _ error) {
 	var grants []string
-	var staff []*api.Credential
+	var staff, machines []*api.Credential
 	for _, record := range records {
 		if needsApproval(record) {
 			grants = append(grants, describeGrant(record))
+		} else if vault.Roles(record.Roles)&vault.RoleSource != 0 {
+			machines = append(machines, record)
 		}
 		if vault.Roles(record.Roles)&(vault.RoleAdmin|vault.RoleCompliance) != 0 {
 			staff = append(staff, record)
 		}
 	}
-	if from.ActsAlone() || len(grants)+len(staff) == 0 {
+	if records[0].Recovery != nil && s.config.TwinAway(ctx) {
+		machines = nil // nothing can be approved now, and servers must be restored
+	}
+	if from.ActsAlone() || len(grants)+len(staff)+len(machines) == 0 {
 		return false, nil
 	}
 	known, err := s.lookUpWithOfficers(ctx, from.Serial)
@@ -76,8 +87,13 @@ func (s *Service) guardIssue(
 		}
 		record.Makers, first = makers, first || isOfficer(record)
 	}
-	if known.Officers == 0 || len(grants) == 0 {
+	if known.Officers == 0 {
 		return first, nil
+	}
+	readers, err := s.describeReaders(ctx, machines)
+	grants = append(grants, readers...)
+	if err != nil || len(grants) == 0 {
+		return false, err
 	}
 	text := "invite " + strings.Join(grants, ", ")
 	if records[0].TokenExpires == 0 {
@@ -86,6 +102,32 @@ func (s *Service) guardIssue(
 	return false, s.config.Guard.Check(ctx, &api.GuardedAct{
 		By: api.CallerOf(from), Text: text, FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest,
 	})
+}
+
+// describeReaders returns the grants of those machines whose sources have backups already. Without approval for these,
+// an administrator could read everything, one name at a time.
+func (s *Service) describeReaders(ctx context.Context, machines []*api.Credential) ([]string, error) {
+	grants := make([]string, len(machines))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(sourcesAtOnce)
+	for i, machine := range machines {
+		asking.Go(func() error {
+			has, err := s.config.HasBackups(ctx, machine.Source)
+			if has {
+				grants[i] = describeReader(machine)
+			}
+			return err
+		})
+	}
+	err := asking.Wait()
+	return slices.DeleteFunc(grants, func(grant string) bool { return grant == "" }), err
+}
+
+func describeReader(r *api.Credential) string {
+	if r.Recovery != nil {
+		return fmt.Sprintf("%q to restore %q for %v", r.Name, r.Source, time.Duration(r.Recovery.Life))
+	}
+	return describeGrant(r) + " (has backups)"
 }
 
 // guardEnrolment is guardIssue for an officer's token that nobody has approved. Otherwise an administrator could put

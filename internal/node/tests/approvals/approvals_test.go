@@ -291,3 +291,29 @@ func TestACredentialFromTheSecretsFileIsAuditedOnceAndRaisesAnAlert(t *testing.T
 		require.NotContains(o, strings.Join(status.Warnings, "\n"), `"admin"`)
 	})
 }
+
+func TestN65_ACredentialForASourceWithBackupsNeedsAnOfficer(t *testing.T) {
+	steered(t, func(o office, s *nodetest.Steered) {
+		admin := person(o, "root", client.RoleAdmin)
+		db, fresh := client.Grant{Name: "db", Roles: client.RoleSource}, client.Grant{Name: "fresh", Roles: client.RoleSource}
+		spare := client.Grant{Name: "spare", Roles: client.RoleSource, Source: "db", Recovery: time.Hour}
+		id := save(o, "db")
+		require.NoError(o, issue(admin, db), "there has been no officer")
+
+		alice := person(o, "alice", client.RoleCompliance)
+		require.NoError(o, issue(admin, fresh), "it has no backups")
+		for _, grants := range [][]client.Grant{{fresh, db}, {spare}} {
+			approve(alice, errOf(admin.Invite(o.Ctx, grants, time.Hour)))
+			require.NoError(o, errOf(admin.Invite(o.Ctx, grants, time.Hour)))
+			waiting(o, errOf(admin.Invite(o.Ctx, grants, time.Hour)))
+		}
+
+		half := len(s.Machines) / 2
+		for _, away := range [][]*nodetest.Machine{s.Machines[:half], s.Machines[half:]} {
+			s.Halt(away)
+			require.NoError(o, issued(admin, spare).Walk(o.Ctx, id, "", func(*client.Entry) error { return nil }))
+			s.Boot(away)
+			s.Healthy()
+		}
+	})
+}
