@@ -326,3 +326,7 @@ Each change that removes or alters a line of a test, a checker or a rig was read
 | Its damaged parked backups (1f27706d) | An officer erases them. The excuse counts lost disks, where it asked for a lost log. | Stricter in failing damage that has no cause. Looser in that it adds up the disks of separate faults. |
 | Its cells that are short of nodes (291bfe85) | If a fourth node restarts while three are off, one comes back. | It stands. No promise covers four, and with three the demand is as before. |
 | Its order of calls (760c1fa3) | Where stalls are judged, each node begins with the same member. | It stands. `Peers.Cell` does so, and the limit is unchanged. |
+| The recorded check's recovery credentials (e02bb8dd) | An officer approves them. | As strict. Exit 8 must name a request, and the approved repeat may not exit 8. It does not demand that a site alone needs no approval. |
+| `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` | The repeat must be refused again, and the stray hold must stay. It has a third case. | Stricter. |
+| `TestR24_ADamagedParkedBackupHasAWayOut`, and the benchmarks of S3 | They gain a case, and a check of each listed key. | Stricter. |
+| The tests of the PostgreSQL recipes over S3 and on a mount | They add a second recovery, and a check of the real WAL. | Stricter: the recovery with a site down remains. Their author is this reader. |
