@@ -259,6 +259,7 @@ It has a cost: with the link cut, `lock` took 10 s to exit 5 on the real program
 
 `TestAHubBoundsTheCallsForAPack` allowed 45 calls a pack at any size. It now allows 20 on one cell and 65 on eight, where there are 15 and 61. That is looser on eight cells:
 it is the price of [four hubs](full-stand-in.md), each of which a pack calls.
+**The bound on eight cells is 45 again,** since the hubs now make [fewer thin rounds](index-hubs.md#thin-rounds). The bound of 20 on one cell stays.
 
 ## Changes with approvals, jobs, split chunks and stints
 
@@ -267,7 +268,7 @@ The verdicts come from reading. New cases and new signatures are left out.
 
 | Test or check | Change | Verdict |
 | --- | --- | --- |
-| `TestAHubBoundsTheCallsForAPack` | See above. | **Looser on eight cells,** as the cost of a chosen design, and stricter on one. It still fails if each owner is called. |
+| `TestAHubBoundsTheCallsForAPack` | See above. | It was looser on eight cells, and **has been put back.** It is stricter on one. It still fails if each owner is called. |
 | The known bugs N28a, N29a, N34a and N38 | They are plain tests. | Each demands at least what it expected. N34a's edit is the first row of its new test. |
 | `TestGroupsFillTheCellsEvenly` | `TestCrowdsFillOneCellAtATimeAndAllEvenly` replaces it. | Another rule. It demands exactly equal shares, but only after whole stints, so a young store may be uneven. |
 | `TestACellsUpkeepGivesWayToTheClientsOfOtherCells` | It no longer times a compaction. | The wait has moved to the node that runs the cleanup, where `TestGCCompactsNoCellDuringARush...` demands it. No test has a rush that this node does not see. |

@@ -22,12 +22,10 @@ type hub struct {
 }
 
 func (s *Service) newHub() *hub {
-	calls := func(rows int) int { return min(rows, len(s.layout().owners[s.here()].nodes)) }
-	withStandby := func(rows int) int { return 2 * calls(rows) }
 	return &hub{
 		offers:  newOffers(),
-		lookups: newRounds(s.life, opLookup, lookupBudget, calls, s.askOwners),
-		records: newRounds(s.life, opRecord, recordBudget, withStandby, s.tellOwners),
+		lookups: s.newRounds(opLookup, lookupBudget, s.chargeLookups, s.askOwners),
+		records: s.newRounds(opRecord, recordBudget, s.chargeRecords, s.tellOwners),
 	}
 }
 

@@ -124,8 +124,8 @@ func TestAHubBoundsTheCallsForAPack(t *testing.T) {
 			ids, _ := c.rush(packs)
 			settle()
 			c.requireCounts(uint64(len(ids)), 0)
-			t.Logf("%d cells: %d calls a pack", cells, calls.Load()/packs)
-			require.Less(t, calls.Load()/packs, map[int]int64{1: 20, 8: 65}[cells], "calling each owner takes 117 on 8 cells")
+			t.Logf("%d cells: %.1f calls a pack", cells, float64(calls.Load())/packs)
+			require.Less(t, calls.Load()/packs, map[int]int64{1: 20, 8: 45}[cells], "calling each owner takes 117 on 8 cells")
 		})
 	}
 }

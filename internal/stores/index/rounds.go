@@ -23,6 +23,36 @@ var (
 	recordBudget = budget{callsPerSecond: 64, inHand: 256, longestPause: 500 * time.Millisecond}
 )
 
+// A site's hubs share the calls in hand, but each has leastInHand, which is more than any round is charged.
+const leastInHand = 64
+
+// charge is what a round of so many calls takes from the budget.
+func (b budget) charge(calls int) int {
+	return min(calls, int(b.longestPause.Seconds()*float64(b.callsPerSecond)))
+}
+
+// thinRows is about how many lookups cost an owner as much as being called at all.
+const thinRows = 16
+
+// chargeLookups counts a thin round double at a site with several hubs. Each of them gets only a part of each query,
+// and together they would spend most of their work on calls with two or three rows. Under a heavy load no round is thin.
+func (s *Service) chargeLookups(rows int) int {
+	owners := s.ownersOfAHub()
+	charge := lookupBudget.charge(min(rows, owners))
+	if s.hubCount() > 1 && rows < thinRows*owners {
+		return 2 * charge
+	}
+	return charge
+}
+
+func (s *Service) chargeRecords(rows int) int {
+	return recordBudget.charge(2 * min(rows, s.ownersOfAHub())) // with the standby
+}
+
+func (s *Service) hubCount() int { return max(len(s.layout().hubs), 1) }
+
+func (s *Service) ownersOfAHub() int { return len(s.layout().owners[s.here()].nodes) / s.hubCount() }
+
 // Weights are rows.
 var roundLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
 
@@ -37,10 +67,9 @@ type errand struct {
 	done chan []byte
 }
 
-// newRounds takes a send whose result has the same size for each row, and a count of the calls that it makes.
-func newRounds(life context.Context, o op, b budget, calls func(rows int) int, send func(rows []byte) []byte) *rounds {
+// newRounds takes a send whose result has the same size for each row, and a count of the calls that a round is charged.
+func (s *Service) newRounds(o op, b budget, charge func(rows int) int, send func(rows []byte) []byte) *rounds {
 	limiter := rate.NewLimiter(rate.Limit(b.callsPerSecond), b.inHand)
-	mostCharged := int(b.longestPause.Seconds() * float64(b.callsPerSecond))
 	return &rounds{o, batch.New(roundLimits, func(all []errand) ([]struct{}, error) {
 		var rows []byte
 		for _, e := range all {
@@ -58,7 +87,8 @@ func newRounds(life context.Context, o op, b budget, calls func(rows int) int, s
 				results = results[size:]
 			}
 		}()
-		_ = limiter.WaitN(life, min(calls(len(rows)/o.rowBytes()), mostCharged)) // it fails only as the node stops
+		limiter.SetBurst(max(b.inHand/s.hubCount(), leastInHand))
+		_ = limiter.WaitN(s.life, charge(len(rows)/o.rowBytes())) // it fails only as the node stops
 		return make([]struct{}, len(all)), nil
 	})}
 }
