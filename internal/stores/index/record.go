@@ -41,7 +41,7 @@ func recordsOf(o op, offered []byte, winners answers) []byte {
 	return records
 }
 
-// record takes the records of a pack to their owners at both sites, and does not wait. Owners that miss any are told to refill.
+// record takes the records of a pack to their owners at both sites, and does not wait. Owners that go on missing any are told to refill.
 func (s *Service) record(pack vault.PackID, rows []byte) {
 	s.hub.offers.record(rows) // if this node is the hub, the rows go to another
 	s.undelivered.add(pack, 1)
@@ -56,16 +56,7 @@ func (s *Service) record(pack vault.PackID, rows []byte) {
 			}
 			return s.callHubs(ctx, at, opRecord, rows, receiptBytes)
 		})
-		for i, row := range opRecord.each(rows) {
-			for place, index := range s.withStandby() {
-				missed := func(at vault.Site) bool { return receipts[at][i*receiptBytes+place] == unreached }
-				for at := range vault.Site(vault.Sites) {
-					if missed(at) {
-						index.noteMissed(at, row, gap{since: pack.Made().UnixMilli(), sole: missed(at.Other())})
-					}
-				}
-			}
-		}
+		s.giveUp(pack, s.keepSending(s.unfinished(delivery{rows, receipts})))
 	}()
 }
 
