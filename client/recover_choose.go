@@ -137,20 +137,18 @@ func (c *Client) chooseBackups(ctx context.Context, tasks []*task, journal *reco
 }
 
 func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err error) {
-	step, inTurn := t.step, false
+	step := t.step
 	if step.Saved != "" {
 		chosen, err = c.newestThatSaved(ctx, t.Source, step.Saved, step.At)
 	} else {
 		chosen, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: step.At})
-		if err == nil {
-			t.Beside, inTurn, err = c.otherSeries(ctx, chosen)
-		}
+	}
+	if err == nil {
+		t.Beside, err = c.checkOneSeries(ctx, chosen, step.Saved)
 	}
 	switch {
 	case err != nil:
 		return nil, err
-	case inTurn:
-		return nil, vault.Errorf(Invalid, `it saves several things, as "list" shows: give it a step with "saved" for each`)
 	case step.LastNormal:
 		return c.lastNormal(ctx, chosen, step.AlarmsSince, step.Saved != "")
 	}

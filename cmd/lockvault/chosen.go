@@ -14,6 +14,8 @@ import (
 type choice struct {
 	client.NewestOptions
 	at, alarmsSince human.Moment
+	// overwrites is the place whose contents the backup is to replace, if any.
+	overwrites string
 }
 
 const alarmsSinceUsage = "for last-normal: unusual backups from before this `TIME` were false alarms (default: 30 days before the newest)"
@@ -50,6 +52,11 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 			a.suggestSource(ctx, of.Source)
 		}
 		return c, id, err
+	}
+	if of.overwrites != "" {
+		if err := c.CheckRollback(ctx, newest, of.overwrites); err != nil {
+			return c, id, err
+		}
 	}
 	if (newest.Copying || newest.Unconfirmed) && of.Stream == "" {
 		a.ifUnavailable = func(ctx context.Context) { a.suggestEarlier(ctx, newest) }

@@ -65,6 +65,9 @@ one file is written straight to it.`,
 	// another program takes the files. See journal/bugs/X2-frozen-restore.md.
 	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if !asTar && (options.Overwrite || options.Delete) {
+			source.overwrites = args[1]
+		}
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		defer limitMemory()()
 		switch {

@@ -50,6 +50,17 @@ func TestN62_ASourceThatSavesSeveralThingsIsNotCalledBackWithOne(t *testing.T) {
 	}
 	require.Equal(t, 4, recoverBy("- {sources: db-1, saved: /other, to: %[1]s}\n").Code)
 
+	require.Equal(t, 2, recoverBy("- {sources: db-1, saved: '*', to: %[1]s}\n").Code)
+
+	before := e2e.DescribeTree(t, files)
+	require.Contains(t, c.Fails(1, "restore", "latest", files, "--source", "db-1", "--delete", "--yes"), "has also saved")
+	c.Backup(files, "web")
+	c.Backup(e2e.MakeTree(t, 2, 1, 1000), "web")
+	require.Contains(t, c.Fails(1, "restore", "latest", files, "--source", "web", "--delete"), "has also saved")
+	require.Equal(t, before, e2e.DescribeTree(t, files))
+	c.Backup(files, "db-1")
+	c.OK("restore", "latest", files, "--source", "db-1", "--delete")
+
 	// N67: a newer backup that is only parked is named.
 	c.Dev("kill", "west")
 	c.Fails(9, "backup", files, "--source", "db-1", "--park")

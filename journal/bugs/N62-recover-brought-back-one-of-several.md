@@ -11,6 +11,9 @@ A tester gave a server two jobs, one for its files and one for a dump. `recover`
 
 "In turn" means that, within 65 days, another series has a second backup after the first of the chosen one's. A machine's first night looks just like a change of paths, so it gets a note that names the other backup.
 
+The tester then broke that fix twice. `restore latest /files --delete` took the newer backup of `/www`, and so emptied `/files` (N62a). A backup that is chosen by date now overwrites
+only its own folder, if the source saves others in turn. And a `saved` pattern could match two series, of which one came back (N62b). It is now refused.
+
 N67 was found beside it: during an outage, `latest` and `recover` said nothing of newer backups that were parked at the site which answered. They now name the newest.
 
 The test is `TestN62_ASourceThatSavesSeveralThingsIsNotCalledBackWithOne`.
