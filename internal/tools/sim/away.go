@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	parkers     = 3
-	parkedBytes = 24 << 10
-	holdName    = "away"
+	parkers      = 3
+	parkedBytes  = 24 << 10
+	parkerPrefix = "parker-"
+	holdName     = "away"
 )
 
 // parkedBackup is one that a client was told is parked, or saved.
@@ -29,24 +30,7 @@ type parkedBackup struct {
 	content string
 	held    bool
 	// These are set if one site took the backup or its hold alone.
-	parkedAt, heldAt *loneSite
-}
-
-// loneSite is a site that took something alone, and how many disks it had lost before that.
-type loneSite struct {
-	site vault.Site
-	lost int64
-}
-
-type losses [vault.Sites]int64
-
-func (w *world) lossesNow() losses { return losses{w.lostDisks[0].Load(), w.lostDisks[1].Load()} }
-
-func (l losses) of(at vault.Site) *loneSite { return &loneSite{at, l[at]} }
-
-// lostSince reports whether a site has lost more disks than a cell outlasts, since it took something alone.
-func (w *world) lostSince(then *loneSite) bool {
-	return then != nil && w.lostDisks[then.site].Load()-then.lost > vault.CellFailures
+	parking, holding *taking
 }
 
 // holder returns the site that a lone hold's answer names.
@@ -81,7 +65,7 @@ func (k kindOfFault) afterAnAbsence() kindOfFault {
 func (s *striker) startParkers() {
 	for number := range parkers {
 		r := rand.New(rand.NewPCG(s.r.Uint64(), 0))
-		s.background.Go(func() { s.keepParking(s.stop, r, fmt.Sprint("parker-", number)) })
+		s.background.Go(func() { s.keepParking(s.stop, r, fmt.Sprint(parkerPrefix, number)) })
 	}
 }
 
@@ -113,19 +97,19 @@ func (w *world) keepParking(stop context.Context, r *rand.Rand, source string) {
 			content[i] = byte(r.Uint32())
 		}
 		c := must(client.New(w.admin, client.Options{Site: pick(r, "", "east", "west"), Cache: client.NoCache{}, Network: w}))
-		before := w.lossesNow()
+		began := time.Now()
 		result, err := c.Backup(stop, history.OneFile(string(content)), client.BackupOptions{Source: source, Park: true})
 		if w.acknowledged("backup", err) {
 			made := parkedBackup{id: result.ID, content: string(content)}
 			if result.Parked {
-				made.parkedAt = before.of(made.id.Home())
+				made.parking = &taking{made.id.Home(), began, time.Now()}
 			}
 			if r.IntN(3) == 0 {
-				before = w.lossesNow()
+				began = time.Now()
 				_, err := c.Hold(stop, made.id, holdName, "a simulation")
 				made.held = w.acknowledged("hold", err)
 				if errors.Is(err, client.OneSite) {
-					made.heldAt = before.of(w.holder(err))
+					made.holding = &taking{w.holder(err), began, time.Now()}
 				}
 			}
 			w.mu.Lock()
@@ -161,7 +145,7 @@ func (w *world) giveUpDamaged(ctx context.Context) {
 			}
 		})
 		for _, id := range damaged {
-			if !w.lostSince(&loneSite{site: id.Home()}) {
+			if !w.lostWhileParked(id) {
 				w.fail(history.SavedTwice, "the parked backup %v is damaged, though its site has kept its disks", id)
 			}
 			w.givenUp.Store(id, true)
@@ -197,11 +181,11 @@ func (w *world) checkParked(ctx context.Context) {
 			})
 			_, givenUp := w.givenUp.Load(b.id)
 			switch row := listed[b.id]; {
-			case (row == nil || givenUp) && w.lostSince(b.parkedAt):
+			case (row == nil || givenUp) && w.lostWhileParked(b.id):
 				w.count("one site: a parked backup is lost with its disks")
 			case row == nil || row.Unconfirmed || err != nil || content.String() != b.content:
 				w.fail(history.SavedTwice, "%v was acknowledged, and %s does not list or restore it: %v", b.id, at.Name, err)
-			case b.held && len(row.Holds) == 0 && !w.lostSince(b.heldAt):
+			case b.held && len(row.Holds) == 0 && !w.losses.mayCost(b.holding, time.Now()):
 				w.fail(history.LocksHold, "the hold on %v has not reached %s", b.id, at.Name)
 			}
 		}

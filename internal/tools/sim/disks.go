@@ -112,7 +112,7 @@ func (s *striker) putBack(at vault.Site, disks *past) {
 	lostAt := time.Since(s.origin)
 	s.count("faults: old disks")
 	s.forget(at)
-	s.lostDisks[at].Add(mostInOneCell(those(oldDisk, emptyDisk)))
+	s.losses.lose(those(oldDisk, emptyDisk))
 	future := s.copyDisks(machines)
 	s.pauseFor(time.Hour, those(pausedLate))
 	s.switchOff(those(oldDisk, emptyDisk, restarts, downLate))
@@ -156,15 +156,6 @@ func (s *striker) putBack(at vault.Site, disks *past) {
 	s.note("site %d serves again", at)
 	s.awaitCurrent(machines)
 	s.Record(history.Loss("old disks", int(at)+1, disks.began, lostAt, time.Since(s.origin)))
-}
-
-func mostInOneCell(machines []*machine) (most int64) {
-	counts := map[*cell]int64{}
-	for _, m := range machines {
-		counts[m.cell]++
-		most = max(most, counts[m.cell])
-	}
-	return most
 }
 
 func (w *world) switchOff(machines []*machine) {

@@ -180,7 +180,12 @@ func (s *striker) awaitHealth() bool {
 	s.start(s.machines...)
 	admin := s.connect()
 	defer admin.Close()
-	return admin.WaitHealthy(s.stop, patience) == nil
+	asked := time.Now()
+	if err := admin.WaitHealthy(s.stop, patience); err != nil {
+		return false
+	}
+	s.losses.healed(asked)
+	return true
 }
 
 func (s *striker) shuffled(machines []*machine) []*machine {

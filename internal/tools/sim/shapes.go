@@ -96,7 +96,7 @@ func (s *striker) replace(at vault.Site) {
 	}
 	s.note("destroyed: %v", lost)
 	s.forget(at)
-	s.lostDisks[at].Add(config.MinCellNodes)
+	s.losses.lose(lost[0].machines)
 	s.replaced++
 	for _, c := range lost {
 		for _, m := range c.machines {

@@ -172,7 +172,7 @@ func (w *worker) probeCleanup(ctx context.Context) error {
 func (w *worker) checkUnderLoad(ctx context.Context) error {
 	if w.oneIn(8) {
 		u, readData := w.users[1+w.random.IntN(2)], w.oneIn(4)
-		_ = w.call(ctx, &Event{Verb: verbCheck, Site: u.site}, func(ctx context.Context) error { return findDamage(ctx, u, readData) }) // its answer is in the record
+		_ = w.call(ctx, &Event{Verb: verbCheck, Site: u.site}, func(ctx context.Context) error { return findDamage(ctx, u, readData, w.simulation) }) // its answer is in the record
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ type Simulation interface {
 	Cut(bool)
 	// Isolate cuts that link until mend, whatever else happens. If short, it also switches two nodes of each cell off.
 	Isolate(short bool) (mend func())
+	// Explains reports whether damage is to a parked backup whose site has lost too many disks.
+	Explains(site string, damage client.Damage) bool
 	// Shape returns the newest map, and how many cells and sites have been replaced.
 	Shape() (m *client.Shape, replaced int64)
 }
