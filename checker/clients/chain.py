@@ -55,9 +55,9 @@ class Chain(Solo):
         """Makes one change. Returns whether the state of the source is still known."""
         way = self.rng.choice(("save", "save", "save", "erase", "empty", "shrunk")) if self.live else "save"
         if way == "empty":
-            event = self.save("--stdin-name", "x", "--", "true", doomed=True)
-            self.run.demand(event["rc"] not in (0, 6, 7), "M21-empty", event)
-            return event["rc"] in (1, 5)
+            event = self.save("--stdin-name", "x", "--", "true", doomed=True, empty=True)
+            self.run.demand(event["rc"] not in (0, 7), "M21-empty", event)
+            return event["rc"] in (1, 5, 6)  # the refusal may have been lost, but no later listing may have it
         if way == "erase":
             return self.erase_latest()
         return self.add(number, small=way == "shrunk")["rc"] in (0, 1, 5)

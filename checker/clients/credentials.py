@@ -1,13 +1,12 @@
 """Clients that get, use, overstep and lose credentials."""
 import random
-import re
 from typing import Any
 
 from checker.clients.patients import Ward
 from checker.clients.settings import Register
 from checker.rig.mishaps import Process
 from checker.rig.record import SITES, SOLO, Event
-from checker.rig.run import ANY, ROLES, Run
+from checker.rig.run import ANY, ROLES, Run, approval_asked
 from checker.rig.threads import for_each
 
 
@@ -20,9 +19,9 @@ def issue_for_recovery(run: Run, name: str, source: str, site: str) -> Event:
     flags = ("--source", source, "--recovery", "--out", f"{run.work}/{name}.json")
     argv = ("recovery-issue", "credential", "issue", name, *flags)
     issued = run.call(*argv, who="admin", site=site, refusable=True)
-    waiting = re.search(r"approval grant ([0-9a-f]+)", issued["err"])  # unless the other site is away
+    waiting = approval_asked(issued)  # unless the other site is away
     run.demand(issued["rc"] not in (2, 8) or waiting, "wrong-exit-code", issued)
-    if waiting and run.call("grant", "approval", "grant", waiting[1], who="compliance")["rc"] == 0:
+    if waiting and run.call("grant", "approval", "grant", waiting, who="compliance")["rc"] == 0:
         issued = run.call(*argv, who="admin", site=site, refusable=True)
         run.demand(issued["rc"] not in (2, 8) or run.skewed, "approval-forgotten", issued)
     return issued

@@ -55,6 +55,8 @@ def kind_of_wrong_exit(h: History, e: Event) -> str | None:
         return "wrong-exit-code"
     if rc == 0 and e.get("unparsed"):
         return "M8-json"
+    if rc == 6 and e.get("empty") and h.only_mild_during(e):
+        return "M21-empty"
     if rc == 6 and op in ("backup", "lock", "hold", "release", "erase", "redact"):
         return None if re.search("[0-9a-f]{32}", e["err"]) else "exit-6-names-no-backup"
     return None

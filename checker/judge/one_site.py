@@ -40,6 +40,13 @@ def whole_site_carries_on(h: History) -> None:
             h.violation("stall-at-lone-site", e, command(e))
 
 
+def recovery_needs_no_officer(h: History) -> None:
+    """Approvals need both sites, so a lone one must not ask for any."""
+    for e in h.by["recovery-issue"]:
+        if e["rc"] == 8 and h.separations_around(e):
+            h.violation("refused-by-lone-site", e, command(e))
+
+
 def parked_backups(h: History) -> None:
     for made in (e for e in h.by["backup"] if e["rc"] == ONE_SITE):
         id = made["out"]["id"]
@@ -123,4 +130,12 @@ def revocations(h: History) -> None:
             h.violation("revoked-accepted", e, command(e))
 
 
-CHECKS = (exits, whole_site_carries_on, parked_backups, listings, parked_data_is_sent_once, revocations)
+CHECKS = (
+    exits,
+    whole_site_carries_on,
+    recovery_needs_no_officer,
+    parked_backups,
+    listings,
+    parked_data_is_sent_once,
+    revocations,
+)
