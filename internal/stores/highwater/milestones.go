@@ -66,8 +66,8 @@ func (m *Mark) NameErasures(ids []vault.BackupID) error {
 	if m == nil || len(ids) == 0 {
 		return nil
 	}
-	m.writing.Lock()
-	defer m.writing.Unlock()
+	m.naming.Lock()
+	defer m.naming.Unlock()
 	all := slices.Clone(*m.erasures.Load())
 	for _, id := range ids[max(len(ids)-MaxErasures, 0):] {
 		if erasure := (Milestone{Backup: id, Era: m.era, Erased: true}); !slices.Contains(all, erasure) {
@@ -82,8 +82,7 @@ func (m *Mark) KeepMilestones(has func(Milestone) bool) error {
 	if m == nil {
 		return nil
 	}
-	m.writing.Lock()
-	defer m.writing.Unlock()
+	defer m.lockAll()()
 	var erasures []Milestone
 	for _, one := range *m.erasures.Load() {
 		if has(one) {

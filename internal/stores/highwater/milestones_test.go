@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -86,4 +87,28 @@ func TestAMarkOfVersionThreeKeepsItsLevelAndTheCommitInItsAnnex(t *testing.T) {
 	}
 	require.NoError(t, m.RaiseCommit(Commit{Backup: vault.BackupID{3}, Era: 2, Committed: 10}))
 	require.Equal(t, []Milestone{named[0], {vault.BackupID{3}, 2, false}}, open(t, disk).Milestones())
+}
+
+// stuckRenames is a disk on which no file is replaced until release is closed.
+type stuckRenames struct {
+	vfs.FS
+	release chan struct{}
+}
+
+func (s stuckRenames) Rename(from, to string) error {
+	<-s.release
+	return s.FS.Rename(from, to)
+}
+
+func TestACommitDoesNotWaitForTheNamingOfErasures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := stuckRenames{disktest.New(), make(chan struct{})}
+		m, named := open(t, disk), make(chan error)
+		go func() { named <- m.NameErasures([]vault.BackupID{{1}}) }()
+		synctest.Wait()
+		require.NoError(t, m.RaiseCommit(Commit{Backup: vault.BackupID{2}, Committed: 2}))
+		close(disk.release)
+		require.NoError(t, <-named)
+		require.Len(t, m.Milestones(), 2)
+	})
 }

@@ -52,8 +52,8 @@ func (m *Mark) Rename(find func(origin vault.Site, number uint64) Name) error {
 	if m == nil {
 		return nil
 	}
-	m.writing.Lock()
-	defer m.writing.Unlock()
+	m.naming.Lock()
+	defer m.naming.Unlock()
 	names := m.Names()
 	for origin, number := range m.Value().Protected {
 		if number == 0 {
