@@ -20,8 +20,15 @@ func inParts(ctx context.Context, run func(context.Context, op, []byte) answers,
 func (s *Service) here() vault.Site { return s.peers.Self().SiteID() }
 
 func (s *Service) lookUp(ctx context.Context, ids []vault.ChunkID) answers {
-	s.lookups.Add(uint64(len(ids)))
-	return inParts(ctx, s.find, opLookup, encodeRows(s.disguised(ids)))
+	rows := encodeRows(s.disguised(ids))
+	got := s.findAll(ctx, rows)
+	s.dropReclaimed(ctx, rows, got)
+	return got
+}
+
+func (s *Service) findAll(ctx context.Context, ids []byte) answers {
+	s.lookups.Add(uint64(len(ids) / idBytes))
+	return inParts(ctx, s.find, opLookup, ids)
 }
 
 func (s *Service) send(ctx context.Context, at vault.Site, o op, rows []byte) answers {
@@ -61,7 +68,6 @@ func (s *Service) find(ctx context.Context, o op, ids []byte) answers {
 			copy(answer, better(answer, far.at(i)))
 		}
 	}
-	s.dropReclaimed(ctx, ids, got)
 	return got
 }
 

@@ -21,6 +21,8 @@ const (
 	leastGathered = 128
 	mostGathered  = 256 << 10
 	gatherTime    = 100 * time.Millisecond
+	// dropsPerTurn entries are read under the writer's lock at a time, so that other changes pass between them.
+	dropsPerTurn = 1024
 )
 
 // drops gathers requests.
@@ -71,7 +73,19 @@ func (s *Service) applyDrops(b *dropBatch) {
 		s.drops.next = nil
 	}
 	s.drops.mu.Unlock()
-	b.answers = s.apply(opDrop, b.rows)
+	b.answers = newAnswers(len(b.rows) / pairBytes)
+	var some share
+	applySome := func() {
+		some.spread(s.apply(opDrop, some.rows), b.answers, answerBytes)
+		some.rows, some.from = some.rows[:0], some.from[:0]
+	}
+	for i, row := range opDrop.inKeyOrder(b.rows) {
+		if len(some.from) == dropsPerTurn {
+			applySome()
+		}
+		some.add(row, i)
+	}
+	applySome()
 	close(b.done)
 }
 

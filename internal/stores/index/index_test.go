@@ -419,6 +419,25 @@ func TestAReclaimedChunkIsAMissAndItsNextCopyWins(t *testing.T) {
 	})
 }
 
+func TestALookupThatWillReplaceReclaimedChunksWaitsForNoDrop(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		ids, old := c.store(100)
+		settle()
+		c.reclaimAll()
+		index := c.nodes[0].index
+		refs, stale := index.LookupToReplace(t.Context(), ids)
+		require.Equal(t, make([]vault.Ref, len(ids)), refs)
+		require.Equal(t, old, stale)
+		_, stale = index.LookupToReplace(t.Context(), ids)
+		require.Equal(t, old, stale, "nothing was dropped")
+
+		again := c.register(c.pack(0, ids))
+		require.Equal(t, again, index.Replace(t.Context(), ids, stale, again))
+		settle()
+		c.requireFound(ids, again)
+	})
+}
+
 func TestPartitionsFollowTheMap(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		ids, refs := c.store(3000)
