@@ -79,6 +79,13 @@ func (l *Lateness) Worst() time.Duration {
 	return l.worst
 }
 
+// Noted is Worst without the measuring, so it may know only what Woke has seen.
+func (l *Lateness) Noted() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.worst
+}
+
 func (l *Lateness) note(now, due time.Time) {
 	if late := max(now.Sub(due), 0); late >= l.worst || now.Sub(l.worstAt) > latenessMemory {
 		l.worst, l.worstAt = late, now

@@ -34,21 +34,17 @@ func (r Route) Together(source string) Route {
 	return r
 }
 
-// RecallRush is called as a small backup begins. It expects a rush if the source's last one met a busy entry node.
-func (c *Cluster) RecallRush(source string) {
-	if c.choiceOf(source).rush {
-		c.pool.ExpectRush()
-	}
-}
+// ExpectRush is called as a small backup begins. Its first call changes nothing, so haste costs little even if there is none.
+func (c *Cluster) ExpectRush() { c.pool.ExpectRush() }
 
 // HearLoad takes the word of the node at which a small backup has just begun, for the rest of that backup.
 func (c *Cluster) HearLoad(load api.EntryLoad) {
-	if isRush(load) {
+	if load == api.EntryLoad_ENTRY_ROOMY {
+		c.pool.ExpectNoRush()
+	} else {
 		c.pool.ExpectRush()
 	}
 }
-
-func isRush(load api.EntryLoad) bool { return load != api.EntryLoad_ENTRY_ROOMY }
 
 // Gathered returns a route whose lane 0 starts at one of the cell's entry nodes.
 func (r Route) Gathered() Route {
@@ -93,15 +89,14 @@ func (r Route) start(nodes []*site.Node) int {
 type entryChoice struct {
 	nodes      int
 	roomySince int64 // Unix seconds
-	rush       bool  // the last of them had no room to spare
 }
 
 func (c *Cluster) choiceOf(source string) entryChoice {
 	raw := c.cache.Get(c.cacheKey(choicePurpose, source))
-	if len(raw) != 1+8+1 || raw[0] == 0 {
+	if len(raw) < 1+8 || raw[0] == 0 {
 		return entryChoice{nodes: entryNodes}
 	}
-	return entryChoice{int(raw[0]), int64(binary.BigEndian.Uint64(raw[1:])), raw[9] != 0}
+	return entryChoice{int(raw[0]), int64(binary.BigEndian.Uint64(raw[1:]))}
 }
 
 // NoteLoad takes the word of the node at which a source's backup began. Call it before NoteSize.
@@ -110,7 +105,7 @@ func (c *Cluster) NoteLoad(source string, load api.EntryLoad, now time.Time) {
 		return
 	}
 	old := c.choiceOf(source)
-	next := entryChoice{nodes: old.nodes, rush: isRush(load)}
+	next := entryChoice{nodes: old.nodes}
 	switch roomyFor := now.Sub(time.Unix(old.roomySince, 0)); {
 	case load == api.EntryLoad_ENTRY_CROWDED:
 		next.nodes = min(2*old.nodes, 2*entryNodes)
@@ -124,7 +119,6 @@ func (c *Cluster) NoteLoad(source string, load api.EntryLoad, now time.Time) {
 	}
 	if next != old {
 		raw := binary.BigEndian.AppendUint64([]byte{byte(next.nodes)}, uint64(next.roomySince))
-		raw, _ = binary.Append(raw, binary.BigEndian, next.rush) // it fails only for types of no fixed size
 		c.cache.Put(c.cacheKey(choicePurpose, source), raw)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -21,6 +22,7 @@ type Sessions interface {
 }
 
 func (c *outbound) connect(ctx context.Context) error {
+	began := time.Now()
 	if err := c.secure(ctx); err != nil {
 		return err
 	}
@@ -29,7 +31,7 @@ func (c *outbound) connect(ctx context.Context) error {
 	if c.closed {
 		return errStale
 	}
-	c.established = true
+	c.established, c.handshakeTook = true, time.Since(began)
 	close(c.dialled)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -34,6 +35,8 @@ type outbound struct {
 	lastCall    uint32
 	established bool
 	watch       watch
+	// handshakeTook includes the dial.
+	handshakeTook time.Duration
 }
 
 // pending is a call that waits for its answer.
@@ -249,6 +252,8 @@ type ending struct {
 	cause      error  // for the calls that certainly did not run
 	state      health // what it says about the remote; healthy says nothing
 	nothingRan bool   // even the calls that were written did not run
+	// silence is how long the remote was waited for, if it is silent.
+	silence time.Duration
 }
 
 // fail ends the connection and all that waits on it. Only the first ending counts.

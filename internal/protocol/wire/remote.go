@@ -51,7 +51,8 @@ type Remote struct {
 
 	mu         sync.Mutex
 	lanes      [lanes]*outbound
-	cause      error // why it is down
+	cause      error         // why it is down
+	silence    time.Duration // for which it was waited for then
 	wanted     time.Duration
 	probe      *time.Timer
 	probePause time.Duration
@@ -150,6 +151,13 @@ func (r *Remote) Down() bool {
 // Silent reports whether the node is down in the way that costs a wait to find out.
 func (r *Remote) Silent() bool { return health(r.state.Load()) == silent }
 
+// WaitedFor returns how long a node that is Silent had been so when it was last given up.
+func (r *Remote) WaitedFor() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.silence
+}
+
 // HeardWithin reports whether the node gave a sign of life in the last d.
 func (r *Remote) HeardWithin(d time.Duration) bool {
 	last := time.Duration(r.lastHeard.Load())
@@ -215,7 +223,7 @@ func (r *Remote) failed(end ending) {
 			go tell(r.node)
 		}
 	}
-	r.cause = end.cause
+	r.cause, r.silence = end.cause, end.silence
 	pause := r.probePause
 	if end.state == silent {
 		pause = 0 // a dial that is waiting notices the node's return at once

@@ -67,3 +67,29 @@ func TestANodeThatARushGaveUpWronglyGetsItsPatienceBack(t *testing.T) {
 		require.NoError(t, <-done)
 	})
 }
+
+func TestAClientMakesNoHasteTowardsANodeWhoseHandshakeWasSlow(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, a *server) {
+		pool := c.pool(source)
+		time.AfterFunc(190*time.Millisecond, network.Pause("a"))
+		done := start(t, block, pool.At("a", 1))
+		time.Sleep(200 * time.Millisecond)
+		pool.ExpectRush()
+		resume := network.Pause("a")
+		time.Sleep(700 * time.Millisecond)
+		resume()
+		close(a.release)
+		require.NoError(t, <-done)
+	})
+}
+
+func TestAHastyClientKnowsHowShortItsWaitWas(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, _ *server) {
+		pool := c.pool(source)
+		pool.ExpectRush()
+		done := start(t, block, pool.At("a", 1))
+		defer network.Pause("a")()
+		requireKind(t, vault.Unknown, <-done)
+		require.Equal(t, wire.SuspectAfter, pool.At("a", 1).WaitedFor())
+	})
+}

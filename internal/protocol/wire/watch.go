@@ -86,7 +86,7 @@ func (c *outbound) tick() {
 	heard := c.heard.Swap(false)
 	w.pongOwed = w.pongOwed && !heard
 	c.count(heard, late)
-	w.hasty = c.established && w.silence > 0 && c.remote.hasty()
+	w.hasty = c.established && w.silence > 0 && c.hasty()
 	c.reportSuspicion()
 	switch patience := c.patience(); {
 	case c.established && len(c.waiting) == 0 && !w.pongOwed:
@@ -178,7 +178,7 @@ func (c *outbound) silenceEnding() ending {
 	if c.socket.Conn != nil {
 		cause = muteError{cause}
 	}
-	return ending{cause: cause, state: silent}
+	return ending{cause: cause, state: silent, silence: c.watch.silence}
 }
 
 type muteError struct{ error }
