@@ -32,7 +32,9 @@ def parked_lister(run: Run, rng: random.Random, site: str) -> float:
         run.listing(site, parked={"t0": parked["t0"], "ids": [row.id for row in parked["out"]]})
         for row in parked["out"]:
             if row.damaged:  # it can never commit, so an officer gives it up
-                run.erase(row.id, site=site)
+                erasure = run.erase(row.id, site=site)
+                if erasure["rc"] == 3:
+                    run.damage_held_at = erasure["t0"]
     return 2
 
 
@@ -48,7 +50,8 @@ def holder(run: Run, rng: random.Random, placed: list[Event]) -> float:
 
 def releaser(run: Run, rng: random.Random, placed: list[Event]) -> float:
     """A hold that exited 9 stays until the cluster has been healthy, and an erasure at the other site has tried it."""
-    while placed and (placed[0]["rc"] != ONE_SITE or placed[0]["t1"] < run.healthy_at):
+    due = max(run.healthy_at, run.damage_held_at)
+    while placed and (placed[0]["rc"] != ONE_SITE or placed[0]["t1"] < due):
         hold = placed.pop(0)
         if hold["rc"] == ONE_SITE and "id" in hold and not run.args.no_removals:
             run.erase(hold["id"], site=other(hold["site"]))

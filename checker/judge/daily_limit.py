@@ -4,8 +4,9 @@ from checker.rig.record import Event
 
 
 def is_over_limit(h: History, e: Event) -> bool:
-    removes = e["op"] in ("erase", "redact", "case-redact")
-    return bool(h.by["daily-limit"] and removes and e["rc"] == 8 and "beyond the limit of" in e["err"])
+    """`case redact` exits 6 if it meets the limit midway, as when a lock has ended since it asked."""
+    refused = (e["op"], e["rc"]) in (("erase", 8), ("redact", 8), ("case-redact", 8), ("case-redact", 6))
+    return bool(h.by["daily-limit"] and refused and "beyond the limit of" in e["err"])
 
 
 def reaches(h: History, request: Event, id: str) -> bool:

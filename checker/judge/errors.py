@@ -1,4 +1,5 @@
 """No client sees an error while each cell lacks two nodes at most, and one whole site answers every read: M67, M79."""
+from checker.judge.daily_limit import is_over_limit
 from checker.judge.history import History, command, done, is_original, may_have_acted, stands_during, unknown
 from checker.rig.record import ONE_SITE, SITES, Event
 
@@ -58,7 +59,7 @@ def lost_while_parked(h: History, e: Event) -> bool:
 def expected(h: History, e: Event) -> bool:
     """Whether the checker asked for this error, or another check judges it."""
     op, err = e["op"], e["err"]
-    if e.get("doomed") or e.get("struck") or lost_while_parked(h, e):
+    if e.get("doomed") or e.get("struck") or lost_while_parked(h, e) or is_over_limit(h, e):
         return True
     if op in ("must", "heal", "reshape") or "since" in e or e.get("final"):
         return True

@@ -50,6 +50,7 @@ class Run:
         self.revoked_at_one_site: list[str] = []
         self.kept_until = 0.0  # when the last --keep of a Source's backup ends
         self.healthy_at = 0.0  # when the cluster last healed
+        self.damage_held_at = 0.0  # when a hold last kept a damaged parked backup, and so the cluster unhealthy
         self.tidy_up: Callable[[], None] = lambda: None  # what clients have left to do once all have stopped
         self.skewed = False  # whether any clock has been wrong yet
         self.cell_added = False
