@@ -165,7 +165,7 @@ func TestR14_ALateRewriteDoesNotNameNodesThatHaveLeft(t *testing.T) {
 			takers := slices.DeleteFunc(named, func(node uint32) bool { return node == self.Id || slices.Contains(wraps[self.Site].Nodes, node) })
 			return takers[:min(len(takers), vault.KeyParityShards+1)]
 		})
-		reshape(s, &client.Reshaping{Drain: slices.Concat(wraps[0].Nodes[:moved], wraps[1].Nodes[:moved])})
+		s.Reshape(&client.Reshaping{Drain: slices.Concat(wraps[0].Nodes[:moved], wraps[1].Nodes[:moved])})
 		requireBothSitesRead(t, s, id, gone)
 	})
 }

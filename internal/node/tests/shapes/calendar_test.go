@@ -78,7 +78,7 @@ func TestR13_ASiteThatHasJustBeenRebuiltHandsTheCalendarOn(t *testing.T) {
 
 func TestR13_ACellThatIsAddedUnderWrongClocksTakesTheClustersCalendar(t *testing.T) {
 	foundedAhead(t, age, func(t *testing.T, s *nodetest.Steered) {
-		added := reshape(s, withNodes(s, withNodes(s, new(client.Reshaping), 0, 1, config.MinCellNodes), 1, 1, config.MinCellNodes))
+		added := s.Reshape(s.WithNodes(s.WithNodes(new(client.Reshaping), 0, 1, config.MinCellNodes), 1, 1, config.MinCellNodes))
 		s.Skew(added, age+decade)
 		s.BootAndSettle(added)
 		s.Healthy()

@@ -20,7 +20,7 @@ import (
 
 // addCell returns the machines of a second cell, which do not run yet.
 func addCell(s *nodetest.Steered) (east, west []*nodetest.Machine) {
-	added := reshape(s, withNodes(s, withNodes(s, new(client.Reshaping), 0, 1, config.MinCellNodes), 1, 1, config.MinCellNodes))
+	added := s.Reshape(s.WithNodes(s.WithNodes(new(client.Reshaping), 0, 1, config.MinCellNodes), 1, 1, config.MinCellNodes))
 	return added[:config.MinCellNodes], added[config.MinCellNodes:]
 }
 
@@ -32,8 +32,8 @@ func TestR8_ASiteThatIsLostWhileACellIsAddedCanBeReplaced(t *testing.T) {
 		s.BootAndSettle(west)
 		s.Halt(east)
 		time.Sleep(nodetest.SettleTime)
-		change := withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 0, 0, config.MinCellNodes)
-		s.Boot(reshape(s, withNodes(s, change, 0, 1, config.MinCellNodes)))
+		change := s.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 0, 0, config.MinCellNodes)
+		s.Boot(s.Reshape(s.WithNodes(change, 0, 1, config.MinCellNodes)))
 		s.Healthy()
 		require.NoError(t, s.ReadAt("east", id))
 	})
@@ -48,7 +48,7 @@ func TestNodesOfANewCellThatNeverRanCanBeReplaced(t *testing.T) {
 		s.Halt(first)
 		s.BootAndSettle(slices.Concat(first, east[1:], west[1:]))
 		for _, dead := range []*nodetest.Machine{east[0], west[0]} {
-			s.Boot(reshape(s, withNodes(s, &client.Reshaping{Drain: []uint32{uint32(dead.Config.ID)}}, dead.Config.Self().SiteID(), 1, 1)))
+			s.Boot(s.Reshape(s.WithNodes(&client.Reshaping{Drain: []uint32{uint32(dead.Config.ID)}}, dead.Config.Self().SiteID(), 1, 1)))
 		}
 		s.Healthy()
 		_, err := s.Client("").GC(t.Context())
@@ -99,7 +99,7 @@ func configLearnsAfter(t *testing.T, work func(*client.Client) error) {
 		id, east, west := s.Save("east", "records"), s.Site(0), s.Site(1)
 		s.Halt(east)
 		time.Sleep(nodetest.SettleTime)
-		s.Boot(reshape(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 0, 0, config.MinCellNodes)))
+		s.Boot(s.Reshape(s.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 0, 0, config.MinCellNodes)))
 		s.Healthy()
 		user := withoutCache()
 		require.NoError(t, work(user))
@@ -157,7 +157,7 @@ func TestAConfigLearnsOfACell0WhoseOldHostsAreSilent(t *testing.T) {
 			defer m.Process.Mute()()
 		}
 		time.Sleep(nodetest.SettleTime)
-		s.Boot(reshape(s, withNodes(s, &client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes)))
+		s.Boot(s.Reshape(s.WithNodes(&client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes)))
 		s.Healthy()
 		user, err := client.New(cfg, client.Options{Site: "east", Cache: client.NoCache{}, Network: &s.Network})
 		require.NoError(t, err)

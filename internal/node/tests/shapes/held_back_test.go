@@ -50,7 +50,7 @@ func TestR13_ASiteIsNotReplacedWhileItHoldsABackupBack(t *testing.T) {
 		s.Halt(s.Machines)
 		s.BootAndSettle(east)
 		for _, wholeSite := range []bool{true, false} {
-			_, err := s.Client("east").Reshape(ctx, withNodes(s, &client.Reshaping{Lost: true, WholeSite: wholeSite}, 1, 0, config.MinCellNodes))
+			_, err := s.Client("east").Reshape(ctx, s.WithNodes(&client.Reshaping{Lost: true, WholeSite: wholeSite}, 1, 0, config.MinCellNodes))
 			require.ErrorContains(t, err, "has the key of backup "+id.String())
 		}
 
@@ -59,7 +59,7 @@ func TestR13_ASiteIsNotReplacedWhileItHoldsABackupBack(t *testing.T) {
 		s.Healthy()
 		s.Halt(west)
 		time.Sleep(nodetest.SettleTime)
-		reshape(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes))
+		s.Reshape(s.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes))
 		require.NoError(t, s.ReadAt("east", id))
 	})
 }
@@ -70,7 +70,7 @@ func TestR13_AKeyThatIsHeldBackMovesOffNodesThatLeave(t *testing.T) {
 		west, id := slices.Clone(s.Site(1)), heldBackAtWest(s)
 		for i := range west[:5] {
 			s.Halt(west[i : i+1])
-			s.BootAndSettle(reshape(s, withNodes(s, &client.Reshaping{Drain: []uint32{uint32(west[i].Config.ID)}}, 1, 0, 1)))
+			s.BootAndSettle(s.Reshape(s.WithNodes(&client.Reshaping{Drain: []uint32{uint32(west[i].Config.ID)}}, 1, 0, 1)))
 			time.Sleep(time.Minute)
 		}
 		s.Await("the stopped nodes have left", func() bool {

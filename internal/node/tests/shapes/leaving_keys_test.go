@@ -70,7 +70,7 @@ func removeDuringACommit(t *testing.T, s *nodetest.Steered, silent bool, perSite
 		}
 		return true
 	})
-	reshape(s, change)
+	s.Reshape(change)
 	time.Sleep(site.CallTimeout - 3*time.Second)
 	close(mayCommit)
 	backup.Wait()
@@ -87,11 +87,11 @@ func withSpareNodes(t *testing.T, test func(*testing.T, *nodetest.Steered)) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		for at := range vault.Site(vault.Sites) {
-			change := withNodes(s, new(client.Reshaping), at, 0, 8)
+			change := s.WithNodes(new(client.Reshaping), at, 0, 8)
 			for _, n := range change.Add[:vault.CellFailures+1] {
 				n.Rack = "shared"
 			}
-			s.BootAndSettle(reshape(s, change))
+			s.BootAndSettle(s.Reshape(change))
 		}
 		s.Healthy()
 		test(t, s)
@@ -136,7 +136,7 @@ func TestR14_AGroupIsNotCommittedWithAKeyThatSilentNodesTookAway(t *testing.T) {
 			}
 			return true
 		})
-		reshape(s, change)
+		s.Reshape(change)
 		time.Sleep(site.CallTimeout - 5*time.Second)
 		close(mayCommit)
 		backup.Wait()
@@ -169,7 +169,7 @@ func TestR14_ANodeDoesNotLeaveWithTheKeyOfARewriteThatWaits(t *testing.T) {
 			}
 			return err
 		})
-		reshape(s, &client.Reshaping{Drain: slices.Concat(wraps[0].Nodes[:moved], wraps[1].Nodes[:moved])})
+		s.Reshape(&client.Reshaping{Drain: slices.Concat(wraps[0].Nodes[:moved], wraps[1].Nodes[:moved])})
 		change := new(client.Reshaping)
 		s.Await("both sites have stored a fresh secret", func() bool {
 			mu.Lock()
@@ -179,7 +179,7 @@ func TestR14_ANodeDoesNotLeaveWithTheKeyOfARewriteThatWaits(t *testing.T) {
 			}
 			return change.Drain != nil
 		})
-		reshape(s, change)
+		s.Reshape(change)
 		time.Sleep(nodetest.SettleTime)
 		close(maySwitch)
 		s.Healthy()
@@ -209,7 +209,7 @@ func TestR13_ANodeDoesNotLeaveWithAKeyThatIsHeldBack(t *testing.T) {
 		for _, m := range east[:5] {
 			change.Drain = append(change.Drain, uint32(m.Config.ID))
 		}
-		s.BootAndSettle(reshape(s, withNodes(s, change, 0, 0, len(change.Drain))))
+		s.BootAndSettle(s.Reshape(s.WithNodes(change, 0, 0, len(change.Drain))))
 		time.Sleep(time.Minute)
 		require.NoError(t, admin.Reinstate(ctx, id, "images"))
 		s.Healthy()

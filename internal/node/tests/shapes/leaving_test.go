@@ -25,7 +25,7 @@ func TestBackupsGoOnUntilSuccessorsStart(t *testing.T) {
 					change.Drain = append(change.Drain, uint32(m.Config.ID))
 				}
 				west := slices.Clone(s.Site(1))
-				successors := reshape(s, withNodes(s, change, 0, 0, replaced))
+				successors := s.Reshape(s.WithNodes(change, 0, 0, replaced))
 				time.Sleep(time.Minute)
 				result, err := s.Client("").Backup(t.Context(), nodetest.Noise(99, 1<<20), client.BackupOptions{Source: "meanwhile"})
 				require.NoError(t, err)

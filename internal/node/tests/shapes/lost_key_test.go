@@ -48,11 +48,11 @@ func TestR21_ANodeWithAShardOfALostKeyLeavesOnTheOperatorsWord(t *testing.T) {
 		var holders []uint32
 		s.View(s.Machines[0], func(r rsm.Reader) { holders = catalog.GetBackup(r, lost).Wraps[0].Nodes })
 		id := slices.Max(holders)
-		s.Boot(reshape(s, withNodes(s, &client.Reshaping{Drain: []uint32{id}}, 0, 0, 1)))
+		s.Boot(s.Reshape(s.WithNodes(&client.Reshaping{Drain: []uint32{id}}, 0, 0, 1)))
 		time.Sleep(nodetest.SettleTime)
-		requireProblem(s, "", "stop it and run node remove --accept-loss")
+		s.RequireProblem("", "stop it and run node remove --accept-loss")
 		s.Halt(s.Machines[id-1:][:1])
-		reshape(s, &client.Reshaping{Drain: []uint32{id}, AcceptLoss: true})
+		s.Reshape(&client.Reshaping{Drain: []uint32{id}, AcceptLoss: true})
 		require.Len(t, s.Secrets.Map.Nodes, len(s.Machines)-1)
 	})
 }

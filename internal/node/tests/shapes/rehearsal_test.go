@@ -43,7 +43,7 @@ func TestOnlyARehearsalUndoesAFailedOne(t *testing.T) {
 
 		s.Halt(slices.Concat(east, west))
 		s.BootAndSettle(west)
-		s.BootAndSettle(reshape(s, withNodes(s, &client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes)))
+		s.BootAndSettle(s.Reshape(s.WithNodes(&client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes)))
 		shows(false)
 		record(0)
 		shows(true)

@@ -42,7 +42,7 @@ func TestABackupAndARestoreOutlastEveryNodeThatTheyBeganWith(t *testing.T) {
 		for _, m := range old {
 			change.Drain = append(change.Drain, uint32(m.Config.ID))
 		}
-		added := reshape(s, withNodes(s, withNodes(s, change, 0, 0, config.MinCellNodes), 1, 0, config.MinCellNodes))
+		added := s.Reshape(s.WithNodes(s.WithNodes(change, 0, 0, config.MinCellNodes), 1, 0, config.MinCellNodes))
 		time.Sleep(30 * time.Second) // their configs are being installed
 		s.BootAndSettle(added)
 		admin = s.Client("")

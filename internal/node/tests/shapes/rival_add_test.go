@@ -15,7 +15,7 @@ import (
 func TestAnotherNodeWithTheSameIDAndAddressIsNoRepeat(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		admin, change := s.Client(""), withNodes(s, new(client.Reshaping), 0, 0, 1)
+		admin, change := s.Client(""), s.WithNodes(new(client.Reshaping), 0, 0, 1)
 		change.Add[0].Disk = []byte{1}
 		for range 2 {
 			_, err := admin.Reshape(t.Context(), change)

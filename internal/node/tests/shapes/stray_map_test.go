@@ -28,7 +28,7 @@ func TestR8_ACellGivesUpAMapThatItsLostCell0NeverPassedOn(t *testing.T) {
 			return err
 		},
 		"a new cell": func(ctx context.Context, c nodetest.TwoCells) error {
-			_, err := c.Client("east").Reshape(ctx, withNodes(c.Steered, withNodes(c.Steered, new(client.Reshaping), 0, 2, config.MinCellNodes), 1, 2, config.MinCellNodes))
+			_, err := c.Client("east").Reshape(ctx, c.WithNodes(c.WithNodes(new(client.Reshaping), 0, 2, config.MinCellNodes), 1, 2, config.MinCellNodes))
 			return err
 		},
 	} {
@@ -48,7 +48,7 @@ func TestR8_ACellGivesUpAMapThatItsLostCell0NeverPassedOn(t *testing.T) {
 				c.Steer(nil)
 				c.Halt(lost)
 				time.Sleep(nodetest.SettleTime)
-				fresh := reshape(c.Steered, withNodes(c.Steered, &client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes))
+				fresh := c.Reshape(c.WithNodes(&client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes))
 				nodetest.Join(stays, west)
 				c.Boot(fresh)
 				c.Healthy()

@@ -27,8 +27,8 @@ func TestR14_NoNodeLeavesACellWithWidePacksWithTheKeyOfACommit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			nodetest.WithSteeredMap(t, 1, withCellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
-				s.BootAndSettle(reshape(s, withNodes(s, new(client.Reshaping), 0, 0, spareInWideCell)))
-				s.BootAndSettle(reshape(s, withNodes(s, new(client.Reshaping), 1, 0, spareInWideCell)))
+				s.BootAndSettle(s.Reshape(s.WithNodes(new(client.Reshaping), 0, 0, spareInWideCell)))
+				s.BootAndSettle(s.Reshape(s.WithNodes(new(client.Reshaping), 1, 0, spareInWideCell)))
 				s.Healthy()
 				race(t, s)
 				require.Positive(t, widePacksAt(s, 0))

@@ -48,18 +48,18 @@ func requireAllDataReads(s *nodetest.Steered, backups int) {
 func TestACellKeepsTwelveNodesOnceItHasAWidePack(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteeredMap(t, 1, withCellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
-		reshape(s, &client.Reshaping{Drain: []uint32{12}})
+		s.Reshape(&client.Reshaping{Drain: []uint32{12}})
 		saveLarge(s, 1)
 		require.Zero(t, widePacksAt(s, 1))
 
-		s.BootAndSettle(reshape(s, withNodes(s, new(client.Reshaping), 0, 0, 1)))
+		s.BootAndSettle(s.Reshape(s.WithNodes(new(client.Reshaping), 0, 0, 1)))
 		saveLarge(s, 2)
 		require.Positive(t, widePacksAt(s, 0))
 		_, err := s.Client("").Reshape(t.Context(), &client.Reshaping{Drain: []uint32{11}})
 		require.ErrorIs(t, err, vault.Invalid)
 		require.ErrorContains(t, err, "8+2 packs need 12")
 
-		s.BootAndSettle(reshape(s, withNodes(s, &client.Reshaping{Drain: []uint32{11}}, 0, 0, 1)))
+		s.BootAndSettle(s.Reshape(s.WithNodes(&client.Reshaping{Drain: []uint32{11}}, 0, 0, 1)))
 		requireAllDataReads(s, 2)
 		require.Positive(t, widePacksAt(s, 0))
 	})
@@ -80,7 +80,7 @@ func TestWidePacksOutlastPowerCutsAndRefillASiteOfEitherSize(t *testing.T) {
 			require.Positive(t, wide)
 
 			s.Halt(east)
-			s.BootAndSettle(reshape(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 0, 0, size)))
+			s.BootAndSettle(s.Reshape(s.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 0, 0, size)))
 			requireAllDataReads(s, 3)
 			if size == config.MinCellNodes {
 				wide = 0

@@ -1,6 +1,6 @@
 //go:build unix
 
-package shapes_test
+package room_test
 
 import (
 	"fmt"
@@ -99,7 +99,7 @@ func TestShardsMoveToAddedNodesThroughPowerCutsAndErasures(t *testing.T) {
 			}
 			return h.Send()
 		})
-		added := reshape(c.Steered, withNodes(c.Steered, new(client.Reshaping), 0, 0, 3))
+		added := c.Reshape(c.WithNodes(new(client.Reshaping), 0, 0, 3))
 		for _, m := range added {
 			m.Config.Capacity = 4 * disk
 		}

@@ -1,4 +1,4 @@
-package shapes_test
+package absence_test
 
 import (
 	"context"
@@ -120,10 +120,10 @@ func TestR14_AConfigThatLosesItsKeyDirIsRefused(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			err := node.RunOn(ctx, m.Config, node.Host{FS: m.Disk, Network: new(testnet.Memory), Logger: slog.New(slog.DiscardHandler)})
 			cancel()
-			require.ErrorContains(t, err, "set key_dir to "+apartKeyDir)
+			require.ErrorContains(t, err, "set key_dir to "+nodetest.ApartKeyDir)
 		}
 		require.NoError(t, m.Disk.RemoveAll("/other-keys"))
-		_, err := vfs.Clone(m.Disk, m.Disk, apartKeyDir, "/other-keys", vfs.CloneSync)
+		_, err := vfs.Clone(m.Disk, m.Disk, nodetest.ApartKeyDir, "/other-keys", vfs.CloneSync)
 		require.NoError(t, err)
 		s.Boot(s.Machines[:1])
 		s.Healthy()

@@ -1,4 +1,4 @@
-package shapes_test
+package room_test
 
 import (
 	"fmt"

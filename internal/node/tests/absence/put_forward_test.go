@@ -1,6 +1,6 @@
 //go:build unix
 
-package shapes_test
+package absence_test
 
 import (
 	"fmt"
@@ -31,11 +31,11 @@ func TestR14_RepairsWithDisksUnmountedAtBothSitesLoseNoKey(t *testing.T) {
 		ids, unmounted := saveSmall(s, 15), slices.Concat(s.Site(0)[:3], s.Site(1)[:3])
 		for range 3 {
 			s.Halt(s.Machines)
-			disks := swapData(s, unmounted, nil)
+			disks := s.SwapData(unmounted, nil)
 			s.Boot(s.Machines)
 			time.Sleep(10 * time.Second)
 			s.Halt(s.Machines)
-			swapData(s, unmounted, disks)
+			s.SwapData(unmounted, disks)
 			s.Boot(s.Machines)
 			s.Healthy()
 		}

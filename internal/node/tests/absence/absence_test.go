@@ -1,10 +1,9 @@
 //go:build unix
 
-package shapes_test
+package absence_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,46 +20,14 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-const apartKeyDir = "/keys"
-
 // keepKeysApart restarts machines with a key_dir.
 func keepKeysApart(s *nodetest.Steered, machines []*nodetest.Machine) {
 	s.Halt(machines)
 	for _, m := range machines {
-		m.Config.KeyDir = apartKeyDir
+		m.Config.KeyDir = nodetest.ApartKeyDir
 	}
 	s.Boot(machines)
 	s.Healthy()
-}
-
-// swapData gives halted machines the data folders of other disks, or with nil empty ones, and returns their own.
-// Their state and key folders stay as they are.
-func swapData(s *nodetest.Steered, machines []*nodetest.Machine, data []*disktest.Disk) (unmounted []*disktest.Disk) {
-	for i, m := range machines {
-		next := disktest.New()
-		if data != nil {
-			next = data[i].CrashClone(vfs.CrashCloneCfg{})
-		}
-		for _, dir := range []string{nodetest.StateDir, apartKeyDir} {
-			require.NoError(s.T, next.RemoveAll(dir))
-			_, err := vfs.Clone(m.Disk, next, dir, dir, vfs.CloneSync)
-			require.NoError(s.T, err)
-		}
-		unmounted, m.Disk = append(unmounted, m.Disk), next
-	}
-	return unmounted
-}
-
-func requireProblem(s *nodetest.Steered, siteName, text string) {
-	status, err := s.Client(siteName).Status(s.T.Context())
-	require.NoError(s.T, err)
-	require.Contains(s.T, strings.Join(status.Problems, "\n"), text)
-}
-
-func requireAudited(s *nodetest.Steered, action, detail string) {
-	require.True(s.T, slices.ContainsFunc(nodetest.Collect(s.T, s.Client("").Audit(s.T.Context())), func(entry *client.AuditEvent) bool {
-		return entry.Action == action && strings.Contains(entry.Detail, detail)
-	}))
 }
 
 // Without marks nothing shows that the data is old, so the cell serves from it.
@@ -78,11 +45,11 @@ func TestR14_AStartOnOldDataDestroysNoKeyOfALaterBackup(t *testing.T) {
 				id := s.Save("east", "records")
 				s.Halt(s.Machines)
 
-				current := swapData(s, started, old)
+				current := s.SwapData(started, old)
 				s.LoseStateFolders(started)
 				s.BootAndSettle(started)
 				s.Halt(started)
-				swapData(s, started, current)
+				s.SwapData(started, current)
 				s.BootAndSettle(s.Site(0))
 				require.NoError(t, s.ReadAt("east", id))
 			})
@@ -98,7 +65,7 @@ func TestR14_ARebuildLeavesTheKeysThatUnmountedDisksName(t *testing.T) {
 		keepKeysApart(s, east)
 		ids := []client.BackupID{s.Save("east", "here"), s.Save("west", "there")}
 		s.Halt(east)
-		disks := swapData(s, east, nil)
+		disks := s.SwapData(east, nil)
 		s.Boot(east)
 		s.Healthy()
 		time.Sleep(nodetest.SettleTime)
@@ -109,7 +76,7 @@ func TestR14_ARebuildLeavesTheKeysThatUnmountedDisksName(t *testing.T) {
 		for _, data := range [][]*disktest.Disk{nil, disks} {
 			if data != nil {
 				s.Halt(east)
-				swapData(s, east, data)
+				s.SwapData(east, data)
 				s.BootAndSettle(east)
 			}
 			for _, id := range ids {
@@ -162,16 +129,16 @@ func TestR16_CellsThatHaveServedDoNotStartEmptyByThemselves(t *testing.T) {
 				}
 				id := s.Save("east", "records")
 				s.Halt(s.Machines)
-				disks := swapData(s, s.Machines, nil)
+				disks := s.SwapData(s.Machines, nil)
 				if byKeys {
 					s.LoseStateFolders(s.Machines)
 				}
 				s.BootAndSettle(s.Machines)
-				requireProblem(s, "", "empty at both sites")
+				s.RequireProblem("", "empty at both sites")
 				require.ErrorIs(t, s.ReadAt("", id), client.Unavailable)
 
 				s.Halt(s.Machines)
-				swapData(s, s.Machines, disks)
+				s.SwapData(s.Machines, disks)
 				s.Boot(s.Machines)
 				s.Healthy()
 				for _, name := range nodetest.SiteNames {
@@ -188,7 +155,7 @@ func TestR16_TheOperatorsWordStartsEmptyCellsAfreshAndSparesTheirKeys(t *testing
 		keepKeysApart(s, s.Machines)
 		id, admin := s.Save("east", "records"), s.Client("")
 		s.Halt(s.Machines)
-		disks := swapData(s, s.Machines, nil)
+		disks := s.SwapData(s.Machines, nil)
 		s.BootAndSettle(s.Site(0))
 		_, err := admin.StartAfresh(t.Context(), "east", "west may have it all")
 		require.ErrorIs(t, err, client.Unavailable)
@@ -200,14 +167,14 @@ func TestR16_TheOperatorsWordStartsEmptyCellsAfreshAndSparesTheirKeys(t *testing
 		require.NoError(t, err)
 		require.Equal(t, []int{0}, cells)
 		s.Healthy()
-		requireAudited(s, "start-afresh", "all disks were stolen")
+		s.RequireAudited("start-afresh", "all disks were stolen")
 		time.Sleep(nodetest.SettleTime)
 		s.Halt(s.Machines)
 		s.Boot(s.Machines)
 		s.Healthy()
 
 		s.Halt(s.Machines)
-		swapData(s, s.Machines, disks)
+		s.SwapData(s.Machines, disks)
 		s.Boot(s.Machines)
 		s.Healthy()
 		require.NoError(t, s.ReadAt("east", id))
@@ -223,13 +190,13 @@ func TestR9_AnEmptyCatalogCellHasNoOtherCellSwept(t *testing.T) {
 		require.NoError(t, err)
 		first := slices.Concat(s.Site(0)[:config.MinCellNodes], s.Site(1)[:config.MinCellNodes])
 		s.Halt(first)
-		disks := swapData(s, first, nil)
+		disks := s.SwapData(first, nil)
 		s.LoseStateFolders(first)
 		s.BootAndSettle(first)
-		requireProblem(s, "", "empty at both sites")
+		s.RequireProblem("", "empty at both sites")
 
 		s.Halt(first)
-		swapData(s, first, disks)
+		s.SwapData(first, disks)
 		s.Boot(first)
 		s.Healthy()
 		require.NoError(t, s.ReadAt("", id))
@@ -267,11 +234,11 @@ func TestR16_ACellThatHasForgottenABackupDoesNotServeAlone(t *testing.T) {
 		s.Save("east", "second")
 		time.Sleep(50 * time.Millisecond)
 		s.Halt(s.Machines)
-		swapData(s, s.Machines, old)
+		s.SwapData(s.Machines, old)
 		for at, name := range nodetest.SiteNames {
 			s.BootAndSettle(s.Site(at))
 			require.ErrorIs(t, s.ReadAt(name, first), client.Unavailable)
-			requireProblem(s, name, "lack 1 backups")
+			s.RequireProblem(name, "lack 1 backups")
 			s.Halt(s.Site(at))
 		}
 		s.BootAndSettle(s.Site(0))
@@ -302,7 +269,7 @@ func losePacks(s *nodetest.Steered, emptied bool) {
 	if s.Halt(second); emptied {
 		old = nil
 	}
-	swapData(s, second, old)
+	s.SwapData(second, old)
 	s.BootAndSettle(second)
 }
 
@@ -312,7 +279,7 @@ func TestR16_ACellOfPacksThatIsOldOrEmptyAtBothSitesWaitsAndThenShowsItsLoss(t *
 		t.Run(problem, func(t *testing.T) {
 			nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
 				losePacks(s, emptied)
-				requireProblem(s, "", problem)
+				s.RequireProblem("", problem)
 				var err error
 				if emptied {
 					_, err = s.Client("").StartAfresh(t.Context(), "east", "the disks are gone")
@@ -340,7 +307,7 @@ func TestR16_TheOperatorsWordCoversOneLoss(t *testing.T) {
 			s.Save("east", "records")
 			time.Sleep(time.Second)
 			s.Halt(s.Machines)
-			swapData(s, s.Machines, old)
+			s.SwapData(s.Machines, old)
 			s.BootAndSettle(s.Machines)
 			forgotten, err := s.Client("").AcceptOld(t.Context(), "west", "both were restored from tape")
 			require.NoError(t, err)
@@ -369,7 +336,7 @@ func TestR8_AnEmptiedCellIsRebuiltThoughItsTwinNeverHeardOfItsLastCommit(t *test
 		time.Sleep(2 * time.Second)
 		s.Halt(s.Machines)
 		s.Steer(nil)
-		swapData(s, s.Site(0), nil)
+		s.SwapData(s.Site(0), nil)
 		s.Boot(s.Machines)
 		s.Healthy()
 		require.NoError(t, s.ReadAt("east", id))

@@ -1,6 +1,6 @@
 //go:build unix
 
-package shapes_test
+package absence_test
 
 import (
 	"slices"
@@ -62,7 +62,7 @@ func (c *packCell) addPacks(count uint64) (ids []client.BackupID) {
 // rebuild has it start once with its disks unmounted, and returns those.
 func (c *packCell) rebuild() []*disktest.Disk {
 	c.Halt(c.machines)
-	unmounted := swapData(c.Steered, c.machines, nil)
+	unmounted := c.SwapData(c.machines, nil)
 	c.Boot(c.machines)
 	c.Healthy()
 	return unmounted
@@ -77,13 +77,13 @@ func (c *packCell) requireNoLastCopy(data []*disktest.Disk) {
 func (c *packCell) standAloneOn(data []*disktest.Disk) {
 	c.Halt(c.Site(1))
 	c.Halt(c.machines)
-	swapData(c.Steered, c.machines, data)
+	c.SwapData(c.machines, data)
 	c.BootAndSettle(c.machines)
 }
 
 func (c *packCell) replaceWest() error {
-	change := withNodes(c.Steered, &client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes)
-	_, err := c.Client("east").Reshape(c.T.Context(), withNodes(c.Steered, change, 1, 1, config.MinCellNodes))
+	change := c.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes)
+	_, err := c.Client("east").Reshape(c.T.Context(), c.WithNodes(change, 1, 1, config.MinCellNodes))
 	return err
 }
 
@@ -118,10 +118,10 @@ func TestR16_APackThatWasCopiedRaisesMarksThatHaveNotCountedIt(t *testing.T) {
 func TestR16_ASitesOwnDisksAreWholeAfterOneStartWithoutThem(t *testing.T) {
 	for name, loseWest := range map[string]func(*nodetest.Steered){
 		"replaced": func(s *nodetest.Steered) {
-			reshape(s, withNodes(s, &client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes))
+			s.Reshape(s.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes))
 		},
 		"emptied": func(s *nodetest.Steered) {
-			swapData(s, s.Site(1), nil)
+			s.SwapData(s.Site(1), nil)
 			s.Boot(s.Site(1))
 			s.Healthy()
 		},
@@ -132,12 +132,12 @@ func TestR16_ASitesOwnDisksAreWholeAfterOneStartWithoutThem(t *testing.T) {
 				east, id := s.Site(0), s.Save("east", "records")
 				time.Sleep(nodetest.SettleTime)
 				s.Halt(east)
-				own := swapData(s, east, nil)
+				own := s.SwapData(east, nil)
 				s.Boot(east)
 				s.Healthy()
 				time.Sleep(nodetest.SettleTime)
 				s.Halt(s.Machines)
-				swapData(s, east, own)
+				s.SwapData(east, own)
 				s.BootAndSettle(east)
 				loseWest(s)
 				require.NoError(t, s.ReadAt("east", id))
@@ -163,7 +163,7 @@ func giveUpAHistory(s *nodetest.Steered) (g givenUp) {
 		require.NoError(s.T, err)
 	}
 	s.Halt(s.Machines)
-	g.mislaid = swapData(s, s.Machines, old)
+	g.mislaid = s.SwapData(s.Machines, old)
 	s.BootAndSettle(s.Machines)
 	_, err := s.Client("").AcceptOld(ctx, "east", "both were restored from tape")
 	require.NoError(s.T, err)
@@ -173,7 +173,7 @@ func giveUpAHistory(s *nodetest.Steered) (g givenUp) {
 	_, err = s.Client("").Erase(ctx, g.erased)
 	require.NoError(s.T, err)
 	s.Halt(s.Machines)
-	g.present = swapData(s, s.Machines, g.mislaid)
+	g.present = s.SwapData(s.Machines, g.mislaid)
 	return g
 }
 
@@ -184,11 +184,11 @@ func TestR16_DisksOfAHistoryThatWasGivenUpRestoreNothingErasedSince(t *testing.T
 		for at, name := range nodetest.SiteNames {
 			s.BootAndSettle(s.Site(at))
 			require.ErrorIs(t, s.ReadAt(name, g.erased), client.Unavailable)
-			requireProblem(s, name, "from before an operator's accept-old")
+			s.RequireProblem(name, "from before an operator's accept-old")
 			s.Halt(s.Site(at))
 		}
 
-		swapData(s, west, g.present[len(east):])
+		s.SwapData(west, g.present[len(east):])
 		s.Boot(s.Machines)
 		s.Healthy()
 		s.Halt(s.Machines)
@@ -203,7 +203,7 @@ func TestR16_AHistoryThatWasGivenUpAndAnOldCopyOfTheNextDoNotAddUp(t *testing.T)
 			t.Parallel()
 			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 				east, west, g := s.Site(0), s.Site(1), giveUpAHistory(s)
-				swapData(s, west, g.stale[len(east):])
+				s.SwapData(west, g.stale[len(east):])
 				s.BootAndSettle(slices.Concat(east[:running[0]], west[:running[1]]))
 				require.ErrorIs(t, s.ReadAt("", g.erased), client.Unavailable)
 			})
@@ -215,7 +215,7 @@ func TestR16_AHistoryThatWasGivenUpAndAnOldCopyOfTheNextDoNotAddUp(t *testing.T)
 func (c *packCell) outcounted() []*disktest.Disk {
 	c.Halt(c.machines)
 	c.LoseStateFolders(c.machines)
-	unmounted := swapData(c.Steered, c.machines, nil)
+	unmounted := c.SwapData(c.machines, nil)
 	c.Boot(c.machines)
 	c.Healthy()
 	c.addPacks(1)

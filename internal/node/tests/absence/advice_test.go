@@ -1,6 +1,6 @@
 //go:build unix
 
-package shapes_test
+package absence_test
 
 import (
 	"strings"
@@ -19,7 +19,7 @@ func TestAfterAcceptOldStatusAsksOnlyForThePacksThatBackupsNeed(t *testing.T) {
 		older := c.CopyDisks(east)
 		c.addPacks(1)
 		c.Halt(c.Machines)
-		swapData(c.Steered, east, older)
+		c.SwapData(east, older)
 		c.BootAndSettle(east)
 		require.Contains(c.T, c.whatWorks(), "Some backups cannot be restored")
 
@@ -59,7 +59,7 @@ func TestWithBothSitesOnOldDisksStatusDoesNotSayToWait(t *testing.T) {
 		_, err := s.Client("").Erase(t.Context(), s.Save("east", "later"))
 		require.NoError(t, err)
 		s.Halt(s.Machines)
-		swapData(s, s.Machines, older)
+		s.SwapData(s.Machines, older)
 		s.Steer(func(h *nodetest.HeldCall) error {
 			if h.Method == "rebuild.registry" { // which follows the records
 				time.Sleep(time.Second)

@@ -1,6 +1,6 @@
 //go:build unix
 
-package shapes_test
+package room_test
 
 import (
 	"math/rand/v2"
