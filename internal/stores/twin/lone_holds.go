@@ -38,10 +38,7 @@ var takeHoldCall = wire.NewMethod[catalog.LoneHold, api.BackupIDs]("twin.take-ho
 func (s *Service) registerLoneHolds() {
 	on := s.config.Server
 	api.TwinAway.Handle(on, func(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.AwayReply, error) {
-		if s.touched.Load() == nil { // the twin may have started just after this node
-			return &api.AwayReply{Away: s.twinStaysAway(ctx)}, nil
-		}
-		return &api.AwayReply{Away: s.TwinAway(ctx)}, nil
+		return &api.AwayReply{Away: s.twinStaysAway(ctx)}, nil // the twin may have come back just now
 	})
 	api.HoldAlone.Handle(on, s.serveHoldAlone)
 	mergeHoldsCall.Handle(on, s.serveMergeHolds)
