@@ -19,6 +19,8 @@ type entry struct {
 
 func (e entry) has(ref vault.Ref) bool { return e.winner == ref || slices.Contains(e.losers, ref) }
 
+func (e entry) isOnly(ref vault.Ref) bool { return e.winner == ref && len(e.losers) == 0 }
+
 // with adds a copy, which wins only if it is the first.
 func (e entry) with(ref vault.Ref) entry {
 	switch {

@@ -127,16 +127,17 @@ func (s *Service) apply(o op, rows []byte) answers {
 	}
 	touched := refset.Set{}
 	ordered := o.each(rows)
-	if o == opDrop { // other rows are mostly of new chunks, for which the disk is not read
+	mostlyStored := o == opDrop || o == opAdd // other rows are mostly of new chunks, for which the disk is not read
+	if mostlyStored {
 		ordered = o.inKeyOrder(rows)
 	}
 	run := func(t txn) error {
-		if o == opDrop {
+		if mostlyStored {
 			t.cursor = t.version.Cursor()
 			defer t.cursor.Close()
 		}
 		for i, row := range ordered {
-			if !l.owned[partitionOf(row)] {
+			if !l.owned[partitionOf(row)] || out.status(i) != unreached {
 				continue
 			}
 			id := (*vault.ChunkID)(row)
@@ -145,11 +146,14 @@ func (s *Service) apply(o op, rows []byte) answers {
 				return err
 			}
 			e := old
-			if o == opNudge {
-				s.gaps.open(gapIn(row))
-			} else if o != opLookup {
+			switch {
+			case t.writer != nil:
 				e = o.change(old, row, touched)
 				t.set(id, old, e)
+			case o == opNudge:
+				s.gaps.open(gapIn(row))
+			case o == opAdd && !e.isOnly(refAt(row[idBytes:])):
+				continue // it is left for the writer
 			}
 			out.set(i, certainty, e.winner, e.winningSlots)
 		}
@@ -160,6 +164,9 @@ func (s *Service) apply(o op, rows []byte) answers {
 	if o == opLookup || o == opNudge {
 		_ = s.store.view(run)
 		return out
+	}
+	if o == opAdd { // a refill mostly brings what is here already, and must not hold up the records of new packs
+		_ = s.store.view(run)
 	}
 	buffered, _ := s.store.update(run)
 	s.recent.note(touched, o != opDrop)
