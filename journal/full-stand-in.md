@@ -67,7 +67,7 @@ That run was stopped before its restores.
 | Backup, GB/s, until the last had ended | 1.03 | 2.93 | 71% |
 | `cat` of each, compared with its source | 1.42 | 4.26 | 75% |
 
-The quarter's 560,000 restores took three minutes. 8% of the nodes' CPU then went to `CountUndecided`, which steps over the deleted intents of the night in Pebble for each restore. That has not been mended.
+The quarter's 560,000 restores took three minutes. 8% of the nodes' CPU then went to `CountUndecided`, which steps over the deleted intents of the night in Pebble for each restore. That [has been mended](index-refills.md#scans-of-emptied-tables).
 
 ## The second visit
 
@@ -89,4 +89,4 @@ On hosts that are all short of CPU by turns, each change costs more than the slo
 
 **It is not known how much of the slowness was the demotion's.** The machines were noisier, and the build also had stints and a shorter patience in a rush. No run on this set was made without it.
 A profile of night 2 shows one more cause. With 52 million chunks, the index's owners took 20% of the busy nodes' CPU, against 2.5% with 21 million, nearly all of it in single reads from Pebble under their write lock.
-Whether those were cleanup's drops was not traced.
+Those were [rebuilds of the index](index-refills.md), which late records had set off.

@@ -121,7 +121,6 @@ func (s *Store) ingest(l *layer, at Point, b *base) (err error) {
 	if err != nil {
 		return err
 	}
-	type pair struct{ key, value []byte }
 	var pairs []pair
 	b.filter.expect(int(l.last))
 	key, wasLarge := []byte{b.space}, false

@@ -26,7 +26,7 @@ func large(fs vfs.FS) Config {
 
 func numbered(n int) []byte { return fmt.Appendf(nil, "key%06d", n) }
 
-func save(t *testing.T, s *Store, change func(rsm.Writer)) {
+func save(t testing.TB, s *Store, change func(rsm.Writer)) {
 	w := s.Begin()
 	change(w)
 	w.Publish()

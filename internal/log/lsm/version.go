@@ -28,6 +28,7 @@ type base struct {
 
 	cache       sync.Map
 	cachedBytes atomic.Int64
+	tables      sync.Map // of tableCopy, by prefix
 }
 
 func (b *base) tryRef() bool {
@@ -117,7 +118,13 @@ func (b *base) scan(from, to []byte, yield func(key, value []byte) bool) error {
 	if b.snapshot == nil {
 		return errClosed
 	}
-	if err := scanDisk(b.snapshot, b.space, from, to, yield); err != nil {
+	var err error
+	if b.store.layout.isWholeTable(from, to) {
+		err = b.scanTable(from, to, yield)
+	} else {
+		err = scanDisk(b.snapshot, b.space, from, to, yield)
+	}
+	if err != nil {
 		return b.store.report(err)
 	}
 	return nil
