@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	keysPerWord      = 5 // about one absent key in 90 then passes a full level
-	firstFilterWords = 1 << 8
+	keysPerWord       = 5 // about one absent key in 90 then passes a full level
+	sparseKeysPerWord = 2 // and about one in 1,300
+	firstFilterWords  = 1 << 8
 	// A level is eight times the last up to largeFilterWords, and later a quarter of all the others.
 	largeFilterWords = 1 << 20
 	// mostLargeLevels bounds the cost of asking, and the room that deleted keys take.
@@ -37,10 +38,28 @@ type tableRange struct {
 
 // newFilter has room for so many keys, and an eighth more, in its first level.
 func newFilter(l *layout, keys int) *filter {
-	words := max((keys+keys/8)/keysPerWord+1, firstFilterWords)
-	f := &filter{layout: l, room: words * keysPerWord}
+	f := &filter{layout: l}
+	words := max(f.wordsFor(keys+keys/8)+1, firstFilterWords)
+	f.room = f.keysIn(words)
 	f.levels.Store(&[][]uint64{make([]uint64, words)})
 	return f
+}
+
+// keysIn returns how many keys a level takes. Nearly every hash that is asked for is absent, and each level that it
+// passes costs a read of the disk. So small levels of hashes, which take little memory, are kept sparse.
+func (f *filter) keysIn(words int) int {
+	if f.layout.hashes && words < largeFilterWords {
+		return words * sparseKeysPerWord
+	}
+	return words * keysPerWord
+}
+
+// wordsFor returns about the size of the smallest level that takes so many keys.
+func (f *filter) wordsFor(keys int) int {
+	if f.layout.hashes {
+		return max(min(keys/sparseKeysPerWord, largeFilterWords), keys/keysPerWord)
+	}
+	return keys / keysPerWord
 }
 
 // probe returns a key's word in a level, and its five bits there.
@@ -122,9 +141,9 @@ func (f *filter) grow() {
 	for _, level := range levels {
 		total += len(level)
 	}
-	words := max(min(8*len(levels[len(levels)-1]), largeFilterWords), total/4, f.coming/keysPerWord)
+	words := max(min(8*len(levels[len(levels)-1]), largeFilterWords), total/4, f.wordsFor(f.coming))
 	f.levels.Store(new(append(levels, make([]uint64, words))))
-	f.room = words * keysPerWord
+	f.room = f.keysIn(words)
 }
 
 // outgrown reports whether a filter that is built anew would be much better.
