@@ -324,10 +324,16 @@ Each change that removes or alters a line of a test, a checker or a rig was read
 | Its restores | Damage passes for a backup that is still parked at a site which has lost over two disks of a cell. | It allows more, but only what exit 9 leaves open. |
 | Its stalls | Work at a lower priority counts as idle. | Stricter: fewer stalls are put down to busy cores. |
 | The simulation's lone holds (963509ea) | Only a loss at the site that took the hold excuses it. | Stricter. It found N77. |
-| Its damaged parked backups (1f27706d) | An officer erases them. The excuse counts lost disks, where it asked for a lost log. | Stricter in failing damage that has no cause. Looser in that it adds up the disks of separate faults. |
+| Its damaged parked backups (1f27706d) | An officer erases them. The excuse counts lost disks, where it asked for a lost log. | Stricter in failing damage that has no cause. It was looser in adding up the disks of separate faults. Since c80c09e6 it counts only those lost since health and before the commit, which is stricter than at first. |
 | Its cells that are short of nodes (291bfe85) | If a fourth node restarts while three are off, one comes back. | It stands. No promise covers four, and with three the demand is as before. |
 | Its order of calls (760c1fa3) | Where stalls are judged, each node begins with the same member. | It stands. `Peers.Cell` does so, and the limit is unchanged. |
-| The recorded check's recovery credentials (e02bb8dd) | An officer approves them. | As strict. Exit 8 must name a request, and the approved repeat may not exit 8. It does not demand that a site alone needs no approval. |
+| The recorded check's recovery credentials (e02bb8dd) | An officer approves them. | As strict. Exit 8 must name a request, and the approved repeat may not exit 8. It lost the demand that a site alone issues one, and 800581b7 put that back. |
 | `TestR20_ACellsStrayHoldDoesNotPassForOneThatIsAcknowledged` | The repeat must be refused again, and the stray hold must stay. It has a third case. | Stricter. |
 | `TestR24_ADamagedParkedBackupHasAWayOut`, and the benchmarks of S3 | They gain a case, and a check of each listed key. | Stricter. |
 | The tests of the PostgreSQL recipes over S3 and on a mount | They add a second recovery, and a check of the real WAL. | Stricter: the recovery with a site down remains. Their author is this reader. |
+| The simulation's pings (9e2fe553) | Where stalls are judged, a call gives up on a paused node after the product's usual patience. | It stands, and the limit is unchanged. The rig does not model the longer patience that a slow node earns, so only the recorded check can see those stalls. |
+| The recorded check's empty backup (800581b7) | It may exit 6, though not under mild faults. | It stands. A refusal can be lost like any reply, and the backup still may never be listed. |
+| Its `case redact` | It may exit 6 if it meets the daily limit midway. | It stands: the manual gives 6 once some backups may have been redacted. |
+| Its lone holds (707c8658) | They are released early if one keeps a damaged parked backup. | It stands. The cluster cannot become healthy otherwise. |
+| `TestAHubBoundsTheCallsForAPack` | The bound is 45 calls again, and not 65. | Stricter. |
+| The split of `tests/shapes` | Tests and helpers moved. | As strict. The removed and added lines match, but for names of packages and receivers. |
