@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
@@ -16,7 +17,7 @@ import (
 const MaxSmallObject = maxDraftBytes / 2
 
 // stretchesAtOnce are prepared and sent while the tree waits for the first of them.
-const stretchesAtOnce = 32
+const stretchesAtOnce = 64
 
 // Object makes a job's stream an object of a bucket (R25). Its StreamName may then be a path.
 type Object struct {
@@ -126,9 +127,13 @@ func (r *run) sendStretch(s *Stretch, asked *recent) (chunks []*pending) {
 		adopt(&stored, pointer, nil)
 	}
 	perPut := min(max(putBytes/r.cutter.Max(), 1), api.MaxBatchChunks)
-	for some := range slices.Chunk(fresh, perPut) {
-		r.sender.sendNow(some)
-	}
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	sending.Go(func() {
+		for some := range slices.Chunk(fresh, perPut) {
+			r.sender.sendNow(some)
+		}
+	})
 	for some := range slices.Chunk(stored, api.MaxBatchChunks) {
 		if !r.sender.query(some) {
 			continue
