@@ -10,6 +10,7 @@ import (
 	"io"
 	"reflect"
 	"strings"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/middlewares"
@@ -119,17 +120,43 @@ func (c *content) compute(algorithm string) (err error) {
 }
 
 func (c *content) Read(into []byte) (int, error) {
-	n, err := c.reader.Read(into)
+	n, err := c.readForETag(into)
 	c.read += int64(n)
 	if c.read > maxPutBytes {
 		return 0, s3err.GetEntityTooLargeErr(c.read, maxPutBytes)
 	}
-	if c.md5 != nil {
-		c.md5.Write(into[:n])
-	}
 	for _, h := range c.hashes {
 		h.Write(into[:n])
 	}
+	return n, err
+}
+
+// One Read takes up to piecesPerRead pieces of the body.
+const pieceBytes, piecesPerRead = 64 << 10, 16
+
+// readForETag works out the MD5 of each piece while the next is read, since it takes as long as all the other sums together.
+func (c *content) readForETag(into []byte) (n int, err error) {
+	if c.md5 == nil {
+		return c.reader.Read(into)
+	}
+	if len(into) <= pieceBytes {
+		return io.TeeReader(c.reader, c.md5).Read(into)
+	}
+	pieces := make(chan []byte, piecesPerRead)
+	var hashing sync.WaitGroup
+	hashing.Go(func() {
+		for piece := range pieces {
+			c.md5.Write(piece)
+		}
+	})
+	for i := 0; i < piecesPerRead && n < len(into) && err == nil; i++ {
+		var length int
+		length, err = c.reader.Read(into[n:min(n+pieceBytes, len(into))])
+		pieces <- into[n : n+length]
+		n += length
+	}
+	close(pieces)
+	hashing.Wait()
 	return n, err
 }
 
