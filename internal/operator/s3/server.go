@@ -9,8 +9,10 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -93,7 +95,11 @@ type impatientConn struct{ net.Conn }
 
 func (c impatientConn) Read(into []byte) (int, error) {
 	_ = c.SetReadDeadline(time.Now().Add(longestSilence)) // if it fails, so does the read
-	return c.Conn.Read(into)
+	n, err := c.Conn.Read(into)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		_ = c.Close() // or the library sends a 500, which the client may take for the answer to its next request
+	}
+	return n, err
 }
 
 func (c impatientConn) Write(data []byte) (int, error) {
