@@ -173,10 +173,13 @@ func BenchmarkLargeObjects(b *testing.B) {
 		out, err := u.GetObject(b.Context(), &s3.GetObjectInput{Bucket: bucket, Key: new("whole"), ChecksumMode: "ENABLED"})
 		require.NoError(b, err)
 		defer out.Body.Close()
-		_, err = io.Copy(io.Discard, out.Body) // the client checks the checksum
+		// The client checks the checksum. By itself, io.Discard would read only 8 KiB at a time.
+		_, err = io.CopyBuffer(struct{ io.Writer }{io.Discard}, out.Body, make([]byte, 1<<20))
 		require.NoError(b, err)
 	})
 	measure("multipart", func() { b.ReportMetric(u.putInParts("parted", parted, 8<<20).Seconds(), "completion-s") })
+	parted = e2e.RandomBytes(4, size)
+	measure("large-parts", func() { u.putInParts("large-parts", parted, 32<<20) })
 }
 
 // BenchmarkNightlyDumps reports the space that ten dumps take. Each night rewrites a hundredth of the dump, and shifts the rest.
