@@ -39,6 +39,7 @@ func TestEndpoints(t *testing.T) {
 	run("a body needs no length", bodyNeedsNoLength)
 	run("a part that is sent again replaces the first", resentPartReplacesTheFirst)
 	run("metadata reads as it was written", metadataReadsAsWritten)
+	run("N89 an unknown call is not taken for another", unknownCallsAreRefused)
 	run("the cluster judges locks and holds", clusterJudgesLocks)
 	run("a delete cuts a download off", deleteCutsDownloadOff)
 	run("cases and quotas cover objects", casesAndQuotasCoverObjects)
@@ -136,6 +137,21 @@ func metadataReadsAsWritten(t *testing.T, _ *e2e.S3, east, west user) {
 		require.NoError(t, err)
 		require.Equal(t, want, got.Metadata)
 	}
+}
+
+func unknownCallsAreRefused(t *testing.T, _ *e2e.S3, east, west user) {
+	ctx, key, empty := t.Context(), new("kept"), new("db-empty")
+	require.Empty(t, codeOf(east.put(*key, []byte("data"))))
+	require.Empty(t, codeOf(east.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: empty})))
+	kms := &types.ObjectEncryptionMemberSSEKMS{Value: types.SSEKMSEncryption{KMSKeyArn: new("any")}}
+	answers := []string{
+		codeOf(east.UpdateObjectEncryption(ctx, &s3.UpdateObjectEncryptionInput{Bucket: bucket, Key: key, ObjectEncryption: kms})),
+		codeOf(east.GetBucketAbac(ctx, &s3.GetBucketAbacInput{Bucket: empty})),
+		codeOf(east.DeleteBucketMetadataConfiguration(ctx, &s3.DeleteBucketMetadataConfigurationInput{Bucket: empty})),
+	}
+	west.requireHas(*key, []byte("data"))
+	require.Empty(t, codeOf(west.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: empty})))
+	require.Equal(t, slices.Repeat([]string{"NotImplemented"}, len(answers)), answers)
 }
 
 // sendByHand makes a presigned put, with the bucket in the host's name and no checksum, and returns the answer.

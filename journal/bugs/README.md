@@ -541,6 +541,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N74 | [Two runs of an approved command withdrew each other](N74-two-runs-withdraw-each-other.md) | Fixed |
 | N63 | [A job that saved hid one that failed](N63-one-job-hides-another.md) | Fixed |
 | N65 | [An administrator read everything, one name at a time](N65-one-name-at-a-time.md) | Fixed, but for two limits |
+| N89 | [An unknown S3 call overwrote its object](N89-unknown-call-overwrites-object.md) | Fixed |
 | N52 | [A redaction uncovered a deleted object](N52-redaction-uncovers-a-deleted-object.md) | Fixed |
 | N64 | [A mount's `latest` moves during a copy](N64-latest-moves-during-a-copy.md) | A proved limit |
 | N70 | [A listed date named a later backup](N70-listed-date-names-a-later-backup.md) | Fixed |

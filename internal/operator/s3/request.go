@@ -1,8 +1,10 @@
 package s3
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -81,12 +83,38 @@ func (e *endpoint) request(ctx context.Context, bucket string) (*request, error)
 	if r.session == nil {
 		return nil, s3err.GetInvalidAccessKeyIdErr(account.Access)
 	}
-	if err := cmp.Or(r.checkHeaders(), r.takeOver()); err != nil {
+	if err := cmp.Or(r.checkCall(), r.checkHeaders(), r.takeOver()); err != nil {
 		return nil, err
 	}
 	r.http.SetUserValue(requestKey{}, r)
 	return r, nil
 }
+
+// bareArguments are those that a served call's query may have without a value.
+var bareArguments = []string{
+	// These say which call it is.
+	"acl", "attributes", "delete", "legal-hold", "location", "object-lock", "retention", "tagging", "uploads", "versioning", "versions",
+	// These may just be empty.
+	"bucket-region", "continuation-token", "delimiter", "encoding-type", "fetch-owner", "key-marker", "marker",
+	"max-buckets", "max-keys", "max-parts", "max-uploads", "part-number-marker", "partNumber", "prefix", "start-after",
+	"upload-id-marker", "uploadId", "version-id-marker", "versionId",
+	"response-cache-control", "response-content-disposition", "response-content-encoding", "response-content-language",
+	"response-content-type", "response-expires",
+}
+
+// checkCall refuses a call that is not served. S3 names a call by a bare argument, as in "PUT /bucket/key?encryption".
+// The library passes over one that it does not know, and would take that for a put of the object (N89).
+func (r *request) checkCall() error {
+	for name, value := range r.http.QueryArgs().All() {
+		if len(name) > 0 && len(value) == 0 && !slices.Contains(bareArguments, string(name)) && !isHeader(name) {
+			return notImplemented(fmt.Sprintf("Lockvault does not implement the call %.64q.", name))
+		}
+	}
+	return nil
+}
+
+// isHeader reports whether an argument stands for a header, as in a presigned URL.
+func isHeader(argument []byte) bool { return bytes.HasPrefix(bytes.ToLower(argument), []byte("x-")) }
 
 // limitedHeaders ask for what an endpoint cannot do, unless they have one of these values. The library would pass over them.
 var limitedHeaders = map[string][]string{
