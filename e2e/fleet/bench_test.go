@@ -8,7 +8,9 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,8 +19,10 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/operator/agent"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 var agents = flag.Int("agents", 5000, "how many agents BenchmarkAgents runs")
@@ -93,6 +97,61 @@ func BenchmarkAgents(b *testing.B) {
 		require.NotEmpty(b, cause, "%s has no backup", source)
 	}
 	b.ReportMetric(spare.Seconds(), "spare-s")
+}
+
+// BenchmarkIdleFleet measures what a whole hospital's idle agents cost the nodes, in each of three minutes. One process
+// cannot hold so many agents' lock files, so it makes only their calls: each with its own credential, on a new
+// connection, and after the pause that its node has set.
+func BenchmarkIdleFleet(b *testing.B) {
+	const machines = 52_000
+	c, dir := e2e.StartCluster(b, "--wan-rtt", "20ms"), b.TempDir()
+	b.Setenv("XDG_CACHE_HOME", dir)
+	b.Setenv("XDG_STATE_HOME", dir)
+	e2e.WriteFile(b, filepath.Join(dir, "job.yaml"), []byte("sources: laptop-*\npaths: /home\nwindow: 22:00-06:00\n"))
+	c.OK("job", "set", "laptops", "--file", filepath.Join(dir, "job.yaml"))
+	var calls, failures atomic.Int64
+	measure := func(name string, length time.Duration) {
+		began, cpu, before := time.Now(), nodeCPU(c), calls.Load()
+		time.Sleep(length)
+		b.ReportMetric(float64(nodeCPU(c)-cpu)/float64(time.Since(began)), name+"-cores")
+		b.ReportMetric(float64(calls.Load()-before)/time.Since(began).Seconds(), name+"-calls/s")
+	}
+	measure("no-agents", 20*time.Second)
+
+	ctx, stop := context.WithCancel(b.Context())
+	var running errgroup.Group
+	defer func() { stop(); require.NoError(b, running.Wait()) }()
+	secrets := c.Handle().Secrets
+	for i := range machines {
+		machine := &api.Machine{Source: fmt.Sprint("laptop-", i), Release: vault.Release, Jobs: []*api.JobState{{Job: "laptops"}}}
+		own, err := secrets.Client(vault.Identity{Name: machine.Source, Roles: vault.RoleSource, Source: machine.Source})
+		require.NoError(b, err)
+		running.Go(func() error {
+			for pause := time.Duration(0); pace.Sleep(ctx, pause); pause -= rand.N(pause / 4) {
+				connected, err := client.New(own, client.Options{})
+				if err != nil {
+					return err
+				}
+				orders, err := connected.CheckIn(ctx, machine)
+				connected.Close()
+				calls.Add(1)
+				if err != nil {
+					failures.Add(1)
+				}
+				pause = cmp.Or(time.Duration(orders.GetPause()), time.Minute)
+			}
+			return nil
+		})
+		time.Sleep(3 * time.Millisecond)
+	}
+	time.Sleep(time.Minute)
+	for minute := range 3 {
+		measure(fmt.Sprint("minute-", minute+1), time.Minute)
+	}
+	b.ReportMetric(float64(failures.Load()), "failed-calls")
+	var heard []client.Machine
+	c.JSON(&heard, "job", "status")
+	b.ReportMetric(float64(len(heard)), "machines-heard")
 }
 
 func nodeCPU(c *e2e.Cluster) (all time.Duration) {
