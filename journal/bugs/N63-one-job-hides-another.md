@@ -5,8 +5,11 @@ The report asked only whether a source had any backup in the window, and read th
 
 A source now counts as incomplete, with the cause, while the last run of any of its jobs has failed. So the dashboard shows it, and `BackupsUnsound` fires.
 
+A tester broke that fix by stopping the agent (N63a). The timer took over the files, as designed, and the dump's last word stayed "saved" for good. So a machine that has jobs is also
+incomplete if its agent has not called since the window began. A job that no longer covers it does not count, since a stopped agent cannot take its word back.
+
 Expecting a backup of each series was considered and not built. It needs no agent, but it cannot tell a job that fails from one that was removed, or from a backup made once by hand.
 
-What remains: nodes keep the agents' word in memory. After its node restarts, a failed job is not shown until the agent next calls, which takes up to five minutes if its machine is on.
+What remains: nodes keep the agents' word in memory. After its node restarts, a failed job is not shown until the agent next calls, which takes up to five minutes if its machine is on. An agent that has stopped is forgotten at that restart.
 
-The test is `TestN63_AJobThatSavesDoesNotHideOneThatFails`.
+The tests are `TestN63_AJobThatSavesDoesNotHideOneThatFails` and `TestN63a_ATimersBackupDoesNotHideAnAgentThatHasStopped`.

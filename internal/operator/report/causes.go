@@ -5,13 +5,18 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // unknownCause is every missed source's if the agents' word cannot be had.
 const unknownCause = "unknown"
+
+// outOfReach is the cause of a machine whose agent has stopped calling.
+const outOfReach = "out-of-reach"
 
 // Cause counts the missed sources whose agents give one reason. See client.Machine.Cause.
 type Cause struct {
@@ -34,18 +39,39 @@ func (t *tally) readMachines(ctx context.Context, cluster Cluster) {
 			t.machines[m.Source] = m
 		}
 	}
+	jobs, jobsErr := cluster.Jobs(ctx)
+	if jobsErr == nil {
+		for _, m := range machines {
+			dropFormerJobs(m, jobs)
+		}
+	}
 	if c := t.Catalogue; c != nil {
 		c.noteUnread("The agents", err)
+		c.noteUnread("The jobs", jobsErr)
 		c.Machines = t.machines
-		c.readJobs(ctx, cluster)
+		c.sumUpJobs(jobs)
 	}
 }
 
-// failureOf returns why the last run of some job of a machine's did not save everything, or "". m may be nil.
+// dropFormerJobs removes those that have ceased to cover a machine since its agent last called.
+func dropFormerJobs(m *client.Machine, jobs []*client.Job) {
+	m.Jobs = slices.DeleteFunc(m.Jobs, func(state client.JobState) bool {
+		return !slices.ContainsFunc(jobs, func(job *client.Job) bool {
+			return job.Name == state.Job && policy.Matches(job.Sources, m.Source)
+		})
+	})
+}
+
+// failureOf returns why some job of a source's machine has not saved everything, or "".
 // A parked backup does not count, since the agent never hears of its commit. The report counts those by themselves.
-func failureOf(m *client.Machine) string {
-	if m == nil {
+func (t *tally) failureOf(source string) string {
+	m := t.machines[source]
+	if m == nil || len(m.Jobs) == 0 {
 		return ""
+	}
+	silentThroughWindow := time.Since(m.LastContact) > t.Made.Sub(t.Window.From)
+	if silentThroughWindow && m.Cause() == outOfReach {
+		return outOfReach
 	}
 	for _, job := range m.Jobs {
 		if job.Cause != "" && job.Cause != api.CauseParked {
@@ -76,9 +102,7 @@ func (r *Report) explainMisses(bySource map[string]*client.Machine) {
 	slices.SortStableFunc(r.Causes, func(a, b Cause) int { return cmp.Compare(b.Sources, a.Sources) })
 }
 
-func (c *Catalogue) readJobs(ctx context.Context, cluster Cluster) {
-	jobs, err := cluster.Jobs(ctx)
-	c.noteUnread("The jobs", err)
+func (c *Catalogue) sumUpJobs(jobs []*client.Job) {
 	byName := map[string]*JobSummary{}
 	for _, job := range jobs {
 		byName[job.Name] = &JobSummary{Job: job}

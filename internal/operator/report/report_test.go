@@ -276,7 +276,9 @@ func (*fake) Backups(context.Context, client.ListOptions) iter.Seq2[*client.List
 	return func(func(*client.Listing, error) bool) {}
 }
 
-func (*fake) Jobs(context.Context) ([]*client.Job, error) { return nil, nil }
+func (*fake) Jobs(context.Context) ([]*client.Job, error) {
+	return []*client.Job{{Name: "files", Sources: []string{"db-*"}}, {Name: "dump", Sources: []string{"db-*"}}}, nil
+}
 
 func (f *fake) Machines(context.Context) ([]*client.Machine, error) { return f.machines, nil }
 
@@ -285,7 +287,7 @@ func TestN63_AJobThatSavesDoesNotHideOneThatFails(t *testing.T) {
 	for source, cause := range map[string]string{"db-1": "command-failed", "db-2": "", "db-3": "parked"} {
 		jobs := []client.JobState{{Job: "files"}, {Job: "dump", Cause: cause}}
 		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-time.Hour)})
-		f.machines = append(f.machines, &client.Machine{Source: source, Jobs: jobs})
+		f.machines = append(f.machines, &client.Machine{Source: source, LastContact: time.Now(), Jobs: jobs})
 	}
 	r, err := MakeWithCatalogue(t.Context(), f, LastDay, time.UTC)
 	require.NoError(t, err)
@@ -294,4 +296,17 @@ func TestN63_AJobThatSavesDoesNotHideOneThatFails(t *testing.T) {
 	var text strings.Builder
 	r.WriteText(&text, 10)
 	require.Regexp(t, `db-1 .* command-failed`, text.String())
+}
+
+func TestN63a_ATimersBackupDoesNotHideAnAgentThatHasStopped(t *testing.T) {
+	f := &fake{status: client.Status{Time: now}}
+	for source, silence := range map[string]time.Duration{"db-1": 2 * day, "db-asleep": time.Hour, "uncovered": 2 * day} {
+		jobs := []client.JobState{{Job: "dump"}}
+		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-2 * time.Hour)})
+		f.machines = append(f.machines, &client.Machine{Source: source, LastContact: time.Now().Add(-silence), Jobs: jobs})
+	}
+	r, err := Make(t.Context(), f, LastDay, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
+	require.Equal(t, "out-of-reach", r.Incomplete[0].Cause)
 }

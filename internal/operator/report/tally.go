@@ -269,7 +269,7 @@ func (t *tally) judge(r *Report, h *history, s *Source) string {
 		return "new"
 	}
 	r.Sources++
-	s.Cause = failureOf(t.machines[s.Name])
+	s.Cause = t.failureOf(s.Name)
 	switch {
 	case h.inWindow == nil:
 		if s.CaughtUp = s.Created.After(t.closed); s.CaughtUp {
