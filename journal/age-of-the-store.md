@@ -65,3 +65,20 @@ The same benchmark, with 1,000 nights:
 
 Descriptors were still rising at the end, towards those 256 and about 100 others. Only `TestOpenFilesLevelOffAsTheStoreAges` shows them stop.
 Memory was level from night 300 to 800, and then rose again. The cause was not looked for.
+
+## A bound that is reached
+
+At night 125, the heaps of one site's nodes held 103 MB each. Two thirds of that were the stores' recent changes, and the rest mostly Pebble's cache and pooled buffers. All have bounds, and nothing else stood out.
+The collector doubles the heap. Of the descriptors, only table files grew.
+
+So the bound on those is now 64, the least that Pebble allows. `trials/many_nights.py` played 400 nights on two busy cores, once. Each column covers the 25 nights before it.
+
+| Night | 25 | 100 | 150 | 200 | 250 | 300 | 350 | 400 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Descriptors: the middle node, and the highest | 76, 100 | 106, 138 | 116, 161 | 115, 168 | 124, 171 | 126, 168 | 129, 167 | 132, 172 |
+| Memory, MiB: the same | 111, 228 | 238, 334 | 258, 356 | 260, 386 | 263, 398 | 272, 400 | 270, 400 | 273, 421 |
+
+The busiest node's descriptors are level from night 175, and the others creep towards it. With 256 they had reached 200 by night 225. Memory gains 5% in the last 200 nights, and is level in the last 100.
+
+**The cost.** On that store, of 235 files, six more nights and their restores opened 7,382 and 7,813 files on all nodes, against 4,875 and 4,928 with 256. That is under one more for each backup, and the nights' CPU did not show it.
+In three pairs of five nights at scale 0.25 on an idle machine, the night with cleanup took the nodes 25.9 s (24.6 to 26.5), against 26.6 (23.8 to 30.5). An old store at full scale was not tried.

@@ -21,7 +21,7 @@ const (
 	bloomBitsPerKey = 10
 	// Each flush adds files, and most stay for good. A store keeps the openFiles open that it read last.
 	// A store of hashes reads all its files alike, so it keeps more.
-	openFiles     = 256
+	openFiles     = 64
 	openHashFiles = 1000
 	// compactionPause follows a failure, which Pebble would repeat at once for as long as the disk is full.
 	compactionPause = time.Second
