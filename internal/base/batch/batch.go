@@ -182,10 +182,18 @@ func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 		b.leaving = nil
 	}
 	b.mu.Unlock()
+	defer b.release(g)
+	g.err = errCutShort // run may end its goroutine, as a read of a store that has closed does
 	g.outs, g.err = b.run(g.ins)
 	if g.err == nil && len(g.outs) != len(g.ins) {
 		g.err = vault.Errorf(vault.Unknown, "%d answers came back for %d requests", len(g.outs), len(g.ins))
 	}
+}
+
+var errCutShort = vault.Errorf(vault.Unknown, "the node stopped during the request")
+
+// release answers a group's requests, and frees its slot.
+func (b *Batcher[In, Out]) release(g *group[In, Out]) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.running--

@@ -1,6 +1,7 @@
 package batch_test
 
 import (
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -92,5 +93,18 @@ func TestAGapGathersACrowdAndHoldsUpNoLoneCaller(t *testing.T) {
 			require.Equal(t, i, out)
 		}
 		require.Less(t, batches.Load(), int32(200))
+	})
+}
+
+func TestABatchWhoseGoroutineEndsStillAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := batch.New(batch.Limits{InFlight: 1, BatchWeight: 1, QueueWeight: 8}, func([]int) ([]int, error) {
+			runtime.Goexit()
+			return nil, nil
+		})
+		for range 2 {
+			_, err := b.Do(t.Context(), 1, 1)
+			require.ErrorIs(t, err, vault.Unknown)
+		}
 	})
 }
