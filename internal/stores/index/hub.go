@@ -76,7 +76,11 @@ func (s *Service) callHubs(ctx context.Context, at vault.Site, o op, rows []byte
 	l := s.layout()
 	shares := make([]share, len(l.hubs))
 	for i, row := range o.each(rows) {
-		shares[l.hubOf[partitionOf(row)]].add(row, i)
+		sh := &shares[l.hubOf[partitionOf(row)]]
+		if sh.rows == nil {
+			*sh = newShare(evenShare(len(rows)/len(row), len(shares)), len(row))
+		}
+		sh.add(row, i)
 	}
 	out := make([]byte, len(rows)/o.rowBytes()*width)
 	var all sync.WaitGroup

@@ -97,7 +97,7 @@ func (o *offers) keepFresh(ctx context.Context) {
 
 // lookUp answers for the chunks that were offered lately, and returns the others.
 func (o *offers) lookUp(ids []byte) (out answers, rest share) {
-	out = newAnswers(len(ids) / idBytes)
+	out, rest = newAnswers(len(ids)/idBytes), newShare(len(ids)/idBytes, idBytes)
 	o.inTurn(func() {
 		for i, id := range opLookup.each(ids) {
 			if k, _ := o.get(vault.ChunkID(id)); k.standing == read {
