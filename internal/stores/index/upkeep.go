@@ -47,17 +47,21 @@ func (s *Service) keepFlushed(ctx context.Context) {
 }
 
 func (s *Service) awaitIdle(ctx context.Context) bool {
-	for began := time.Now(); time.Since(began) < maxFlushAge && s.store.damage.Load() == nil; {
+	began := time.Now()
+	for changed := began; time.Since(began) < maxFlushAge && s.store.damage.Load() == nil; {
 		select {
 		case <-ctx.Done():
 			return false
 		case <-s.brimming:
 			return true
-		case <-time.After(3 * recordBudget.longestPause): // a pause between two rounds of records is no end
+		case <-time.After(pace.IdleAfter):
 		}
 		select {
 		case <-s.store.dirty:
+			changed = time.Now()
 		default:
+		}
+		if time.Since(changed) >= 3*recordBudget.longestPause { // a pause between two rounds of records is no end
 			return true
 		}
 	}
