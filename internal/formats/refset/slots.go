@@ -84,6 +84,9 @@ func (s Slots) Len() (count int) {
 // Empty reports whether the set has no slot.
 func (s Slots) Empty() bool { return s.next(0, 0) == len(s)*64 }
 
+// AllBelow reports whether the set has no slot from end on.
+func (s Slots) AllBelow(end int) bool { return s.next(end, 0) == len(s)*64 }
+
 // next returns the first position from at on whose bit, flipped by invert, is set, or the end.
 func (s Slots) next(at int, invert uint64) int {
 	for ; at/64 < len(s); at += 64 - at%64 {

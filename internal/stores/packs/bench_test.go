@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
@@ -62,4 +63,18 @@ func BenchmarkRead(b *testing.B) {
 			b.StopTimer()
 		})
 	}
+}
+
+// BenchmarkPollOfAnOldStore answers R19's question for a group whose backups use a few chunks of each of many packs.
+func BenchmarkPollOfAnOldStore(b *testing.B) {
+	const packCount, slots, used = 300, 1800, 5
+	c, wanted := packstest.OnDisk(b), refset.Set{}
+	for refs := range slices.Chunk(c.Fill(packCount, slots, 8), slots) {
+		wanted.Merge(refset.Of(refs[rand.N(slots-used):][:used]...))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		assert.Empty(b, c.Nodes[0].Unreadable(b.Context(), wanted))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(wanted)), "ns/pack")
 }
