@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/base/trial"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -44,9 +43,6 @@ func (p *pipeline) addFile(n *source.Node, old *tree.Entry, handle source.File) 
 	size := n.Size
 	if size > 0 && (n.Sparse || size > int64(p.blockBytes)) {
 		if f.open(p.run, n) && p.hasStretches(f, size) {
-			if trial.On("c") && p.packer != nil && !n.Sparse && p.open.reads > 0 {
-				p.dispatch()
-			}
 			p.addStretches(n, f, &before)
 			return
 		}

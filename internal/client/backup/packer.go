@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/buf"
-	"github.com/lockvault/lockvault/internal/base/trial"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -44,9 +43,6 @@ type packer struct {
 func (r *run) newPacker(budgetBytes int) *packer {
 	p := &packer{run: r, budget: newBudget(budgetBytes), fragmentSealers: make(chan struct{}, maxFragmentSealers)}
 	p.budget.resize(-budgetBytes, firstSendBudget)
-	if trial.On("f") {
-		p.budget.resize(24<<20, 0)
-	}
 	p.plain = gatherer{packer: p, size: func() int { return r.blockBytes }, gaps: true, next: p.queries.add}
 	p.queries.packer, p.splitter.run = p, r
 	p.sealed = gatherer{packer: p, size: p.putSize, next: p.startPut}
@@ -57,7 +53,7 @@ func (p *packer) putSize() int {
 	if rate := p.run.BytesPerSecond; rate > 0 { // a put leaves in one burst
 		return int(min(putBytes, max(rate/4, minBlockBytes)))
 	}
-	if p.budget.size() >= leastLargePuts*largePutBytes && !trial.On("4") {
+	if p.budget.size() >= leastLargePuts*largePutBytes {
 		return largePutBytes
 	}
 	return putBytes
@@ -124,7 +120,6 @@ func (p *packer) startPut(g *group) {
 
 func (p *packer) put(g *group) {
 	began, change := time.Now(), len(g.buffer.Bytes)
-	defer note(3, began)
 	if p.run.sender.put(g.buffer.Bytes[:g.used], g.wants); time.Since(began) > slowPut {
 		change = -change
 	}

@@ -1,14 +1,10 @@
 package backup
 
 import (
-	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/lockvault/lockvault/internal/base/trial"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -47,12 +43,7 @@ func (q *querier) add(g *group) {
 	}
 }
 
-func (q *querier) usualBytes() int {
-	if trial.On("q") && !q.splitter.finding.Load() {
-		return min(q.askedBytes, q.budget.ceiling()) / 8
-	}
-	return min(q.askedBytes, q.budget.ceiling()) / queryShare
-}
+func (q *querier) usualBytes() int { return min(q.askedBytes, q.budget.ceiling()) / queryShare }
 
 // mayBeLarge reports whether a query of so many bytes fits in the memory that puts have left idle.
 func (q *querier) mayBeLarge(bytes int) bool {
@@ -85,9 +76,7 @@ func (q *querier) dispatch() {
 		turns = append(turns, q.packed)
 	}
 	q.running.Go(func() {
-		began := time.Now()
 		q.splitter.query(groups)
-		note(0, began)
 		q.foundAll.Store(!slices.ContainsFunc(groups, func(g *group) bool { return len(g.wants) > 0 }))
 		q.budget.excuse(-excused)
 		q.pack(groups, turns)
@@ -100,35 +89,11 @@ func (q *querier) pack(groups []*group, turns []chan struct{}) {
 		q.running.Go(func() {
 			defer close(turns[i+1])
 			defer q.free(g)
-			began := time.Now()
-			if trial.On("s") {
-				var parts sync.WaitGroup
-				for part := range slices.Chunk(g.wants, len(g.wants)/3+1) {
-					parts.Go(func() { q.seal(part) })
-				}
-				parts.Wait()
-			} else {
-				q.seal(g.wants)
-			}
-			note(1, began)
-			defer note(2, began)
+			q.seal(g.wants)
 			if turns[i] != nil {
 				<-turns[i]
 			}
 			q.sealed.add(g.wants)
 		})
-	}
-}
-
-var spent, counts [5]atomic.Int64
-
-func note(i int, began time.Time) { spent[i].Add(int64(time.Since(began))); counts[i].Add(1) }
-
-// tell prints the mean ms of a query, a sealing, that with its wait, a put and a flush.
-func tell() {
-	for i := range spent {
-		if trial.On("t") {
-			fmt.Fprint(os.Stderr, spent[i].Load()/max(counts[i].Load(), 1)/1e6, ",")
-		}
 	}
 }

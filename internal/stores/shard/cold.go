@@ -1,7 +1,6 @@
 package shard
 
 import "context"
-import "github.com/lockvault/lockvault/internal/base/trial"
 
 // A cold shard is one that no restore is likely to read soon: parity, or any shard of a pack that was sent to the
 // other site, since a restore prefers that one. It leaves the page cache as soon as it is synced, so the next write
@@ -15,9 +14,7 @@ func Cold(ctx context.Context) context.Context { return context.WithValue(ctx, c
 // dropCold follows a sync.
 func (w *writer) dropCold() {
 	for _, r := range w.cold {
-		if !trial.On("k") {
-			dropFromCache(w.file, int64(r.offset), int64(r.length))
-		}
+		dropFromCache(w.file, int64(r.offset), int64(r.length))
 	}
 	w.cold = w.cold[:0]
 }
