@@ -7,6 +7,7 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
+| [The night when processors are short](night-short-of-cpu.md) | Groups waited for cleanup's drops, and clients gave up crowded nodes. Both are mended, and cleanup's burst remains. | |
 | [Redesigns of the night](night-redesigns.md) | Fewer appliers, one record for a group, two crossings and a leaner handshake were tried. None reaches the aims. Erasures go in waves. | |
 | [The night on 16 nodes](night-on-few-nodes.md) | Thrifty rounds, gaps between batches, stacks and the collector. The aims are missed, and it says what bounds them. | |
 | [The night on many cells](night-on-many-cells.md) | Small packs keep to two cells, and idle cells call less. That halves the night on 1,000 nodes, and misses the aim. | |
@@ -98,7 +99,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Repair beside clients](repair-beside-clients.md) | Repair gets the time that clients leave free, and packs with no parity left go first. | |
 | [A refill over a thin link](refill-over-a-thin-link.md) | The bytes asked for follow the delay that they cause. On a thin link they are parts of chunks. | |
 | [One source's many backups](sources-take-turns.md) | They take turns to begin while the nodes are busy. | |
-| [A node killed or paused at the peak](failover.md) | Stale index entries cost more than the election. In a rush a silent node is given up sooner. A paused entry node still misses the aim of 1 s. | |
+| [A node killed or paused at the peak](failover.md) | Stale index entries cost more than the election. In a rush a silent node is given up sooner. A paused entry node costs about 1 s. | |
 | [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |
 | [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | |
 | [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |

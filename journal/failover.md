@@ -88,3 +88,4 @@ With that, on four busy cores at `--scale 0.07 --at-once 96 --no-cleanup`, the s
 The last two runs were traced. Every backup that expected a rush gave up at 0.6 s, and ended by 1.03 s. The six slower ones had been told of none.
 
 Haste for every small backup would close that gap with less code. It was not tried: every client on a poor line, and every node that stalls for 0.4 s, would then cause a retry.
+[A later rule](night-short-of-cpu.md#what-was-mended) makes haste for every first call, but follows the handshake. The slowest backup then took 0.93 to 1.10 s.
