@@ -40,3 +40,24 @@ In the one run of the second row that was traced, only the backup during which t
 
 **Limits.** Only a shortage of processor time is noticed, and not a full disk queue or link. Many sources under one credential are not held together. A backup waits a minute at most, so a crowd of very long ones does all run in the end.
 Buckets take no turns, since one endpoint speaks for many writers.
+
+## The aim is missed
+
+Later runs did not bear the first row out. The nodes and the small backups had one core, and the crowd's clients another, on a crowded machine.
+
+| Build | Slowest small backups, s | The median, s | The crowd took |
+| --- | --- | --- | --- |
+| 1c0bf4a8 | 7.6, 5.7 and 2.2 | 0.07 | 22 s |
+| 6f49f789 | 7.4, 7.3 and 1.1 | 0.05 | 25 s |
+| The same | 11.2, 3.0 and 1.7 | 0.09 | 26 s |
+| The same, with all clients on both cores | 2.7 | | |
+
+The small backups were quick for the first seven seconds or so. The likely cause, which was not traced, is that a hundred clients on one core are slow to send their first data.
+The nodes are idle meanwhile, so the allowance doubles until all have begun. A turn at the beginning cannot bound a load that comes later. The same holds for long backups.
+
+| Option | Verdict |
+| --- | --- |
+| Let credentials alternate in each node's queue of large puts, and keep an eighth of it from any one | Built, and in 6f49f789. Another source's large put waited behind up to 512 MiB, or was refused. It now waits for one put more than those that run. Small backups never stood in that queue, so they gain nothing. |
+| Widen the allowance only as uploads end | Not built. A source's many slow streams would begin one by one on idle nodes. |
+| Rest after each put of a crowd, while the cell is busy | Not built. Each of sixteen nodes still runs one put before it knows of a crowd, and an S3 endpoint looks like one. |
+| Have each put, and not each backup, ask a leader for its turn | Not built. It is the one that would bound the load, and needs a new call on the path of every large backup. |
