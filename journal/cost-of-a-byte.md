@@ -245,3 +245,30 @@ The idle machine lacked restic, so the aim is not measured at full size.
 | 8 small sources | 10.9 | | 7.0 | **3.5** | |
 
 On the idle machine, Lockvault alone took 2.8, 7.2 and 2.6 s for the first backup of a 2 GiB file, and 4.5, 7.4 and 5.0 s for its restore. Why the restore is the slower was not traced. With all folders in memory, on a busy machine, it took 2.5 and 1.9 s, against 4.3 and 2.8 s for 0.5.0.
+
+## A fourth attempt
+
+This one went [by the clock](first-backup.md). For the nodes' CPU it found nothing worth keeping:
+
+| Tried | Result |
+| --- | --- |
+| `klauspost/crc32`, on pieces of 16 KB | 21.5 and 23.6 GB/s, against the standard library's 20.7 and 22.6. The nodes get about 9, so most of CRC's share is probably waiting for memory. |
+| `fallocate` before each shard is written, in a small program | 0.50 to 0.62 CPU seconds a GB, against 0.54 to 0.73 |
+| One write for a shard and its header, in the same program | 0.64 to 0.74 |
+| TLS in the kernel, whose AES uses the vector instructions | Not tried, since this kernel does not offer it. TLS's AES is 17% of the profile, and the only large item that could still shrink. |
+| Reading a query's tables in one batch | Not built. By arithmetic it saves a fifth of a stored GB's calls, but one slow disk would then hold up all of them. |
+| Two threads a node until it is busy | Not built. Fewer threads [gained nothing on saturated cores](#the-nodes), so they only save time in which a core would be idle. |
+
+On three cores that other work shared, in turn, at 9b3f985c:
+
+| Nodes' CPU seconds for a GB | New | Already stored | Restored | Busiest cell: backup, restore |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 17.1, 14.2, 13.3 | 2.07, 1.54, 2.11 | 4.85, 4.06, 4.36 | |
+| New | 10.6, 12.0, 12.1 | 0.58, 0.55, 0.83 | 1.74, 1.17, 2.45 | |
+| New, on 128 nodes with eight catalog cells | 20.6, 18.4, 20.2 | 2.05, 2.54, 1.97 | 3.86, 5.37, 4.28 | 0.13 and 0.13 in each run |
+
+A second source read 0.021, 0.018 and 0.016 entries of the index for each chunk of a random GB, and 0.003 for 64,767 real files.
+
+**Where 128 nodes lose.** One pair of profiles took 23.1 s against 12.0, though the first was recorded in a dearer way and for half a second longer.
+Of the difference, 1.8 s was clearing huge pages on nodes that had not yet coded a pack, 1.8 s sockets, 1.1 s the scheduler and its monitor, 0.5 s handshakes and 0.3 s the collector.
+Even AES and CRC took half as long again for the same bytes. So no one item holds a fifth of it.

@@ -90,6 +90,8 @@ With it, the aged rounds of `bench storm --size 1GB --servers 40` took 2.4, 4.2 
 
 - **Edits must recur.** The first five nights gain a quarter at most, and a large image that is written thinly gains only once its chunks are hit a second time. To gain at once, a backup would have to reach the old chunk, and so the overwritten bytes.
 - **The WAL is new data.** No design shrinks it, so the folder as a whole misses the third.
+- **Harder compression does not reach it.** With zstd's best level for every chunk and list, the first 30 nights took 2.25 MB for the database instead of 2.37, and 0.73 for the WAL instead of 0.91.
+  Over 150 nights that would be 0.35, and the client's CPU rose fourfold.
 - **Keys.** In nights 61 to 90 of the first step, the database's 1.35 MB were 0.65 of fragments, 0.42 of their lists, 0.21 of other nodes and 0.07 of whole chunks.
   Its pages compress to 500 bytes, and a list takes 760. Halving the fragments would double the lists.
 

@@ -64,7 +64,7 @@ If a publisher and its hub do die together, up to half a second of that publishe
 ## Tables
 
 A query looks up one probe, and the table of its pack answers for its neighbours. It goes on with one probe for each pack's length. After two rounds that did not pay, it asks about the rest, so nothing is sampled and every chunk is still found.
-Groups of small backups do not probe: their chunks have no order.
+Groups of small backups do not probe: their chunks have no order. Nor does an upload [whose last query found nothing](first-backup.md).
 
 A table also lists copies that lost a race, and a backup that used one would keep it alive. Cleanup condemns or lists those, but only after two cycles.
 Logging losers in the pack directory would cost the first night two more rounds for each group. So an entry has two more bytes, which say how many slots of its pack, from the first, won.
