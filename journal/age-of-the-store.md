@@ -40,6 +40,30 @@ Profiles of nights 5 to 14 and 90 to 99 at 6974e1e0 had 77 and 86 s, or 10% more
 | Index reads from the disk | 2 | With the index's levels |
 | R19's look at each pack's record | 1.5 | With the packs that a group's backups reach |
 
+### Three small changes
+
+| Change | What it gains alone, in alternating runs on a busy machine |
+| --- | --- |
+| The index's filter had up to four full levels, and each let one new chunk in 90 through to the disk. Levels under 8 MiB now take two keys a word and not five (59ff85c8). An index reaches its first 8 MiB at about 300,000 entries, and not 750,000. | `BenchmarkAnOwner`, a new chunk among 832,000: 550, 510 and 444 ns, and now 275, 224 and 256. |
+| R19 answers for a sound pack without copying bitmaps (62ce678e). | `BenchmarkPollOfAnOldStore`: 4.5, 4.0 and 3.7 µs a pack, and now 3.0, 2.7 and 2.8. |
+| [Scans of emptied tables](index-refills.md#scans-of-emptied-tables) read the disk once for each flush (2976884a). | See that page. |
+
+By the profiles, each is worth at most 1% of a night. The comparison with the twin's summaries also grows with the store. It was left alone, since it already rests 100 times as long as it works.
+
+`bench night --scale 0.03 --nights 101` then ran in turn with 1c0bf4a8 on an idle 32-core AMD EPYC. The new build, 62ce678e, has other work too. Every run's listings and 15,600 restores matched. The first pair waited long for its host.
+
+| Nodes' CPU a backup, ms | Build | Night 2 | Night 100 | Nights 2 to 12 | Nights 90 to 100 | Growth | Night 101, with cleanup |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Pair 1 | Old | 3.01 | 1.99 | 2.19 | 2.30 | 5% | 4.74 |
+| | New | 2.05 | 1.86 | 1.89 | 1.95 | 3% | 4.04 |
+| Pair 2 | Old | 1.73 | 1.79 | 1.66 | 1.76 | 6% | 4.04 |
+| | New | 1.79 | 1.92 | 1.60 | 1.76 | 10% | 3.53 |
+| Pair 3 | Old | 1.79 | 2.05 | 1.83 | 1.84 | 0% | 4.49 |
+| | New | 1.73 | 1.67 | 1.62 | 1.82 | 12% | 3.08 |
+
+The 100th night was within 10% of the second in all three new runs, but single nights are noisy. **By the means, the growth is at the aim's edge, and the changes did not lower it:** the new build gained more on early nights than on late ones.
+Most of the rise has come by night 60. A cleanup of the old store still doubles that night's cost, and the size of a full night was not tried.
+
 ## Four hundred nights
 
 `bench night --scale 0.01 --at-once 520 --nights 400 --keep-nights 5`, which holds the live set constant.

@@ -73,4 +73,7 @@ A gap of 200 ms saves about two cores on the spread store, and backups wait for 
 | Keep the runtime's monitor thread asleep, with raw system calls on sockets | It is a tenth of the other cells' CPU. But a poll must look at a file, which wakes it anyway. |
 | Log a cell's next epoch with its sweep | It would save two of a `gc`'s four rounds in each cell, which I estimate at 2%. A restarted cell reads from its epoch which cycle has begun (R16). |
 
+A later `perf` profile of 19 nodes without a catalog, in a spread store of 160 nodes on two busy cores, found no local change worth making. The runtime's monitor thread took 18%, its scheduler 16%, and writing and reading sockets 20%.
+Answering the polls took 4%. So the cost is that of waking, and only fewer rounds or fewer nodes in a round can cut it. Leaving a third node of ten out of each poll would save an eighth of that, where the packs allow it, or by arithmetic under 2% of the night. It was not built.
+
 Of a young store's 3.0 ms, about 2.1 are in the catalog cell, and 16 nodes pay most of that too. In the profiled run the other cells took 66 s: about 18 in the transport, 13 in the runtime, 12 in writing, reading and compacting shards, 10 in their logs and 3.5 in R19's own code.
