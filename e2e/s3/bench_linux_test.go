@@ -182,13 +182,20 @@ func BenchmarkLargeObjects(b *testing.B) {
 	measure("large-parts", func() { u.putInParts("large-parts", parted, 32<<20) })
 }
 
-// BenchmarkNightlyDumps reports the space that ten dumps take. Each night rewrites a hundredth of the dump, and shifts the rest.
+// BenchmarkNightlyDumps reports the space that ten dumps take. Each night rewrites a hundredth of the dump.
 // Parts of 0 MiB stand for "lockvault backup".
 func BenchmarkNightlyDumps(b *testing.B) {
-	const size, edits = 64 << 20, 4
+	b.Run("four-runs", func(b *testing.B) { nightlyDumps(b, 4, 1000) })
+	b.Run("scattered", func(b *testing.B) { nightlyDumps(b, 80, 1000) })
+	b.Run("in-place", func(b *testing.B) { nightlyDumps(b, 80, 0) }) // as in a database's own files
+}
+
+// nightlyDumps makes so many edits a night. Each shifts the rest of the dump by up to some bytes.
+func nightlyDumps(b *testing.B, edits, mostShift int) {
+	const size = 64 << 20
 	s, u := startBucket(b)
 	var before uint64
-	for _, partMiB := range []int{0, 5, 8, 20} {
+	for _, partMiB := range []int{0, 5, 8, 20, 100} {
 		random := rand.New(rand.NewPCG(1, 2))
 		dump := e2e.RandomBytes(uint64(partMiB), size)
 		for night := range 10 {
@@ -198,8 +205,9 @@ func BenchmarkNightlyDumps(b *testing.B) {
 				u.putInParts(fmt.Sprint(partMiB, "/", night), dump, partMiB<<20)
 			}
 			for range edits {
-				at, fresh := random.IntN(size/2), e2e.RandomBytes(random.Uint64()+uint64(partMiB), size/100/edits)
-				dump = slices.Replace(dump, at, at+len(fresh)-random.IntN(1000), fresh...)
+				fresh := e2e.RandomBytes(random.Uint64()+uint64(partMiB), size/100/edits)
+				at := random.IntN(size - len(fresh))
+				dump = slices.Replace(dump, at, at+len(fresh)-random.IntN(mostShift+1), fresh...)
 			}
 		}
 		time.Sleep(3 * time.Second) // the endpoint is removing the last parts
