@@ -135,8 +135,9 @@ func BenchmarkIdleFleet(b *testing.B) {
 				orders, err := connected.CheckIn(ctx, machine)
 				connected.Close()
 				calls.Add(1)
-				if err != nil {
+				if err != nil && ctx.Err() == nil {
 					failures.Add(1)
+					b.Log(time.Now().Format(time.TimeOnly), err)
 				}
 				pause = cmp.Or(time.Duration(orders.GetPause()), time.Minute)
 			}
