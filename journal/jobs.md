@@ -33,7 +33,25 @@ Older orders could also have repeated a request. The agent now remembers removed
 
 `go test ./e2e/fleet -run xxx -bench Agents -benchtime 1x`, once, on 16 nodes of a machine with a load of about 150. The agents were goroutines of one process, with a new connection for each call.
 While they idled the nodes used 0.43 cores in all. Their jobs' window was then moved to the next four minutes. Every agent ran once, the last with 55 s to spare, and the 150 planted faults each showed under their own cause.
-52,000 agents would make as many calls a second, but that has not been run.
+
+## Fifty-two thousand idle agents
+
+`go test ./e2e/fleet -run xxx -bench IdleFleet -benchtime 1x -timeout 20m` makes the calls of 52,000 agents: each with its own credential, on a new connection, after the pause that its node sets.
+It does not run their schedulers, since one process cannot hold so many lock files. Sixteen nodes and the callers shared two cores.
+
+| In one run | Calls a second | All nodes' cores |
+| --- | --- | --- |
+| No agents | 0 | 0.08 |
+| Three minutes in a row | 184, 175 and 196 | 0.24, 0.22 and 0.24 |
+
+No call failed, and `job status` listed all 52,000. A call costs the nodes 0.85 ms.
+We had expected about 365 calls a second, which would add 0.15 cores. The measured rate is that of the longest pause, as if nearly all had called one site. That was not traced.
+An earlier run shared its two cores with other tests while the agents started, and 2,900 calls failed. Their errors were not kept. It read 0.30, 0.32 and 0.23 cores.
+
+## Files as people save them
+
+A job, a cluster's plan, a recovery plan, an exclude list, a list of names and a client's config were each written again in the ways that editors, Windows and spreadsheets do, in 145 variants.
+None was misread. Every YAML file that was refused had its line and its cause named. A policy has no file.
 
 ## What a tester found
 

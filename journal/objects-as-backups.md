@@ -77,7 +77,7 @@ Repeats of the race then found [a real fault](bugs/O1-delete-passes-a-pending-pu
 ## Figures
 
 Sixteen nodes, the endpoint and the client shared three cores of a machine whose load was over 100, with their folders in memory and 20 ms between the sites.
-The command is `go test ./e2e/s3 -run none -bench . -benchtime 1x`. So the CPU times say more than the rates, and **none of the targets for 32 cores was measured**.
+The command is `go test ./e2e/s3 -run none -bench . -benchtime 1x`. So the CPU times say more than the rates. [Those for 32 cores](#on-32-cores) are below.
 
 | 4 KiB objects, one run | A second | Nodes' CPU | Endpoint's CPU |
 | --- | --- | --- | --- |
@@ -105,6 +105,50 @@ With more cores a single put will fall behind, since its MD5 runs on one.
 
 **A wrong guess.** Erasing a source's newest backup scanned the whole source for the next, which a bucket cannot afford. A search by halves cured that, but took fifty scans for every small source too.
 On a thousand nodes, applying a backup was then seen to take 870 µs in place of about 300, and this was the suspect. A small source is scanned again now.
+
+## Dumps with other edits
+
+Four long edits are the hardest case for seams, but not the only kind. This is one run of each, in MB stored for ten nights of 64 MiB with 1% rewritten.
+
+| Each night | `backup` | Parts of 5, 8, 20 and 100 MiB | At worst |
+| --- | --- | --- | --- |
+| Four runs, which shift the rest | 77.5 | 76.5, 76.8, 77.2, 77.1 | 0% more |
+| Eighty edits of 8 KB, which shift the rest | 134.4 | 133.5, 137.9, 129.5, 132.7 | 3% more |
+| The same in place, as in a database's own files | 118.5 | 132.1, 134.6, 129.9, 133.8 | 14% more |
+
+Dumps meet the aim of a tenth. Files that are edited in place miss it, and will miss it by more as they age. `backup` [splits](finer-chunks.md) a chunk when its parent shows such an edit, and an object has no parent.
+
+## Large objects
+
+A trace of one 8 MiB part, alone on two cores with 20 ms between the sites, showed about 40 ms in the client, 45 to read and cut it, 110 for its puts and 80 for its commit.
+A completion took 130 ms for the seams, 30 for the tree, 85 for the commit and 130 to erase the upload's own record. Three changes were made:
+
+1. An object's last chunks no longer wait for its other puts. That saves each part a trip to the other site, and its root goes with the commit.
+2. A completion asks about a part's chunks while it sends the seam, for 64 parts at once in place of 32.
+3. The MD5 is worked out beside the reading of the body.
+
+| 512 MiB on 32 cores, three runs each in turn | Before | After |
+| --- | --- | --- |
+| Seconds until the last part of 8 MiB is answered (1 and 3) | 2.53, 2.51, 2.56 | 2.17, 2.42, 2.31 |
+| Seconds for the completion (2) | 0.55, 0.57, 0.54 | 0.48, 0.50, 0.44 |
+| In parts, MB/s | 175, 175, 173 | 203, 184, 195 |
+| One put, MB/s (mostly 3) | 251, 249, 248 | 263, 258, 269 |
+| `backup`, which did not change | 268, 378, 320 | 365, 344, 312 |
+
+The first and the third were not timed apart.
+
+**What bounds it.** The client keeps ten parts under way, so 64 parts are seven rounds, and each round ends with a commit at two sites while no bytes move.
+Those commits, the upload's creation and its completion come to about 1.1 s. At 80% of `backup` the whole upload has 2 s, and `backup` itself needs 1.6 s to move the bytes.
+
+| Not built | Why |
+| --- | --- |
+| Answering a part before its commit | The part would die with its endpoint, after a 200. |
+| A part's commit that travels with its last put, and an upload that ends in its object's commit | These would save about a quarter of the time by the trace, but change the protocol. They are the next step. |
+| Smaller puts, which leave sooner | They make smaller packs, which every later restore pays for. |
+
+## On 32 cores
+
+[The figures](../docs/figures.md#s3) have the last runs.
 
 ## What remains
 
