@@ -337,3 +337,6 @@ Each change that removes or alters a line of a test, a checker or a rig was read
 | Its lone holds (707c8658) | They are released early if one keeps a damaged parked backup. | It stands. The cluster cannot become healthy otherwise. |
 | `TestAHubBoundsTheCallsForAPack` | The bound is 45 calls again, and not 65. | Stricter. |
 | The split of `tests/shapes` | Tests and helpers moved. | As strict. The removed and added lines match, but for names of packages and receivers. |
+| `TestN63_AJobThatSavesDoesNotHideOneThatFails` | Its machines now have jobs and a last contact. | As strict. |
+| `BenchmarkLargeObjects` and `BenchmarkNightlyDumps` | The first reads a download in 1 MiB blocks, and not 8 KiB. The second spreads its edits over the whole dump, and has more cases. | No check is lost, but their figures do not compare with earlier ones. |
+| `BenchmarkIdleFleet` | A call that the end of the run cancels is no failure. | As strict. |

@@ -134,3 +134,21 @@ Another cluster's secrets are saved like any file.
 The product's diffs from 8b2ce2a to c13b781 were read too (ed5c02d only in part). They gave one finding: marking the heap for huge pages
 made `status` count 2 GiB too much for each busy node (fixed in 042e943). A rolling restart of 16 nodes from the previous build, with old and
 new clients backing up, passed each of three times. The changes for wide clusters were read but not run.
+
+## Plain use of 0.6.0's last changes
+
+A model that had written none of the code ran the real programs under random use. Seven sources saved edited files, streams, images and trees, with parking, erasures and cleanup.
+Each backup that was drawn for a check was compared with its source through a restore, a rollback or a mount. Two S3 clients made puts, deletes and multipart uploads through two endpoints.
+Nodes were killed and paused, the link was cut, and sites were killed. At the end, one site alone restored every backup that was left.
+
+Seven runs, on 16, 24 and 48 nodes and on builds up to 62ce678e, made 3,083 backups and 2,454 S3 writes under 151 faults. None found wrong bytes or a loss.
+A read through a mount that failed or listed too few files was counted and not judged, and none did. One copy of a part got `NoSuchKey`, probably because the other client had deleted its source. The two later runs ruled that race out, and had none.
+
+| Also tried | Result |
+| --- | --- |
+| 24 backups by dirty bitmap, and 240 parked backups whose commits met a kill of each site. That build had two changes on trial, to images' batches and to those commits. | All the images matched. The backups kept their order and locks. |
+| Ransomware marks with two series, renamed files, `--reread`, a redacted parent and parking | Each attack was marked, and `last-normal` chose the backup before it. An edit of only 20 files was not marked, as the manual says. |
+| Eight erasures at once against a limit of three; placing another's hold again in order to release it; removing a policy before setting a shorter one | Three erasures went through. All the rest needed approval. |
+| Recovery credentials under ten kinds of outage | None needed an officer. |
+
+Nothing tried the ext4 check of a file's list of blocks, or the rulings on lookalikes. What the same reader found in jobs and recipes is with [the manual's warnings](warnings.md#the-pages-of-060).
