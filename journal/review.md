@@ -141,7 +141,7 @@ A model that had written none of the code ran the real programs under random use
 Each backup that was drawn for a check was compared with its source through a restore, a rollback or a mount. Two S3 clients made puts, deletes and multipart uploads through two endpoints.
 Nodes were killed and paused, the link was cut, and sites were killed. At the end, one site alone restored every backup that was left.
 
-Seven runs, on 16, 24 and 48 nodes and on builds up to 62ce678e, made 3,083 backups and 2,454 S3 writes under 151 faults. None found wrong bytes or a loss.
+Seven runs, on 16, 24 and 48 nodes and on builds up to 62ce678e, made 3,083 backups and 2,434 S3 writes under 151 faults. None found wrong bytes or a loss.
 A read through a mount that failed or listed too few files was counted and not judged, and none did. One copy of a part got `NoSuchKey`, probably because the other client had deleted its source. The two later runs ruled that race out, and had none.
 
 | Also tried | Result |
