@@ -29,13 +29,12 @@ const (
 	// lookGap is how often a leader with parked backups looks whether it can commit some.
 	lookGap = 100 * time.Millisecond
 	// lanes work side by side. A source keeps to one, so that its backups are committed in their order.
-	// A batch mostly waits for the link and for syncs, so it takes this many to keep the cells busy.
-	lanes = 16
+	lanes = 4
 	// The backups of a batch share each call and each entry of the logs.
 	batchBackups  = 512
 	batchRefBytes = 4 << 20
 	// pageBackups bounds the records that are read from one snapshot.
-	pageBackups = lanes * batchBackups
+	pageBackups = 4 * lanes * batchBackups
 	// A backup that cannot be committed is tried again after a pause that doubles up to the longest.
 	firstPause, longestPause = 250 * time.Millisecond, 30 * time.Second
 )

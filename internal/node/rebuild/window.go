@@ -63,7 +63,6 @@ func serveEcho(_ context.Context, _ *vault.Identity, request *Size) (*Page, erro
 type window struct {
 	line    pace.Lock // held by the one copy that waits for changed
 	changed pace.Bell
-	packs   pace.Turns // has one copy of each pack at a time ask for a place
 
 	mu                   sync.Mutex
 	bound, floor         int64
@@ -82,7 +81,7 @@ type window struct {
 func newWindow() *window {
 	return &window{
 		changed: pace.NewBell(), bound: leastBound, floor: leastBound, padding: firstPadding, moved: time.Now(),
-		quickest: [2]time.Duration{callTimeout, callTimeout}, packs: pace.Turns{Each: 1},
+		quickest: [2]time.Duration{callTimeout, callTimeout},
 	}
 }
 
