@@ -110,6 +110,25 @@ The profile of night 5 is now flat. The catalog takes 9%, and the returning site
 **Chunks stored twice (N42).** If both sites park the same new file during a cut, each writes its own chunks, and its tree names them. A ref never changes, so both copies stay while those backups live.
 Only rewriting the trees could undo that, at more cost than the space. Later backups give up the second copy. This is one proven cause of the duplicates that the recorded check saw, and perhaps not the only one.
 
+## On an idle machine
+
+Six runs at scale 0.25 on 32 cores, each just after an ordinary one. The even ones kept 64 table files open, and the odd ones 256.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nights 2 to 4 with both sites, s | 5.40 | 5.25 | 4.91 | 4.85 | 5.16 | 4.84 |
+| Night 5 after the return, s | 7.40 | 7.00 | 5.18 | 6.95 | 6.00 | 5.90 |
+| All committed after, s | 13.08 | 10.72 | 11.46 | 13.18 | 10.25 | 10.26 |
+| That, over the three nights | 2.42 | 2.04 | 2.33 | 2.72 | 1.99 | 2.12 |
+
+**The aim of twice is missed in five runs of six.** The time includes the start of the site's processes, which would count for less at full scale. That was not run.
+
+Over nine tenths of the bytes had crossed when night 5 ended, and the commits went on for seconds more. That suggests that the four lanes, which wait for the link and for syncs, set the pace.
+
+**Tried, and taken out.** Sixteen lanes (7032e752), together with one place in the window of copies for a pack that several lanes want (18ffb1e6). They were timed only on two busy cores, at scale 0.04, in two pairs.
+All were committed after 19.4 and 25.3 s, against 16.1 and 19.9 s, and night 5's p99 was 11.9 and 14.5 s, against 6.6 and 6.7 s. The processors set the pace there, so idle ones may yet gain.
+The number of lanes would then have to follow the time that clients leave free.
+
 ## A short cut, without parking
 
 A cut of 45 seconds failed every backup that was sending (N32), since the client waited only while both sites had enough nodes.
