@@ -56,4 +56,10 @@ None was misread. Every YAML file that was refused had its line and its cause na
 ## What a tester found
 
 An administrator alone could set `keep: 1s` for every source, which overrides their policies for all new backups (N59). A new `keep` now needs the approval that a policy would.
-A machine with two jobs reads all its files each night (N60), since a backup's parent is the source's last and not that of its series. That is open.
+A machine with two jobs reads all its files each night (N60), since a backup's parent is the source's last and not that of its series. That is open, since the client alone cannot mend it:
+
+| Option | Verdict |
+| --- | --- |
+| Name the series in `Begin` and `Hello`, so that the log pins that series' last backup | This is the fix. It needs a new field in the call and in the log's command. |
+| Have the client open its series' last backup, and ask the index for each chunk that it keeps | Opening a backup is a restore. The audit trail would show one for each such job every night, which would hide the real ones. |
+| Keep each series' root in the client's cache | The cache would hold a key to the backup, which would outlive its erasure (R15). |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"time"
 
@@ -170,6 +171,10 @@ func (s *imageSaver) Keep(old tree.Extent) {
 }
 
 func (s *imageSaver) Read(offset, length int64) {
+	// A batch that begins within a range waits for the end of the one before. So batches of short ranges would run one at a time.
+	if length > int64(s.room()) && s.open.plainBytes > 0 && os.Getenv("V") != "old" {
+		s.dispatch()
+	}
 	for end := offset + length; offset < end && s.ctx.Err() == nil; {
 		s.next.offset, s.next.length, s.next.before = offset, int(min(end-offset, int64(s.room()))), s.before.at(offset)
 		offset += int64(s.next.length)
