@@ -9,8 +9,6 @@ import (
 	"errors"
 	"os"
 	"os/signal"
-	"runtime"
-	"runtime/pprof"
 	"strings"
 	"syscall"
 
@@ -22,16 +20,6 @@ func main() {
 	// The first signal asks for a clean stop; a second one ends the process at once.
 	context.AfterFunc(ctx, func() { stop(); endIfStalled() })
 	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
-	if p := os.Getenv("BLOCKPROF"); p != "" {
-		runtime.SetBlockProfileRate(1000)
-		c, _ := os.Create(p + ".cpu")
-		pprof.StartCPUProfile(c)
-		code := a.run(ctx, os.Args[1:])
-		f, _ := os.Create(p)
-		pprof.Lookup("block").WriteTo(f, 0)
-		pprof.StopCPUProfile()
-		os.Exit(code)
-	}
 	os.Exit(a.run(ctx, os.Args[1:]))
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"time"
 
@@ -172,7 +171,7 @@ func (s *imageSaver) Keep(old tree.Extent) {
 
 func (s *imageSaver) Read(offset, length int64) {
 	// A batch that begins within a range waits for the end of the one before. So batches of short ranges would run one at a time.
-	if length > int64(s.room()) && s.open.plainBytes > 0 && os.Getenv("V") != "old" {
+	if length > int64(s.room()) && s.open.plainBytes > 0 {
 		s.dispatch()
 	}
 	for end := offset + length; offset < end && s.ctx.Err() == nil; {

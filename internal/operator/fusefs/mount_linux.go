@@ -69,14 +69,7 @@ func Serve(ctx context.Context, c *client.Client, dir string, options Options) e
 		return vault.Errorf(vault.Failed, "mount on %s, which needs /dev/fuse, and root or fusermount3: %w", dir, err)
 	}
 	defer runtime.KeepAlive(server) // it owns the device
-	var ended <-chan error
-	if trial == "library" {
-		c := make(chan error)
-		ended = c
-		go func() { server.Serve(); c <- syscall.ENODEV }()
-	} else {
-		ended = startReaders(device, fuse.NewProtocolServer(nodes, settings))
-	}
+	ended := startReaders(device, fuse.NewProtocolServer(nodes, settings))
 	if err := server.WaitMount(); err != nil {
 		return errors.Join(fmt.Errorf("mount on %s: %w", dir, err), detach(dir))
 	}

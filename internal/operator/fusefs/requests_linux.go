@@ -66,7 +66,7 @@ func startReaders(device int, protocol *fuse.ProtocolServer) <-chan error {
 	return r.ended
 }
 
-func (r *readers) isLone() bool { return r.streak >= loneAfter && trial != "shared" }
+func (r *readers) isLone() bool { return r.streak >= loneAfter }
 
 // took is called before a request is answered.
 func (r *readers) took(request *fuse.InHeader) {
@@ -125,11 +125,8 @@ func (r *readers) serve() {
 	buffer := messagePool.Get().(*[messageBytes]byte)
 	defer messagePool.Put(buffer)
 	var polls poller
-	var tr trialState
-	defer tr.end()
 	for stay, poll := true, false; stay; stay, poll = r.answered() {
 		if poll {
-			tr.step(r)
 			polls.await(r.device)
 		}
 		request, err := r.read(buffer[:])
@@ -160,7 +157,7 @@ type poller struct{ pause, unpolled int }
 
 // await returns when the device has a request, or when it is better to sleep for one.
 func (p *poller) await(device int) {
-	if p.unpolled > 0 || has("nopoll") {
+	if p.unpolled > 0 {
 		p.unpolled--
 		return
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
-	"strings"
 	"sync"
 	"time"
 )
@@ -183,9 +181,6 @@ type Extent struct {
 // Extents describes at least one range from an offset within the export on. The offset is 0, or the end of an earlier range.
 func (c *Client) Extents(offset int64) (extents []Extent, err error) {
 	left := min(c.Size()-offset, mostStatusBytes)
-	if strings.Contains(os.Getenv("V"), "s") {
-		left = min(c.Size()-offset, 2<<30)
-	}
 	if len(c.contexts) == 0 {
 		return []Extent{{Length: left}}, nil
 	}
