@@ -170,10 +170,6 @@ func (s *imageSaver) Keep(old tree.Extent) {
 }
 
 func (s *imageSaver) Read(offset, length int64) {
-	// A batch that begins within a range waits for the end of the one before. So batches of short ranges would run one at a time.
-	if length > int64(s.room()) && s.open.plainBytes > 0 {
-		s.dispatch()
-	}
 	for end := offset + length; offset < end && s.ctx.Err() == nil; {
 		s.next.offset, s.next.length, s.next.before = offset, int(min(end-offset, int64(s.room()))), s.before.at(offset)
 		offset += int64(s.next.length)

@@ -10,9 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
-	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 
@@ -56,59 +53,32 @@ func Serve(ctx context.Context, c *client.Client, dir string, options Options) e
 		backups: map[client.BackupID]*client.BackupFS{},
 	}
 	defer m.closeBackups()
-	nodes := &pageDropper{RawFileSystem: fs.NewNodeFS(&rootNode{madeUp: madeUp{mount: m}}, &fs.Options{NullPermissions: true})}
-	settings := &fuse.MountOptions{
+	nodes := fs.NewNodeFS(&rootNode{madeUp: madeUp{mount: m}}, &fs.Options{NullPermissions: true})
+	server, err := fuse.NewServer(&pageDropper{RawFileSystem: nodes}, dir, &fuse.MountOptions{
 		FsName: "lockvault", Name: "lockvault", DirectMount: true,
 		DirectMountFlags: syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV,
 		Options:          []string{"ro", "nosuid", "nodev"},
 		MaxReadAhead:     noReadAhead,
 		MaxWrite:         mostReadBytes, DisableSplice: true, ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-	}
-	server, device, err := mountOn(dir, nodes, settings)
+	})
 	if err != nil {
 		return vault.Errorf(vault.Failed, "mount on %s, which needs /dev/fuse, and root or fusermount3: %w", dir, err)
 	}
-	defer runtime.KeepAlive(server) // it owns the device
-	ended := startReaders(device, fuse.NewProtocolServer(nodes, settings))
+	unmounted := make(chan struct{})
+	go func() {
+		server.Serve()
+		close(unmounted)
+	}()
 	if err := server.WaitMount(); err != nil {
 		return errors.Join(fmt.Errorf("mount on %s: %w", dir, err), detach(dir))
 	}
 	options.Mounted()
 	select {
-	case err := <-ended:
-		if errors.Is(err, syscall.ENODEV) || errors.Is(err, syscall.ECONNABORTED) { // it was unmounted
-			return nil
-		}
-		return errors.Join(fmt.Errorf("serve %s: %w", dir, err), detach(dir))
+	case <-unmounted:
+		return nil
 	case <-ctx.Done():
 		return detach(dir)
 	}
-}
-
-// mountOn also returns the mount's device. go-fuse does not give that out, so it is found as the one that was not open before.
-func mountOn(dir string, nodes fuse.RawFileSystem, settings *fuse.MountOptions) (*fuse.Server, int, error) {
-	before := openDevices()
-	server, err := fuse.NewServer(nodes, dir, settings)
-	if err != nil {
-		return nil, 0, err
-	}
-	for _, fd := range openDevices() {
-		if !slices.Contains(before, fd) {
-			return server, fd, nil
-		}
-	}
-	return nil, 0, errors.Join(errors.New("it is not in /proc/self/fd"), detach(dir))
-}
-
-func openDevices() (fds []int) {
-	links, _ := filepath.Glob("/proc/self/fd/*")
-	for _, link := range links {
-		if target, _ := os.Readlink(link); target == "/dev/fuse" {
-			fd, _ := strconv.Atoi(filepath.Base(link))
-			fds = append(fds, fd)
-		}
-	}
-	return fds
 }
 
 func checkEmpty(dir string) error {
