@@ -3,7 +3,49 @@
 Each benchmark ran 0.5.0 (dc4a8c6f) and the new code in turn, three times each, on an otherwise idle 32-core AMD EPYC virtual machine with 128 GB.
 There was no warm-up and no profiling, and the nights' seed was 1. Every run is here, and every run passed its checks.
 
-## The latest state: 3687fa0c
+## The final night: 88205926
+
+The figures are medians, with the worst run in brackets, and the night is the one with cleanup unless it says otherwise.
+**Every aim was missed, and the night is no faster than at 3687fa0c beyond the noise.**
+
+| Figure | 0.5.0 | New | Ratio | Aim |
+| --- | --- | --- | --- | --- |
+| 1,000 nodes: nodes' CPU a backup, ms | 7.93 (8.56) | 2.78 (3.00) | 0.35 | 0.19 |
+| 1,000 nodes: window, s | 19.37 (20.77) | 8.57 (9.01) | 0.44 | 0.26 |
+| 1,000 nodes: first night, s | 41.55 (64.65) | 16.13 (17.19) | 0.39 | 0.33 |
+| 16 nodes: nodes' CPU a backup, ms | 2.95 (3.20) | 1.82 (2.02) | 0.62 | 0.48 |
+| 16 nodes: window, s | 9.96 (11.09) | 6.99 (7.04) | 0.70 | 0.54 |
+| 16 nodes: p99, ms | 646 (776) | 426 (672) | 0.66 | 0.65 |
+
+**The ratios on 16 nodes flatter the new code.** Two of 0.5.0's runs waited long for their host, and only one new run did. In the one quiet pair the ratios were 0.82, 0.88 and 1.26.
+
+The commands were `lockvault bench night --nights 2`, without and with `--nodes 1000`. Each run compared both listings and 108,160 restores, and no window was held open for cleanup. The cells give the three runs in order.
+
+| | 16 nodes, 0.5.0 | 16 nodes, new | 1,000 nodes, 0.5.0 | 1,000 nodes, new |
+| --- | --- | --- | --- | --- |
+| Night 1: window, s | 22.33, 14.88, 14.60 | 19.24, 14.04, 13.72 | 64.65, 41.26, 41.55 | 17.19, 15.14, 16.13 |
+| p99, ms | 2266, 1260, 1424 | 1958, 1210, 1100 | 6894, 3955, 4466 | 1717, 1494, 1407 |
+| Nodes' CPU, s | 312.8, 199.1, 199.9 | 230.2, 174.4, 183.6 | 1333.4, 864.4, 865.9 | 258.6, 234.5, 245.3 |
+| Retries | 0, 0, 0 | 17, 68, 16 | 24, 0, 7 | 24, 26, 25 |
+| Night 2: window, s | 9.96, 11.09, 7.97 | 6.99, 6.48, 7.04 | 19.15, 19.37, 20.77 | 8.57, 9.01, 8.52 |
+| p50, ms | 370, 405, 294 | 266, 244, 249 | 708, 729, 745 | 316, 324, 317 |
+| p99, ms | 646, 776, 535 | 426, 377, 672 | 1509, 1440, 1879 | 613, 687, 578 |
+| Slowest, ms | 1270, 1540, 981 | 832, 783, 1134 | 2491, 2433, 2895 | 915, 1013, 868 |
+| Nodes' CPU, s | 166.4, 153.4, 127.7 | 94.8, 85.7, 105.1 | 412.2, 410.6, 445.3 | 140.6, 155.8, 144.4 |
+| Clients' CPU, s | 64.3, 67.1, 56.0 | 53.2, 50.2, 55.9 | 60.4, 60.5, 63.1 | 56.3, 58.0, 55.7 |
+| Nodes' memory, GiB | 5.8, 5.8, 6.7 | 7.1, 7.1, 6.8 | 29, 30, 30 | 33, 31, 32 |
+| Retries | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 8, 0 |
+| Thousands of chunks reclaimed in the window | 174, 172, 173 | 157, 149, 142 | 184, 173, 182 | 155, 153, 150 |
+| Whole run, s | 73.7, 64.4, 55.0 | 65.1, 54.0, 53.7 | 185.7, 154.4, 159.4 | 86.9, 86.9, 86.1 |
+| Machine's CPU, s | 1593, 1346, 1227 | 1302, 1154, 1211 | 4537, 3748, 3850 | 1990, 2005, 1992 |
+| Waited for the host, s | 76.5, 111.2, 1.2 | 110.7, 0.4, 0.8 | 8.1, 1.9, 1.6 | 1.5, 0.8, 0.8 |
+| Duplicates after a last cleanup | 14, 0, 0 | 9, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Fullest cell against the mean | 1.00 | 1.00 | 1.22, 1.14, 1.14 | 8.02, 7.96, 7.85 |
+
+The nodes' CPU is counted to the end of the window, and not until they are idle. The new code reclaims 10 to 18% fewer chunks by then, so some of its gain may be cleanup that is done later.
+The figures on 1,000 nodes are a young store's. First nights still retry more than 0.5.0's, though [far less than they did](night-short-of-cpu.md).
+
+## Before the last mends: 3687fa0c
 
 Machines differ, so each aim is a ratio to 0.5.0. The figures are medians, with the worst run in brackets, and the night is the one with cleanup unless it says otherwise.
 **Every aim for the night was missed. On a host that was short of processors, 16 nodes were slower than with 0.5.0.** The fixes that came after 3687fa0c were not measured.
@@ -105,7 +147,7 @@ The cells below give the three runs in order. The last quiet run's totals includ
 
 On the quiet host the new code won every pair, but is no faster than 718620e0. It reclaimed 13 to 18% fewer chunks inside the window, and in pair 2 the whole run saved only 2% of the machine's CPU.
 
-**On the noisy host its second night lost every pair**, even the first, in which it waited less for the host than 0.5.0 did. In two runs, some backups took over 4 s. The cause has not been traced.
+**On the noisy host its second night lost every pair**, even the first, in which it waited less for the host than 0.5.0 did. In two runs, some backups took over 4 s. Likely causes were [traced later](night-short-of-cpu.md).
 [Haste in a rush](failover.md#haste-in-a-rush) is a guess for the retries. But the night with the worst p99 had no retry, so it may not explain the stalls.
 
 ### An upgrade, and S3

@@ -4,7 +4,7 @@
 
 On a noisy host, the night with cleanup took [1.49 times as long as 0.5.0's](figures-0.6.0.md#sixteen-nodes-on-a-noisy-host-and-a-quiet-one), with a p99 of 3.9 s against 0.7. First nights had hundreds of retries.
 
-**The retries are explained and mended. The stall is only partly mended, and it is not proved to be the one that was traced.** No host as noisy could be had again.
+**The retries are explained, and mostly gone. The stall is only partly mended, and it is not proved to be the one that was traced.** No host as noisy could be had again.
 
 ## Reproducing it
 
@@ -55,7 +55,7 @@ A client now waits six times as long as its handshake took, between 0.4 and 1 s,
 | Its nodes' CPU, s | 113.4, 102.6, 108.1 | 109.4, 111.5, 108.7 |
 | The slowest backup with `--scale 0.4 --at-once 1024 --pause-entry`, ms | 1488, 1028, 1104 | 1099, 1003, 927 |
 
-So a quiet night gained nothing. A paused entry node now costs about 1 s, which meets the aim in one run of three. That is 0.6 s until the verdict, and then one backup's time among hundreds that all move at once.
+The [final runs](figures-0.6.0.md) had 16 to 68 retries, so some remain. A quiet night gained nothing. A paused entry node now costs about 1 s, which meets the aim in one run of three. That is 0.6 s until the verdict, and then one backup's time among hundreds that all move at once.
 
 ## Two small changes, with no gain that shows
 
