@@ -31,7 +31,13 @@ Later, once [chunks could be split](finer-chunks.md), they took 2.70, 2.84 and 3
 | That, and four samples at once in place of eight | 2.84, 2.81 |
 
 Neither was kept. The bytes that are read would allow an eighteenth. The client reads at an even 400 MB/s for 2.4 s, where a full read gets 1,200, and the commit takes the last 0.4 s.
-So something paces the whole walk, and it is not the export. It has not been found. The parent's list of chunks and the sending of new ones are the next to look at.
+So something paces the whole walk, and it is not the export.
+
+We suspected the parent's list of chunks and the sending of new ones, wrongly. A profile of the waits, for 8 GiB on three cores, showed the walk waiting for the readers for 1.1 of 2.2 s,
+and the readers waiting for each other for 13.2 s in all. A full batch mostly ends within a dirty range. The next one must wait for that range's last cut before it goes on to its other ranges,
+and that cut is the last thing that the first batch makes. So the batches run one at a time. A full read is spared, since it reads and cuts a whole batch before it waits.
+
+Commit c6fc13b9 begins a new batch whenever a range does not fit. It came after the release's last check, and is not in 0.6.0. By the code, sparse files with many short stretches wait in the same way.
 
 ## A wrong bitmap
 

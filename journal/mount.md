@@ -75,6 +75,34 @@ The 32 cores waited long for their host, and that run was stopped before it came
 At best it equals restic, and only with no core to spare. We suppose that Linux otherwise wakes the caller on another, idle one. It was removed.
 Twice restic's speed seems out of reach while each read of 10 KiB must wake this process and then its caller.
 
+## A request loop of our own
+
+go-fuse keeps several readers asleep on the device, so each request wakes one, even while another polls. Its single reader would let one slow read hold up all the others.
+Commit e6d4d8d0 reads the device itself. While one thread makes all the requests, one reader answers them, and a watchdog starts another if that is held up for a millisecond.
+
+Three cores of the busy machine, with nothing else on them, ran the 16 nodes, the mount and `tar -cf - . | wc -c`. Each time is of a new mount, and the tree is Go's `src/cmd`.
+The last column is of four or eight runs on 60 MiB that the mount had in memory.
+
+| Trial | A file of 256 MiB, s | The tree, s | A trip, µs |
+| --- | --- | --- | --- |
+| As shipped | 2.84, 3.01, 2.82, 2.84 | 1.66, 1.60 | 59 to 89 |
+| One reader for a lone caller | 2.21, 2.56 | 0.92 | 34 to 58 |
+| It also polls | 1.60, 1.88, 1.70, 1.70 | 1.07, 0.76 | 38 to 61 |
+| It polls, and a thread of the idle class keeps the caller's processor awake | 2.42, 2.28 | 1.05 | 46 to 60 |
+| It follows the caller's processor, and does not poll | 1.37, 1.85 | 1.09 | |
+| It follows and polls, in the idle class | 1.82, 1.52 | 0.74 | 31 to 37 |
+| restic 0.18.1 | 1.58, 1.52 | 3.60 | |
+| A local file | 0.20 | | |
+
+The host is noisy: in another series from memory, the shipped loop took 71 µs a trip, and the trials 63 to 131.
+
+Twice restic's speed is 30 µs for each 10 KiB, with the fetching. No trial reached that even from memory. `tar` itself uses 13 to 21 µs of CPU a trip, and sleeps once in each whatever the mount does.
+Finding the bytes, copying them and checking the lease are 8% of the polling mount's CPU, so there is little to gain there.
+The idle class would also let any busy program starve a thread that holds the mount's locks.
+
+The polling reader (commit c6fc13b9) is 1.7 times as fast as the shipped one, and is the one to take up again. **It is not in 0.6.0.** It came after the release's last check,
+and one test of `e2e/browse` failed once beside it. That test's name was lost, and the failure has not been seen again, so its cause is unknown and may lie elsewhere.
+
 ## Direct I/O does not cover every read
 
 We assumed that it did. But a second `sendfile` on an open file was answered in 0.1 ms while the mount was paused: like `mmap` and `splice`,
