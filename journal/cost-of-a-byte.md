@@ -272,3 +272,25 @@ A second source read 0.021, 0.018 and 0.016 entries of the index for each chunk 
 **Where 128 nodes lose.** One pair of profiles took 23.1 s against 12.0, though the first was recorded in a dearer way and for half a second longer.
 Of the difference, 1.8 s was clearing huge pages on nodes that had not yet coded a pack, 1.8 s sockets, 1.1 s the scheduler and its monitor, 0.5 s handshakes and 0.3 s the collector.
 Even AES and CRC took half as long again for the same bytes. So no one item holds a fifth of it.
+
+### The last figures
+
+0.5.0 and b3708e77 ran in turn on a 32-core machine that often waited for its host. Each run measured a random GB, then `bench night --real --scale 0.1 --seed 7`, then `bench storm --size 1GB --servers 60 --nights 6 --seed 11`.
+**The series is incomplete.** Three runs met the 100 s that I had allowed before their storms ended, and the start of the last run's output was lost. Every comparison whose result was kept matched.
+
+| Pair | Build | Waited for the host, s | Nodes' CPU a GB: new, stored, restored | Client's | First night, s | Later nights' mean, s | Nodes' CPU in those | Storm, fresh and aged, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.5.0 | 5 | 21.6, 2.81, 5.90 | 3.83, 1.78, 2.87 | 1.84 | 0.41 | 3.99 | 0.56, 0.58 |
+| 1 | New | 827 | 16.8, 1.60, 2.43 | 3.85, 1.90, 3.76 | 8.86 | 0.88 | 6.02 | |
+| 2 | 0.5.0 | 376 | 24.3, 4.26, 6.34 | 4.19, 1.89, 3.24 | 3.36 | 0.59 | 4.97 | |
+| 2 | New | 329 | 18.2, 1.33, 1.97 | 4.29, 1.73, 3.08 | 2.92 | 0.59 | 4.49 | |
+| 3 | 0.5.0 | 132 | 21.1, 3.83, 6.21 | 3.93, 1.79, 3.56 | 2.59 | 0.49 | 4.29 | 0.61, 0.61 |
+| 3 | New | 6 | | | | 0.45 | 3.68 | 0.50, 0.51 |
+
+The ratios of the medians are 0.81, 0.38 and 0.35, much as in the third attempt. So only the restore meets its aim.
+
+**The month is not shown to be as fast as with 0.5.0.** In the two quiet runs, a later night took a tenth longer, with 8% less of the nodes' CPU. The cause was not looked for.
+In one pair on three busy cores it took 2.38 s against 2.85, and the first night 10.5 s against 13.9. The month was not run at full size.
+
+The comparison with restic 0.18.1 at full size failed twice. The first machine's restic was too old for the script. The second run met my time limit, and of its output only one whole row was kept:
+erasing and reclaiming the 2 GiB file took 1.02 s against 9.85. So [the small run](#beside-restic) stands, and [Lockvault's own times](first-backup.md) give no reason to think that a first backup is now four times as fast.
