@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -18,13 +19,22 @@ type logged struct {
 	byEra map[int64][]described
 }
 
+// remember passes over refusals, which name an ID without knowing its upload.
 func (c *cell) remember(command described) {
+	if command.isRefusal() {
+		return
+	}
 	c.logged.mu.Lock()
 	defer c.logged.mu.Unlock()
 	if c.logged.byEra == nil {
 		c.logged.byEra = map[int64][]described{}
 	}
 	c.logged.byEra[c.era.Load()] = append(c.logged.byEra[c.era.Load()], command)
+}
+
+func (d described) isRefusal() bool {
+	command := new(catalog.Command)
+	return d.machine == rsm.Catalog && command.UnmarshalVT(d.command[1:]) == nil && command.GetRefuse() != nil
 }
 
 // heardOf reports whether the cell has logged an ID since it was last on old disks.
