@@ -2,30 +2,20 @@
 import glob
 import json
 import os
-import socket
-import ssl
+import shlex
 import time
 
 from checker.aimed.bench import Cluster, expect, must, put, running, step, within
 from checker.rig import files
 from checker.rig.record import SITES
 
-PING, PONG = 6, 7  # types of frame
 
-
-def answers_ping(config: str | None, version: ssl.TLSVersion) -> bool:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode, context.maximum_version = False, ssl.CERT_NONE, version
+def answers_ping(config: str | None, tls_version: str) -> bool:
+    command = f"go run {shlex.quote(os.path.dirname(__file__))}/ping.go 127.0.1.1:7400 {tls_version}"
     if config:
         files.write("who.pem", json.loads(files.read(config))["credential"])
-        context.load_cert_chain("who.pem")
-    try:
-        with socket.create_connection(("127.0.1.1", 7400), 5) as plain:
-            with context.wrap_socket(plain, server_hostname="node.lockvault.invalid") as tls:
-                tls.sendall(bytes([1, PING] + [0] * 10))
-                return tls.recv(12)[1:2] == bytes([PONG])
-    except OSError:
-        return False
+        command += " who.pem"
+    return must(command).strip() == "true"
 
 
 @step()
@@ -46,10 +36,10 @@ def installed(c: Cluster) -> None:
         id = c.ok("--config s.json backup s")["id"]
         metrics = must(*(f"curl -sf --noproxy '*' http://127.0.1.{h}:9400/metrics" for h in range(1, 9)))
         expect("M103", "lockvault_node" in metrics and "Quax" not in metrics, "metrics hold no name")
-        expect("M100", answers_ping("s.json", ssl.TLSVersion.TLSv1_3), "its own credential is answered")
-        expect("M100", not answers_ping(None, ssl.TLSVersion.TLSv1_3), "no credential is refused")
-        expect("M100", not answers_ping(c.config, ssl.TLSVersion.TLSv1_3), "another cluster's is refused")
-        expect("M100", not answers_ping("s.json", ssl.TLSVersion.TLSv1_2), "TLS 1.2 is refused")
+        expect("M100", answers_ping("s.json", "1.3"), "its own credential is answered")
+        expect("M100", not answers_ping(None, "1.3"), "no credential is refused")
+        expect("M100", not answers_ping(c.config, "1.3"), "another cluster's is refused")
+        expect("M100", not answers_ping("s.json", "1.2"), "TLS 1.2 is refused")
     must("cp vault/secrets.json .", "rm -r vault s.json cache disks/east*")
     c.ok("init plan.yaml --secrets secrets.json --out recovered")
     c.ok("credential issue rescue --role restore --secrets secrets.json --out rescue.json")

@@ -27,6 +27,11 @@ def may_have_ended(h: History, e: Event) -> bool:
     return all(any(may_begin_life(f, site) for f in faults) for site in e["issue"]["sites"])
 
 
+def expired_by_a_wrong_clock(h: History, e: Event) -> bool:
+    """By docs/credentials.md, a token also ends by a node's clock."""
+    return "has expired" in e["err"] and any("skew" in f["name"] for f in h.during(e))
+
+
 def must_have_ended(h: History, e: Event) -> bool:
     kills = [down for down in h.by["down"] if e["issue"]["t1"] < down["since"] and down["t1"] < e["t0"]]
     return all(any(site in down["new_life"] for down in kills) for site in e["issue"]["sites"])
@@ -51,7 +56,8 @@ def tokens(h: History) -> None:
         exits, last = [e["rc"] for e in tries], tries[-1]
         if exits.count(0) > 1:
             h.violation("token-spent-twice", last, exits)
-        if not {0, 6} & set(exits) and last["rc"] != 5 and not may_have_ended(h, last):
+        ended = may_have_ended(h, last) or expired_by_a_wrong_clock(h, last)
+        if not {0, 6} & set(exits) and last["rc"] != 5 and not ended:
             h.violation("unspent-token-refused", last, exits)
 
 
