@@ -1,6 +1,7 @@
 """One officer erases or redacts only so many backups in a day. Each further one needs an approval: F32."""
 from checker.judge.history import NEVER, History, done, earliest, may_have_acted
 from checker.rig.record import Event
+from checker.rig.run import approval_asked
 
 
 def is_over_limit(h: History, e: Event) -> bool:
@@ -28,9 +29,11 @@ def day_may_end(h: History) -> float:
 
 
 def unapproved(h: History) -> list[Event]:
-    grants = [e for e in h.by["grant"] if "covers" in e and may_have_acted(e)]
+    """An approval covers each command whose refusal named its request."""
+    granted = {e["argv"][-1]: e["t0"] for e in reversed(h.by["grant"]) if may_have_acted(e)}  # the first of each
+    asked = [(granted.get(approval_asked(e), NEVER), e) for e in h.requests if is_over_limit(h, e)]
     removals = [e for e in done(h.ops("erase", "redact")) if e["who"] == "compliance" and e["t1"] < day_may_end(h)]
-    return [e for e in removals if not any(g["t0"] < e["t1"] and reaches(h, g["covers"], e["id"]) for g in grants)]
+    return [e for e in removals if not any(at < e["t1"] and reaches(h, refusal, e["id"]) for at, refusal in asked)]
 
 
 def daily_limit(h: History) -> None:

@@ -218,8 +218,7 @@ class Run:
         request = approval_asked(first)
         if not request:
             return first
-        covers = {fact: first.get(fact) for fact in ("op", "id", "path")}
-        grant = self.call("grant", "approval", "grant", request, who=SECOND_OFFICER, site=first["site"], covers=covers)
+        grant = self.call("grant", "approval", "grant", request, who=SECOND_OFFICER, site=first["site"])
         self.demand(grant["rc"] != 4 or self.skewed, "request-forgotten", grant)
         if grant["rc"] != 0:
             return first

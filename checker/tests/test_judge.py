@@ -292,12 +292,13 @@ class DailyLimit(unittest.TestCase):
         return kinds({"op": "daily-limit", "t0": -49, "t1": -49, "backups": 2}, *events)
 
     def erase(self, t0, id, rc=0):
-        return request("erase", t0, rc, id=id, who="compliance", err="beyond the limit of 2" if rc else "")
+        refusal = f"beyond the limit of 2: approval grant {id}"
+        return request("erase", t0, rc, id=id, who="compliance", err=refusal if rc else "")
 
     def test_the_third_erasure_needs_its_own_approval(self):
-        three = self.erase(1, "a"), self.erase(2, "b"), self.erase(5, "c")
+        three = self.erase(1, "a"), self.erase(2, "b"), self.erase(3, "c", 8), self.erase(5, "c")
         for approved, found in ("c", set()), ("d", {"erased-beyond-limit"}):
-            self.assertEqual(self.verdict(*three, request("grant", 4, covers={"op": "erase", "id": approved})), found)
+            self.assertEqual(self.verdict(*three, request("grant", 4, argv=["grant", approved])), found)
 
     def test_once_the_limit_is_spent_only_a_counted_backup_may_go(self):
         self.assertEqual(self.verdict(self.erase(1, "a", 8), self.erase(2, "a")), {"erased-beyond-limit"})
