@@ -476,3 +476,93 @@ The runs from 12401 on dealt 183 faults, of which 44 were on 33ef0f8c or later. 
 
 Two short runs followed the last fixes, on 9c545fe7, with `--seconds 100 --overlap 1 --pace 3 --prove 0.05 --just-saved 0.15`. They were started by an author of the code.
 Seed 12501 dealt 9 faults to 16 nodes, and left six chunks stored twice. Seed 12502 dealt 8 to 48 nodes, and left two. It also had four small backups stall, for up to 4.6 s, while one node was dead and another stuttered. That was not traced.
+
+## The check of the release
+
+### Changes to the judge and the rig
+
+| Change | Why |
+| --- | --- |
+| The daily limit of erasures is the default of 100 again, but for CI's run. Beyond it a second officer approves each erasure, and the judge demands that none goes without. | With a limit of 65,535 it was never met. |
+| Before rot is repaired, a lone site must restore everything with the rotten node up and one more node of that cell dead. | That is promised, and was no longer tried. |
+| A parked date that was in the future may change once, at the commit, to one that has passed. A restore may find a parked backup damaged only after its site has lost over two disks of a cell. | Both were false alarms. The records of 12150 and 12413 no longer show them. |
+| A lone site must issue a recovery credential without an approval. | The first change for approved recoveries let a refusal pass. |
+| An empty backup may exit 6 under a severe fault, and must never be listed. `case redact` may exit 6 if it meets the limit midway. | Both answers are true. The second came when a lock ended after the approval. |
+| A lone hold is released early if it keeps a damaged parked backup. | The officer waited for health, and health for the officer. |
+| A token may be called expired while a clock is wrong. An approval covers every command that was shown its request. The step `installed` probes TLS from Go. | See below. Nobody else has read these three changes. |
+
+### Every run
+
+The runs from 13101 on are on the release's code, which is the same at b3708e77 and 69a57c69. Violations are as first judged, and no seed but CI's was repeated.
+Runs have 16 nodes unless stated, and `--bulk 16 --tree 300`. Those from 13005 on have `--cleanup-interval 10s`.
+**Seeds 13101 to 13109 shared 18 cores, so each cluster had a light load on a starved machine.** A small backup usually took 1 to 2 s there, and 0.2 s in 13111 and 13112.
+
+| Seed | Commit | Options | Faults | Requests | Violations | They were |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | d182cbad | CI's | 4 | 2,296 | 0 |  |
+| 13000 | 1c0bf4a8 | `--seconds 240 --pace 3 --only rot_node,stutter,cut,kill_leader,roll_back_site --prove 1 --just-saved 0` | 11 | 8,757 | 0 |  |
+| 13001 | 760c1fa3 | `--seconds 200 --pace 10 --only stutter,pause_leader,pause_gateways --prove 0 --just-saved 0 --without big,database,large_tree,resumed` | 14 | 6,655 | 4 | Stalls beside a stuttering node (N78) |
+| 13002 | a2973eb8 | `--nodes 24 --seconds 330 --overlap 2 --network --pace 6 --prove 0.05 --just-saved 0.1` | 14 | 8,254 | 4 | Duplicates 2; a stall; **the checker's:** an empty backup exited 6 |
+| 13003 | 1296aba1 | `--nodes 24 --seconds 400 --overlap 1 --pace 6 --prove 0.05 --just-saved 0.1 --upgrade-to` | 15 | 13,379 | 6 | 3 stalls; **the checker's:** it kept a hold on a damaged parked backup and **did not finish** (2), and `case redact` met the limit midway (1) |
+| 13004 | 32fb87b6 | `--nodes 48 --catalog-cells 2 --seconds 330 --overlap 2 --key-dir --pace 8 --prove 0.05 --just-saved 0.1` | 16 | 6,694 | 3 | Duplicates 2; keys-left-on-disk |
+| 13005 | 7580aa0d | `--seconds 300 --overlap 3 --network --pace 14 --prove 0.05 --just-saved 0.1` | 13 | 4,385 | 0 |  |
+| 13006 | 7580aa0d | `--nodes 24 --seconds 300 --overlap 2 --pace 14 --prove 0.05 --just-saved 0.1 --only mild,empty_four,limit_writes_many,replace_cell --upgrade-to` | 14 | 4,945 | 1 | **The checker's:** a wrong clock ended a token |
+| 13101 | b3708e77 | `--nodes 256 --catalog-cells 6 --seconds 1020 --pace 14 --overlap 3 --prove 0 --just-saved 0.1` | 58 | 13,312 | 2 | Duplicates |
+| 13102 | b3708e77 | `--nodes 64 --catalog-cells 3 --seconds 1140 --pace 14 --overlap 3 --network --prove 0.05 --just-saved 0.1` | 20 | 7,000 | 6 | 3 stalls; a replacement was refused, and the run **did not finish** (3) |
+| 13103 | b3708e77 | `--seconds 1140 --pace 14 --overlap 3 --network --prove 0.05 --just-saved 0.1` | 59 | 14,300 | 5 | Duplicates 2; 2 stalls; expiry-put-off-too-long |
+| 13104 | b3708e77 | `--seconds 1140 --pace 14 --overlap 3 --key-dir --only disks,storms,empty_,roll_back_,rebuild --prove 0.05 --just-saved 0.1` | 59 | 14,235 | 7 | Duplicates 2; a stall; keys-left-on-disk 2; exit-6-names-no-backup; needless-policy-clash |
+| 13105 | b3708e77 | `--seconds 1140 --pace 14 --overlap 2 --only cut,kill_site,pause_site,flap,cut_one_way,kill_leader,kill_entry,pause_leader,empty_two,rot_node --prove 0.05 --just-saved 0.1` | 70 | 14,211 | 7 | Duplicates 2; 5 stalls |
+| 13106 | b3708e77 | `--nodes 24 --seconds 1140 --pace 14 --overlap 2 --only mild,empty_four,empty_site,roll_back_five,replace_cell,limit_writes_many --prove 0.15 --just-saved 0.1 --upgrade-to` | 78 | 15,735 | 11 | Duplicates 2; 8 stalls; needless-error |
+| 13107 | b3708e77 | `--seconds 1140 --pace 14 --overlap 3 --only mild,terminate,limit_ --prove 0.05 --just-saved 0.1` | 91 | 15,209 | 6 | Duplicates 2; 3 stalls; not-oldest-first |
+| 13108 | b3708e77 | `--seconds 1140 --pace 14 --overlap 4 --only kill_,pause_,stutter,skew,terminate --prove 0 --just-saved 0.05` | 112 | 14,948 | 4 | 2 stalls; **the checker's:** erased-beyond-limit 2 |
+| 13109 | b3708e77 | `--seconds 1140 --pace 14 --overlap 3 --only mild --network --prove 0 --just-saved 0.05` | 82 | 15,132 | 3 | Stalls |
+| 13110 | b3708e77 | `--seconds 1140 --pace 14 --network --only mild --prove 0 --just-saved 0 --without big,resumed,large_tree` | 65 | 22,187 | 4 | Stalls |
+| 13111 | 69a57c69 | `--nodes 64 --catalog-cells 3 --seconds 330 --pace 6 --overlap 2 --prove 0.05 --just-saved 0.1` | 35 | 13,750 | 3 | Duplicates 2; not-oldest-first (L54) |
+| 13112 | 69a57c69 | `--seconds 360 --pace 6 --network --only mild --prove 0 --just-saved 0` | 25 | 18,166 | 2 | Stalls, with cores to spare (N78, N78a) |
+
+| Seen | What it is |
+| --- | --- |
+| Duplicates | S16, or the same data parked at both sites. The record cannot tell which. |
+| `keys-left-on-disk` | In 13104, the keys of two parked backups whose cells then lost their logs and kept their `key_dir`. Only a log's word destroys a shard, so they stay. In 13004, shards of two uploads that no client was told of, presumably for the same reason. None was of an erased backup. |
+| `erased-beyond-limit` | A grant exited 5, and the trail had it 6 s later. That was first reported as a wrong answer. In fact another client had been shown the same request, and granted it with exit 0. |
+| The refused replacement | A cell was destroyed while its twin was cut in two. `cell replace` exited 1, since the twin could not read all its shards. That is safe, but the rig repeats only after exit 5 or 6, and has not been mended. |
+| `needless-error` | A credential that was issued before west's only cell was replaced knew no live node there, and was tied to that site. The judge excuses this only for revoked ones. |
+| `exit-6-names-no-backup`, `needless-policy-clash` | Two true exits 6 while a site was killed. One message lacks the backup's ID. The other quotes a clash, though no other client was changing a policy. |
+| `not-oldest-first` in 13107 | With one catalog cell, a parked backup was listed after another source's that was 6 s newer. Clocks had been wrong two minutes before, so it is probably L54, but that was not proved. |
+| `expiry-put-off-too-long` | A pause of 95.4 s had 10.3 s left after 95.4 s, where 9.5 are allowed. The nodes were starved, as in 12150. It was not traced further. |
+
+The aimed steps met 193 expectations on 707c8658, and failed two by the checker's fault. `go_package` was run outside the module. And Python lacks the key exchange that nodes now demand,
+so its three refused connections had proved nothing. Both steps then passed on b3708e77.
+
+### Stalls
+
+Only 13001 and 13112 dealt mild faults with cores to spare. There, a killed or paused leader or entry node held up none of 705 small backups for over 1 s. Two other faults miss the 2 s:
+
+- **A node that freezes again and again (N78).** This was the fault of 12502. In 13001, four of nine such faults stalled backups for 2.7 to 4.4 s. Each slow backup spanned two or more freezes.
+  By reading, each short freeze earns the node four times as much patience, up to 5 s, so nobody fails over. Nor is it demoted, since it reports a freeze as waiting for a processor. No safe way was found to tell the two apart.
+- **An entry node that is cut off from all nodes, and not from clients (N78a).** In 13112, four backups that began within 0.3 s of the cut took 4.1 to 8.1 s, much as in 10008. The cell had a new leader after 0.6 s.
+  The times fit one or two waits of 4 s for an election at the cut-off node, which is an inference. No later backup of that 40 s cut was slow.
+
+The other runs' stalls reached 14.2 s, and the worst came with no fault at all and the cores 98% busy. So they measure the machine, and were not traced one by one. The same is likely, and not proved, for the earlier 15.1 s.
+
+### Verdicts
+
+| Promise | On the release's code |
+| --- | --- |
+| Saved means saved twice; cleanup is safe; no wrong bytes | Held, over 11,151 restores. |
+| Locks and holds; erased means gone | Held, over 2,742 refused and 2,985 acknowledged erasures. |
+| Listings agree | Held. Their order across sources was wrong twice, around wrong clocks. |
+| Exit codes are final and true | Held here. [The simulation](wider-simulation.md#the-release) found N77a and N77b. |
+| Parking (F1 to F9) | Held, for 562 parked backups, but for that order once. |
+| One-site holds and revocations (F13, F14) | Held, for 164 and 54. |
+| Images, snapshots, mounts, NBD and lookalikes (F16, F18, F20 to F23, F36) | Held, over 968 comparisons of images and 1,248 reads. |
+| S3 (F24 to F28) | Held, over 3,347 writes and 4,566 reads, with endpoints killed about 1,100 times. |
+| Upgrades (F30) | Held, in the one run that upgraded. |
+| Approvals and the daily limit (F31, part of F32) | Held, over 4,304 grants. |
+| Jobs, unusual backups, cases, quotas, policies, access and the audit trail | Held. |
+| Mixed geometries of packs, and rot at a lone site | Held, on thin evidence: only 13106 had wide packs, and rot was read alone once. |
+| The cluster heals by itself | Held, but for the refused replacement. |
+| A mild fault gives no error | Held, but for the client that knew only replaced nodes. |
+| Each chunk is kept once | **Missed:** S16. |
+| A failure stalls backups for 2 s at most | Met for a dead or paused node. **Missed** in N78 and N78a, and on starved cores. |
+| F10 to F12, F15, F17, F19, F29 and F34 | Not judged under load. |

@@ -139,3 +139,38 @@ A twin may no longer omit a backup and list it again: [L32](bugs/L32-twin-omits-
 With the new demands, the short history test took 89 to 132 s when it had two or three cores to itself. Beside the rest of the suite on two cores it was killed after three minutes, the limit for any one command, while its nodes were still getting on.
 That limit is meant to catch hangs, and here it timed a whole run. In the suite the run now has only `go test`'s limit, and the test demands that no call or wait in its record took three minutes, nor all its waits for health together.
 A review found that this alone would pass some stalls that failed before. So CI also runs the test by itself, with the three minutes for all of it. Its faults, seed and load are the same.
+
+## The release
+
+Seeds 13003 to 23986 were dealt in turn over all kinds, with and without parking: 10,984 seeds, of which **36 failed**. A trial of three seeds before them failed once, in 13002.
+They parked over 29,000 backups and took over 7,000 holds alone, and about 2,150 began with several catalog cells. A seed costs 6.4 s of a core. The profile is flat, and a profile-guided build gained nothing.
+
+The code changed meanwhile. The last 3,098 seeds ran on the release's code, and eight of those failed. They ran at idle priority, so the limit on real time was 30 minutes and not two. None used over 62 s of a core.
+
+Two excuses were narrowed first. A lone hold could be gone if either site had lost its disks, which hid N77. And any old disk, or an unmounted cell, excused a lost parked backup.
+Now only more than two disks of a cell do, at the site that took it, since `status` was last healthy.
+
+| Seeds | The product's |
+| --- | --- |
+| 13002, 13106, 13292, 14782, 15061, 15398, 15709, 15927, 15960, 16452 | [N75](bugs/N75-hold-on-a-stuck-parked-backup.md), fixed. The rig had also lacked an officer to erase damaged parked backups. |
+| `some+park` 13104 | [N76](bugs/N76-closed-secret-opens-again.md), fixed. |
+| `replace+park` 14538 | [N77](bugs/N77-hold-ended-on-the-twins-word.md), fixed. An acknowledged hold was lost. |
+| 15866, 19555, 20081 | N79, fixed in c5365257. A batch whose reader was ended as its node stopped never woke its callers. |
+| `keys+park` 19679 | A stopped node left a store open. It was before that fix, and may have a like cause, but a crash leaves no trace to show it. |
+| `turns+park` 18192, `some+park` 23644 | N77a. A parked backup's answer was lost, an officer erased it as damaged, and the client's repeat was told that it was saved. Its tombstone looks like that of a committed backup. |
+| `forward+park` 21445 | N77b, open. The release of a hold on a source took effect at both sites. The first went on old disks 0.4 s later, and the repeat was told that there was no such hold. Why the request was not recognised was not found. |
+| `forward` 18950, `forward+park` 21011, `turns+park` 23183 | N77c, open. Three disks of a cell were lost between the storing of a key and the commit, which went ahead. That site had the key back from its twin 0.35 to 2.6 s later. |
+| `forward` 19818 | Shards of a member that was never committed stayed, after its home had lost the log with the group's abort. No data depends on them. Why the twin logged no end for that group was not found. |
+
+| Seeds | The rig's, or undecided |
+| --- | --- |
+| `short` 13274 | It demanded a restore of a cell that had three nodes off and a fourth restarted. One now comes back after 30 s. |
+| `forward+park` 15865 | `check` rightly named two parked backups that had lost their disks. |
+| `mild` 13983, 16091, 21454 | Stalls of 2.06, 2.33 and 4.57 s. The rig drew a new first member for each call, and had no pings by which to give up on a paused node. It now does as the product does. For 21454 that cause is an inference. |
+| `mild` 18819, 19625, 20679, 22663, 22942, 23810 | **Undecided:** stalls of 2.01 to 2.37 s, in 6 of about 350 such seeds. In the five that were read, a backup seems to have waited a second for one paused node at each of two steps. Real nodes pass on their suspicions and the rig's do not, so the product may do better. The limit stays, and such seeds still fail. |
+| `away` 18214 | The watcher demanded a parked backup's chunk that the twin had condemned and not yet claimed. It was copied again before the commit. |
+| `turns+park` 18967 | The watcher took a logged refusal for knowledge of an upload that had been lost with its log. |
+| `forward+park` 19957 | The watcher demanded a pack of an unfinished redaction at a twin that had twice lost its disks. That upload was aborted. It is like 7137, and is not mended. |
+
+Sixteen of these seeds were run once more after their fixes, and passed. Since a seed does not replay exactly, the fixes' own tests are the better evidence.
+Nobody else has read the mends for 21454, 18214 and 18967.
