@@ -519,6 +519,8 @@ Runs have 16 nodes unless stated, and `--bulk 16 --tree 300`. Those from 13005 o
 | 13110 | b3708e77 | `--seconds 1140 --pace 14 --network --only mild --prove 0 --just-saved 0 --without big,resumed,large_tree` | 65 | 22,187 | 4 | Stalls |
 | 13111 | 69a57c69 | `--nodes 64 --catalog-cells 3 --seconds 330 --pace 6 --overlap 2 --prove 0.05 --just-saved 0.1` | 35 | 13,750 | 3 | Duplicates 2; not-oldest-first (L54) |
 | 13112 | 69a57c69 | `--seconds 360 --pace 6 --network --only mild --prove 0 --just-saved 0` | 25 | 18,166 | 2 | Stalls, with cores to spare (N78, N78a) |
+| 13113 | 69a57c69 | `--nodes 24 --seconds 220 --bulk 64 --cleanup-interval 2s --pace 3 --only empty_four,roll_back_five,replace_cell,limit_writes_many,terminate_many,rot_node,empty_site --prove 0.8 --just-saved 0.1` | 19 | 16,125 | 2 | Duplicates |
+| 1 | d8093a36 | CI's | 5 | 3,439 | 0 | |
 
 | Seen | What it is |
 | --- | --- |
@@ -547,6 +549,8 @@ The other runs' stalls reached 14.2 s, and the worst came with no fault at all a
 
 ### Verdicts
 
+The counts are from seeds 13101 to 13112.
+
 | Promise | On the release's code |
 | --- | --- |
 | Saved means saved twice; cleanup is safe; no wrong bytes | Held, over 11,151 restores. |
@@ -560,7 +564,7 @@ The other runs' stalls reached 14.2 s, and the worst came with no fault at all a
 | Upgrades (F30) | Held, in the one run that upgraded. |
 | Approvals and the daily limit (F31, part of F32) | Held, over 4,304 grants. |
 | Jobs, unusual backups, cases, quotas, policies, access and the audit trail | Held. |
-| Mixed geometries of packs, and rot at a lone site | Held, on thin evidence: only 13106 had wide packs, and rot was read alone once. |
+| Mixed geometries of packs, and rot at a lone site | Held, on thin evidence: only 13106 and 13113 had wide packs, and rot was read alone twice. |
 | The cluster heals by itself | Held, but for the refused replacement. |
 | A mild fault gives no error | Held, but for the client that knew only replaced nodes. |
 | Each chunk is kept once | **Missed:** S16. |
