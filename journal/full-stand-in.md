@@ -90,3 +90,7 @@ On hosts that are all short of CPU by turns, each change costs more than the slo
 **It is not known how much of the slowness was the demotion's.** The machines were noisier, and the build also had stints and a shorter patience in a rush. No run on this set was made without it.
 A profile of night 2 shows one more cause. With 52 million chunks, the index's owners took 20% of the busy nodes' CPU, against 2.5% with 21 million, nearly all of it in single reads from Pebble under their write lock.
 Those were [rebuilds of the index](index-refills.md), which late records had set off.
+
+## The third visit
+
+Question 2 is still open at full size, now without the demotion, and with missed records of the index sent again. Questions 1 and 3 are asked again of the code that is to be released.
