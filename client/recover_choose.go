@@ -148,11 +148,17 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 	}
 	switch {
 	case err != nil:
-		return nil, err
 	case step.LastNormal:
-		return c.lastNormal(ctx, chosen, step.AlarmsSince, step.Saved != "")
+		chosen, err = c.lastNormal(ctx, chosen, step.AlarmsSince, step.Saved != "")
+	default:
+		t.Parked = c.NewerParked(ctx, chosen, step.At)
 	}
-	t.Parked = c.NewerParked(ctx, chosen, step.At)
+	if err == nil && step.Saved == "" && (step.Overwrite || step.Delete) {
+		err = c.CheckRollback(ctx, chosen, t.Dest)
+	}
+	if err != nil {
+		return nil, err
+	}
 	return chosen, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -104,11 +105,19 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string) err
 	if err != nil || ownErr != nil {
 		return cmp.Or(ownErr, err)
 	}
-	if sameFile(own.Top, dest) || len(inTurn) == 0 && !sameFile(other.Top, dest) {
+	// The restore itself judges a destination that holds what the backup saved.
+	ownPlace := slices.ContainsFunc(own.Paths, func(path string) bool { return liesIn(path, dest) })
+	if ownPlace || len(inTurn) == 0 && !sameFile(other.Top, dest) {
 		return nil
 	}
 	return vault.Errorf(Failed, "the newest backup is of %q, but the source has also saved %q, so nothing was changed: "+
-		"give an ID, such as %s for the first or %s for the second", own.Top, other.Top, l.ID, last.ID)
+		`give an ID, such as %s for the first or %s for the second, or "saved" in a plan`, own.Top, other.Top, l.ID, last.ID)
+}
+
+// liesIn reports whether a path of this machine is folder, or lies under it. A stream's name lies nowhere.
+func liesIn(path, folder string) bool {
+	parent := filepath.Dir(path)
+	return filepath.IsAbs(path) && (sameFile(path, folder) || parent != path && liesIn(parent, folder))
 }
 
 func sameFile(a, b string) bool {

@@ -57,6 +57,7 @@ func TestN62_ASourceThatSavesSeveralThingsIsNotCalledBackWithOne(t *testing.T) {
 	c.Backup(files, "web")
 	c.Backup(e2e.MakeTree(t, 2, 1, 1000), "web")
 	require.Contains(t, c.Fails(1, "restore", "latest", files, "--source", "web", "--delete"), "has also saved")
+	require.Contains(t, recoverBy("- {sources: web, to: %[2]s, delete: true}\n").Stderr, "nothing was changed")
 	require.Equal(t, before, e2e.DescribeTree(t, files))
 	c.Backup(files, "db-1")
 	c.OK("restore", "latest", files, "--source", "db-1", "--delete")
