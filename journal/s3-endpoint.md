@@ -63,8 +63,8 @@ The first run of all 772 timed out after ten minutes on three cores: the races a
 
 ## What remains
 
-- Measure the targets on 32 cores, with a bucket of a million. The 300 bytes of memory for each version are an estimate.
-- Multipart uploads reach about 70% of `backup`. Each part is committed, looked up again and erased.
+- Measure a page, and an endpoint's restart, in a bucket of a million. The 300 bytes of memory for each version are an estimate.
+- Multipart uploads reach 57% of `backup`. [Their commits bound them](objects-as-backups.md#large-objects).
 - A get costs four times a put, in about a dozen calls. One call could find the version, take the lease and bring a small body.
 - Deletes are not grouped. Each also makes a receipt that nobody reads.
 - Small streams under `--once`, and puts under a condition, still take an upload of their own. A group would have to reserve its members' names.
