@@ -94,3 +94,20 @@ Those were [rebuilds of the index](index-refills.md), which late records had set
 ## The third visit
 
 Question 2 is still open at full size, now without the demotion, and with missed records of the index sent again. Questions 1 and 3 are asked again of the code that is to be released.
+
+It ran 8e017985 on a fourth set of machines. **The run passed:** no backup failed, and all listings and 2,246,400 restores matched, with the host still gone.
+The generators were held between nights until all had finished, so that their windows coincided.
+
+| 1,040,000 backups | Window, s | Median, s | p99, s | Slowest, s | Retries | Nodes' CPU, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Night 1 | 75.1 | 1.9 | 18.7 | 52 | 2,331 | 10,360 |
+| Night 2 | 28.4 | 0.9 | 5.0 | 12 | 2,326 | 3,501 |
+| Night 3, with cleanup, and the host of cell 0's first node destroyed after 15 s | 63.2 | 1.2 | 26.7 | 54 | 12,078 | 7,048 |
+
+Night 2 is 36,600 commits a second, against an aim of 50,000. The machines differ from the second visit's, so the gain cannot be divided among the changes.
+The nodes logged 12 changes of members, where that visit had 386.
+
+Some backups waited for most of a window, while the median host was half idle. That tail was not traced. The worst host lost 60% of its busy time to other tenants, as did the one that set the first visit's pace.
+In a profile of a quarter of the hosts in night 3, no index was being rebuilt. The largest cost was the index's purge, which scans all of a node's entries: 20% of the nodes' CPU. It is the next thing to mend.
+
+The quarter and the large files were not run again, so growth is known only from the first visit.
