@@ -549,6 +549,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N57 | [A fork of the trail passed for a move](N57-fork-passed-for-a-move.md) | Fixed |
 | N75 | [A hold on a parked backup that cannot be committed could never be released](N75-hold-on-a-stuck-parked-backup.md) | Fixed |
 | N77 | [A one-site hold was lost with the other site's disks](N77-hold-ended-on-the-twins-word.md) | Fixed |
+| N77a | [A parked backup that had been erased was called saved](N77a-erased-parked-backup-called-saved.md) | Fixed |
 | N28b | [The last large packs found no room](N28b-last-packs-find-no-room.md) | Fixed |
 | N28c | [A cell that has restarted without its twin makes no room for them](N28b-last-packs-find-no-room.md#n28c) | Open |
 | N72 | [One `credential issue` was in the audit trail twice](N72-issue-audited-twice.md) | Fixed |

@@ -116,6 +116,10 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A repeated commit gets only the ID of a backup that has been erased since. That may have been while it was parked.
+	if job.Park && result.Listing != nil && result.Listing.Source == "" && result.Listing.Created == 0 {
+		return nil, vault.Errorf(vault.Unknown, "backup %s has been erased already, and may have been only parked: back up again", result.ID)
+	}
 	if result.Listing.GetParked() {
 		if err := job.Cluster.CheckSite(ctx, result.ID.Home(), result.ID.Cell()); err != nil {
 			return nil, fmt.Errorf("no backup was made, so back up again: %w", err)

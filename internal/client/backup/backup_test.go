@@ -537,6 +537,21 @@ func TestAnUnansweredCommitIsSettledWhenTheAbortFindsItMade(t *testing.T) {
 	})
 }
 
+func TestR24_AnErasedBackupThatMayHaveBeenParkedIsNotCalledSaved(t *testing.T) {
+	for _, park := range []bool{false, true} {
+		g := newGateway(t, 1024)
+		g.erasesAtOnce = true
+		job := g.job()
+		job.Tree, job.Park = source.Virtual(newFolder(2, 100)), park
+		_, err := Run(t.Context(), job)
+		if park {
+			require.ErrorIs(t, err, vault.Unknown)
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
 func TestAFailedPutStopsALargeBackupCleanly(t *testing.T) {
 	g, f := newGateway(t, 1024), newFolder(3, 20<<20)
 	var puts atomic.Int64

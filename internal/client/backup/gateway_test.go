@@ -41,6 +41,8 @@ type gateway struct {
 	losesRaces bool   // and so completes no drafts
 	duplicates []byte // the parent's, encoded
 
+	erasesAtOnce bool // and so answers a commit as it would a repeat that follows an erasure
+
 	mu             sync.Mutex // guards the rest
 	wantCheckpoint bool
 	index          map[vault.ChunkID]vault.Ref
@@ -330,6 +332,9 @@ func (g *gateway) commit(ctx context.Context, _ *vault.Identity, request *api.Co
 	}
 	delete(g.uploads, b.id)
 	g.backups = append(g.backups, b)
+	if g.erasesAtOnce {
+		return &api.CommitReply{Backup: &api.Backup{Id: request.Upload}}, nil
+	}
 	return &api.CommitReply{}, nil
 }
 
