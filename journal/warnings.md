@@ -125,7 +125,7 @@ Each was run on the real programs.
 | --- | --- | --- | --- |
 | N61 | retention.md: "locking takes both roles". | By the manual, the administrator became the first officer, and approved his own requests. | [Fixed](bugs/N61-manual-made-the-administrator-an-officer.md) |
 | N62 | backup.md: "Give each set of paths a source of its own." | `recover` brought back only a machine's dump, without its files, and exited 0. | [Fixed](bugs/N62-recover-brought-back-one-of-several.md) |
-| N62a | The same. | `restore latest DEST --delete` took another job's backup, and replaced all of `DEST` by it. | [Fixed](bugs/N62-recover-brought-back-one-of-several.md) for `restore`. `recover` still does so after a single backup of other paths (N62c). |
+| N62a | The same. | `restore latest DEST --delete` took another job's backup, and replaced all of `DEST` by it. | [Fixed](bugs/N62-recover-brought-back-one-of-several.md), and for `recover` too (N62c). |
 | N63 | monitoring.md: missed means "no backup from the window". | A dump failed while the machine's files were saved. The report and its metrics showed nothing. | [Fixed](bugs/N63-one-job-hides-another.md) for jobs, while the nodes remember the agent |
 | N65 | approvals.md: an administrator can enrol as "any one source". | One `invite --names` gave him every source, with no approval. | [Fixed](bugs/N65-one-name-at-a-time.md), but for a site that is away, and for tokens from before a source's first backup |
 | N66 | jobs.md: the timer goes on "until a running agent has a job with `paths`". | A job for `/srv/files` made the agent set the file that stops the timer's backups of `/etc` and `/home`. | [Fixed](bugs/N66-any-job-stopped-the-timer.md) |
@@ -162,7 +162,7 @@ Each was run on the real programs.
 
 ### With neither a fix nor a proof
 
-- N62c, and what is left of N63, are [known issues](../docs/known-issues.md).
+- What is left of N63 is a [known issue](../docs/known-issues.md).
 - The report knows of a machine's several things only through its agent. By its code, a dump that fails under cron is still hidden by the same source's other backups.
 - Two Barman clients can [race](bugs/N68-postgresql-recipes.md), and an administrator can keep a token from before a source's first backup.
 - The master secret still [cannot be changed](master-secret.md). Whoever has copied it can make any credential, and so pass every approval. The first use of such a credential now raises an alert.

@@ -14,8 +14,8 @@ A tester gave a server two jobs, one for its files and one for a dump. `recover`
 The tester then broke that fix twice. `restore latest /files --delete` took the newer backup of `/www`, and so emptied `/files` (N62a). A backup that is chosen by date now overwrites
 only its own folder, if the source saves others in turn. And a `saved` pattern could match two series, of which one came back (N62b). It is now refused.
 
-**N62c is open.** `recover` does not make the check that `restore` makes. After a backup of `/files` and then one of `/www`, a step with `to: /files` and `delete: true` emptied `/files`,
-put the files of `/www` there, and exited 0 with the note. Calling `CheckRollback` for a step that overwrites, and has no `saved`, should close it.
+`recover` lacked that check, so a step with `delete` did the same after one backup on the side (N62c). It now makes it too.
+The check's first form hid the advice on resuming an unfinished restore, and that test failed for an hour and a half. It now leaves any folder that holds the backup's own paths to the restore.
 
 N67 was found beside it: during an outage, `latest` and `recover` said nothing of newer backups that were parked at the site which answered. They now name the newest.
 
