@@ -37,7 +37,9 @@ We suspected the parent's list of chunks and the sending of new ones, wrongly. A
 and the readers waiting for each other for 13.2 s in all. A full batch mostly ends within a dirty range. The next one must wait for that range's last cut before it goes on to its other ranges,
 and that cut is the last thing that the first batch makes. So the batches run one at a time. A full read is spared, since it reads and cuts a whole batch before it waits.
 
-Commit c6fc13b9 begins a new batch whenever a range does not fit. It came after the release's last check, and is not in 0.6.0. By the code, sparse files with many short stretches wait in the same way.
+Commit c6fc13b9 begins a new batch whenever a range does not fit. For 8 GiB on three cores, in turn, that took 2.09, 1.89 and 1.96 s against 2.19, 2.06 and 2.13, and one full read took 11.1 s.
+That is only 7%, probably since the nodes need those cores to store the new chunks. It has not been timed with cores to spare.
+It came after the release's last check, and is not in 0.6.0. By the code, sparse files with many short stretches wait in the same way.
 
 ## A wrong bitmap
 
