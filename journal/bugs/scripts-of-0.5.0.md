@@ -8,9 +8,10 @@ The bugs that 0.5.0 fixed, and those that were found in it, have 202 scripts tha
 | The two of revoked recovery credentials on old disks | Their restart ends the credential, by [N14](N14-credentials-end-with-a-life.md), so they pass without their fault. | `recovery_ended_test.go`, which takes images of running machines. |
 | `backups-on-unmounted-disks-are-lost` | It passes because the nodes refuse to start, so no backup is made. | `TestANodeStartsOnlyOnTheMountsThatItHasUsed`. |
 | `open-cases-outgrow-a-message` | It opens cases on paths that no backup holds, which is refused since 0.5.0. | It passes with `--allow-absent` added. |
+| `expired-credential-listed-as-enrolled`, `revoked-credential-works-in-cut-off-cell` | They grant the restore role, which now needs an [approval](../approvals.md). | Both pass with that credential made from the secrets file. |
 | Four more that could not tell on 0.5.0 either | See [the changed tests](../changed-tests.md). | Their replacements there. |
 
 Scripts that pipe into `backup` run with `LOCKVAULT_TRUST_PIPE=1`.
 
-All 202 were run on 6974e1e0, on busy cores, and 193 passed. Six of the others are in the table, and two showed N31 and N35, which were open.
+On b1cf4db5, 194 of the 202 passed, and the other eight are in the table. They were also run on 6974e1e0, on busy cores, and 193 passed. Six of the others are in the table, and two showed N31 and N35, which were open.
 The last was `attributes-exhaust-memory`, whose backup took 424 MB against a limit of 350. Four more runs took 262 to 287 MB. Four runs of 0.5.0 took 250 to 385 MB, so that is no regression. Its cause was not traced.
