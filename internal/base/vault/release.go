@@ -13,8 +13,10 @@ const (
 	// WideLevel adds packs that are coded wider than 4+2.
 	WideLevel Level = 2
 	// SplitLevel adds split chunks to trees.
-	SplitLevel   = WideLevel
-	highestLevel = WideLevel
+	SplitLevel = WideLevel
+	// GuardLevel adds the log entries, records and messages that let the log judge what callers judged alone before.
+	GuardLevel   Level = 3
+	highestLevel       = GuardLevel
 )
 
 // Protocol is what this release agrees on in a TLS handshake. Later releases keep it, and differ by level.
@@ -22,7 +24,7 @@ const Protocol = "lockvault/5"
 
 var (
 	// Release is the release that this source is, or leads up to.
-	Release = "0.6.0"
+	Release = "0.7.0"
 	// KnownLevel is the highest level that this program can read and write.
 	KnownLevel = highestLevel
 	// linkedLevel replaces it if the linker sets it. That is how the tests of upgrades make a second release.
