@@ -45,6 +45,8 @@ type Proposal struct {
 	From    *Machine
 	Machine rsm.Machine
 	Command []byte
+	// Lost, if a hook sets it, is the proposal's outcome, and nothing is logged.
+	Lost error
 }
 
 // BeforeProposals has hook see, and perhaps replace, every command from now on. The command waits until hook returns.
@@ -228,9 +230,12 @@ type steeredLog struct {
 }
 
 func (l steeredLog) Propose(ctx context.Context, machine rsm.Machine, command []byte) ([]byte, error) {
-	proposal := &Proposal{l.rig.machine, machine, command}
+	proposal := &Proposal{From: l.rig.machine, Machine: machine, Command: command}
 	if hook := l.rig.of.beforeProposal.Load(); hook != nil {
 		(*hook)(proposal)
+	}
+	if proposal.Lost != nil {
+		return nil, proposal.Lost
 	}
 	return l.Cell.Propose(ctx, machine, proposal.Command)
 }

@@ -3,6 +3,7 @@ package marks_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -17,6 +19,8 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cases"
+	"github.com/lockvault/lockvault/internal/stores/escrow"
+	"github.com/lockvault/lockvault/internal/stores/highwater"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -192,6 +196,19 @@ func TestR16_AnEntryThatACopyMovesStillCounts(t *testing.T) {
 	})
 }
 
+// markOf reads a halted machine's high-water mark from a copy of its disk.
+func markOf(t *testing.T, m *nodetest.Machine) highwater.Level {
+	disk := m.Disk.CrashClone(vfs.CrashCloneCfg{})
+	folders, err := disk.List(nodetest.StateDir)
+	require.NoError(t, err)
+	folders = slices.DeleteFunc(folders, func(name string) bool { return !strings.HasPrefix(name, "state-") })
+	require.Len(t, folders, 1)
+	mark, err := highwater.Open(disk, disk.PathJoin(nodetest.StateDir, folders[0]))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, mark.Close()) }()
+	return mark.Value()
+}
+
 // West's old disks are from the moment when it had a case's entry, and had yet to make the change from its deposit.
 func TestR16_AnEntryThatCameAheadOfItsCaseHidesNoCase(t *testing.T) {
 	for at, name := range nodetest.SiteNames {
@@ -212,6 +229,12 @@ func TestR16_AnEntryThatCameAheadOfItsCaseHidesNoCase(t *testing.T) {
 					}
 					return h.Send()
 				})
+				// West's leader looks at its deposits by a timer that may be running already, so it could make the change at any time.
+				s.BeforeProposals(func(p *nodetest.Proposal) {
+					if p.Machine == rsm.Cases && p.From.Config.Self().SiteID() == 1 {
+						p.Lost = vault.Errorf(vault.Unavailable, "lost")
+					}
+				})
 				var opening sync.WaitGroup
 				opening.Go(func() { _ = protections["case"](s, id) })
 				for _, m := range west {
@@ -221,14 +244,25 @@ func TestR16_AnEntryThatCameAheadOfItsCaseHidesNoCase(t *testing.T) {
 					})
 				}
 				time.Sleep(time.Second) // its nodes log how far they have committed
+				var entry uint64
+				for _, m := range west {
+					s.View(m, func(r rsm.Reader) {
+						entry = catalog.LastProtection(r, 0, 0, 100)
+						assert.True(t, escrow.Unfinished(r, rsm.Cases), "west has the entry, and only a deposit of its case")
+					})
+				}
 				s.Halt(west)
 				keep(west, imagesOf(west))
 				s.Steer(nil)
+				s.BeforeProposals(func(*nodetest.Proposal) {})
 				s.Boot(west)
 				opening.Wait()
 				s.Healthy()
 				time.Sleep(nodetest.SettleTime)
 				s.Halt(s.Machines)
+				for _, m := range east {
+					require.GreaterOrEqual(t, markOf(t, m).Protected[0], entry, "east's marks cover the case")
+				}
 
 				old.PutBack(s.Machines)
 				if at == 0 {
