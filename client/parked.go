@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -88,6 +89,42 @@ func (c *Client) fromEachSite(ctx context.Context, list func(*Client) iter.Seq2[
 	}
 }
 
+// unheardSites says why a search has not covered the parked backups of both sites.
+type unheardSites struct{ away, failed error }
+
+// parkedStartingWith yields a few of each site's parked backups whose IDs have a prefix. It asks even a site that the
+// client may not read from, and leaves its errors in unheard.
+func (c *Client) parkedStartingWith(ctx context.Context, prefix, source string, unheard *unheardSites) iter.Seq2[*Listing, error] {
+	return func(yield func(*Listing, error) bool) {
+		sites := c.inReach(ctx, 0, 1)
+		if len(sites) < vault.Sites {
+			unheard.away = errors.New("one of the sites does not answer")
+		}
+		for _, there := range sites {
+			for l, err := range there.list(ctx, &api.ListRequest{Source: source, IdPrefix: prefix, Parked: true, Limit: 2}) {
+				if err != nil {
+					unheard.failed = err
+				} else if !yield(l, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// unlessGone takes the error of a search among one site's parked backups, and passes over it only if that site has stopped
+// answering altogether. One that answers, and cannot look, may hold what is sought.
+func (c *Client) unlessGone(ctx context.Context, err error) error {
+	if !vault.Transient(err) || ctx.Err() != nil {
+		return err
+	}
+	if len(c.inReach(ctx, *c.only)) == 0 {
+		return nil
+	}
+	return vault.Errorf(Unavailable, "%s answers, and cannot say what it has parked: %v; to go on without that site, stop its nodes",
+		c.cluster.Map().Sites[*c.only].Name, err.Error())
+}
+
 // parkedStream follows a search for a name that has found nothing. It asks even a site that the client may not read
 // from, since "no such backup" would be untrue if that had parked the name. It returns nil if none has.
 func (c *Client) parkedStream(ctx context.Context, request *api.ListRequest, options NewestOptions) (found *Listing, _ error) {
@@ -101,7 +138,7 @@ func (c *Client) parkedStream(ctx context.Context, request *api.ListRequest, opt
 				reply, err = api.FindStream.Call(ctx, node, asked)
 				return err
 			})
-			if err != nil && !vault.Transient(err) { // a cell that serves nothing is away too
+			if err := there.unlessGone(ctx, err); err != nil {
 				return nil, err
 			}
 			// One that is not parked, and never was, is what the search has passed over for good reason.
@@ -127,7 +164,7 @@ func (c *Client) parkedStream(ctx context.Context, request *api.ListRequest, opt
 func (c *Client) parkedNames(ctx context.Context, source string) (names []string, _ error) {
 	for _, there := range c.inReach(ctx, 0, 1) {
 		some, err := there.streamNames(ctx, &api.ListRequest{Source: source, Parked: true})
-		if err != nil && !vault.Transient(err) {
+		if err := there.unlessGone(ctx, err); err != nil {
 			return nil, err
 		}
 		names = append(names, some...)

@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/cell"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -302,6 +303,9 @@ func (n *node) openCatalog() (err error) {
 		QuotaOf:     n.quotas().Of,
 		Admit:       n.revocations().Admit,
 		Guard:       n.guard,
+		ConfirmWhole: func(ctx context.Context, b *catalog.Backup, refs refset.Set) error {
+			return n.gateway.Load().ConfirmWhole(ctx, b, refs)
+		},
 	}); err != nil {
 		return err
 	}

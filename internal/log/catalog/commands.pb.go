@@ -1481,7 +1481,9 @@ type Once struct {
 	// A digest of the positions in the name's bucket.
 	Members []byte `protobuf:"bytes,1,opt,name=members,proto3" json:"members,omitempty"`
 	// The upload's.
-	Round         uint32 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint32 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// Level 3: a digest of the IDs of this site's parked backups in that bucket.
+	Parked        []byte `protobuf:"bytes,800,opt,name=parked,proto3" json:"parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1528,6 +1530,13 @@ func (x *Once) GetRound() uint32 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *Once) GetParked() []byte {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
 }
 
 // OpenGroup opens one upload for many small backups. Its result is the Upload.
@@ -3335,10 +3344,11 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\vMeasurement\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\fR\bposition\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\fR\x04base\x12-\n" +
-	"\x05added\x18\x03 \x01(\v2\x17.lockvault.catalog.SizeR\x05added\"6\n" +
+	"\x05added\x18\x03 \x01(\v2\x17.lockvault.catalog.SizeR\x05added\"O\n" +
 	"\x04Once\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\fR\amembers\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\rR\x05round\"p\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\x12\x17\n" +
+	"\x06parked\x18\xa0\x06 \x01(\fR\x06parked\"p\n" +
 	"\tOpenGroup\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
 	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\x12\x15\n" +

@@ -14,19 +14,39 @@ func (b *Backup) keepUntil() int64 {
 	return b.Keep.Until
 }
 
-// Keeps reports whether the backup stays for as long as one that was saved with this period, or with nil for none.
-func (b *Backup) Keeps(period *Period) bool {
-	if period == nil {
-		return !b.ownRetention()
-	}
-	return b.Keep.GetUntil() >= period.Until
+// Covers reports whether a period, which may be nil, certainly ends no sooner than another that would start now.
+// That takes both the date and the countdown, since the dates may come from different wrong clocks (R13).
+func (p *Period) Covers(now *Moment, asked *Period) bool {
+	return p.GetUntil() >= asked.Until && p.outcounts(now, asked)
 }
 
-// extendKeep makes Keeps true. The backup must not be scheduled.
-func (m *machine) extendKeep(b *Backup, period *Period) {
-	b.OpenEnded = b.OpenEnded || (b.Keep == nil) != (period == nil)
-	if period != nil {
-		b.Keep = m.extended(b.Keep, period)
+// outcounts allows for the ticks that pass before a new countdown runs.
+func (p *Period) outcounts(now *Moment, asked *Period) bool {
+	return p.earliestEnd()-now.RunTime >= asked.Length+TicksToStart*int64(MaxTick)
+}
+
+// extendedBy is extended for an intent. A repeat that asks for less does not start the countdown anew,
+// which would cost it a tick or two each time.
+func (m *machine) extendedBy(in *Intent, old, asked *Period) *Period {
+	if in.AtLeast && old.outcounts(m.meta.now(), asked) {
+		return &Period{Until: max(old.Until, asked.Until), Length: old.Length, Start: old.Start}
+	}
+	return m.extended(old, asked)
+}
+
+// DateKeep gives a KEEP that may lengthen the backup's countdown a later date too, whatever the clocks say.
+// A site that has gone back to old disks finds an extension by its date.
+func (in *Intent) DateKeep(now *Moment, b *Backup) {
+	if in.Keep != nil && b.Keep != nil && !b.Keep.outcounts(now, in.Keep) {
+		in.Keep.Until = max(in.Keep.Until, b.Keep.Until+1)
+	}
+}
+
+// extendKeep enacts a KEEP. The backup must not be scheduled.
+func (m *machine) extendKeep(b *Backup, in *Intent) {
+	b.OpenEnded = b.OpenEnded || (b.Keep == nil) != (in.Keep == nil)
+	if in.Keep != nil {
+		b.Keep = m.extendedBy(in, b.Keep, in.Keep)
 	}
 }
 
@@ -39,7 +59,7 @@ func (m *machine) keptLonger(b, other *Backup) bool {
 // adoptKeep gives a backup the extensions of the other site's record. The backup must not be scheduled.
 func (m *machine) adoptKeep(b, theirs *Backup) {
 	if m.keptLonger(theirs, b) {
-		m.extendKeep(b, theirs.Keep)
+		m.extendKeep(b, &Intent{Keep: theirs.Keep})
 		b.OpenEnded = b.OpenEnded || theirs.OpenEnded
 	}
 }

@@ -189,6 +189,24 @@ func OnceIn(r rsm.Reader, source string, hash NameHash, round uint32) *Once {
 	return &Once{Members: membersOf(r, source, hash[:]), Round: round}
 }
 
+// OnceWithParked is OnceIn, with the further condition that this site parks nothing in the bucket meanwhile. It needs level 3.
+func OnceWithParked(r rsm.Reader, source string, hash NameHash, round uint32) *Once {
+	o := OnceIn(r, source, hash, round)
+	o.Parked = parkedMembersOf(r, source, hash[:])
+	return o
+}
+
+// parkedMembersOf returns a digest of the IDs of the parked records in a bucket.
+func parkedMembersOf(r rsm.Reader, source string, hash []byte) []byte {
+	digest := sha256.New()
+	for k, row := range parkedRows(r, source) {
+		if bytes.HasPrefix(row[8:], hash[:bucketBytes]) {
+			digest.Write(k[len(k)-idSize:])
+		}
+	}
+	return digest.Sum(nil)
+}
+
 // membersOf returns a digest of the positions in a bucket.
 func membersOf(r rsm.Reader, source string, hash []byte) []byte {
 	digest := sha256.New()
@@ -207,7 +225,8 @@ func isReserved(r rsm.Reader, source string, hash []byte) bool {
 }
 
 // checkName refuses a commit as Busy if it must wait for a rival, or its gateway must look at the name again.
-func (m *machine) checkName(u *Upload, c *Commit) error {
+func (m *machine) checkName(a *applicant) error {
+	u, c := a.upload, a.commit
 	o, hash := c.Once, c.Backup.NameHash
 	if o == nil && c.Backup.Object == nil {
 		return nil
@@ -216,12 +235,16 @@ func (m *machine) checkName(u *Upload, c *Commit) error {
 		return malformed("commit")
 	}
 	goesFirst := o != nil && ReservesNames(m.at.Site) // its own reservation holds the rival back
-	if !goesFirst && isReserved(m, u.Source, hash) {
+	// A site that is away cannot end its reservations, and a parked backup is judged again at its commit.
+	if !goesFirst && a.way != byParking && isReserved(m, u.Source, hash) {
 		return vault.Errorf(vault.Busy, "the other site may be saving the same name of source %q", u.Source)
 	}
 	// In a new round the twin may have lost the reservation, or this cell may have copied older backups from it (R16).
 	if o != nil && (o.Round != u.Round || !bytes.Equal(o.Members, membersOf(m, u.Source, hash))) {
 		return vault.Errorf(vault.Busy, "the same name of source %q may have been saved meanwhile", u.Source)
+	}
+	if len(o.GetParked()) > 0 && !bytes.Equal(o.Parked, parkedMembersOf(m, u.Source, hash)) {
+		return vault.Errorf(vault.Busy, "the same name of source %q may have been parked meanwhile", u.Source)
 	}
 	return nil
 }

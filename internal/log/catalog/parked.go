@@ -161,6 +161,14 @@ func ParkedMaybeNamed(r rsm.Reader, source string, hash NameHash) (ids []vault.B
 	return slices.DeleteFunc(ids, func(id vault.BackupID) bool { return ShownParked(r, id) == nil })
 }
 
+// whileParked returns what a backup with this charge, which may be nil, adds to ParkedBytes.
+func (c *Charge) whileParked() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.RecordBytes() + c.Added
+}
+
 // ParkedBytes returns what a source's parked backups count against its quota.
 func ParkedBytes(r rsm.Reader, source string) (total uint64) {
 	charged := map[vault.BackupID]uint64{}
@@ -260,15 +268,7 @@ func (m *machine) fileParked(u *Upload, c *Commit) error {
 	if b.GetParking() == nil {
 		return malformed("park")
 	}
-	var charged uint64
-	if b.Charge != nil {
-		charged = b.Charge.RecordBytes() + b.Charge.Added
-		if ParkedBytes(m, u.Source)+charged > b.Charge.Allowance.GetBytes() {
-			return vault.Errorf(vault.Busy, "other backups of %q have been parked since this one was held against its quota", u.Source)
-		}
-		b.Charge.Allowance = nil
-	}
-	parts, err := m.admit(id, u, c)
+	parts, err := m.admit(byParking, u, c)
 	if err != nil {
 		return err
 	}
@@ -278,7 +278,7 @@ func (m *machine) fileParked(u *Upload, c *Commit) error {
 	m.fileRoot(b, parts)
 	m.putParked(b)
 	m.Set(b.positionAfter(parkedOrderTable.key()), present)
-	m.Set(b.bySourceKey(), append(number(charged), b.NameHash...))
+	m.Set(b.bySourceKey(), append(number(b.Charge.whileParked()), b.NameHash...))
 	m.meta.order = b.Order
 	m.changeTotals(func(t *AloneTotals) {
 		t.Parked++

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/packdir"
 )
 
 // These are the steps by which a parked backup is committed. See parked.go.
@@ -61,10 +60,7 @@ func (m *machine) unpark(id vault.BackupID, c *Unpark) error {
 		return vault.Errorf(vault.Busy, "parked backup %s is being erased, or waits for an officer", id)
 	}
 	parts := b.EncodedRefs(m)
-	if packdir.ReachesLoss(m, parts...) {
-		return vault.Errorf(vault.Damaged, "parked backup %s has lost some of its chunks", id)
-	}
-	if err := m.checkName(&Upload{Source: b.Source}, &Commit{Once: c.Once, Backup: b}); err != nil {
+	if err := m.admission(&applicant{byUnparking, &Upload{Id: b.Id, Source: b.Source}, &Commit{Once: c.Once, Backup: b}, parts}); err != nil {
 		return err
 	}
 	b.Wraps[m.at.Site.Other()], b.Unparked, b.Clashes = c.TwinsWrap, c.Date, c.Clashes

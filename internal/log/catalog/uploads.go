@@ -241,7 +241,7 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 	case u.Alone:
 		return vault.Errorf(vault.Busy, "upload %s has gone on without the other site", id)
 	}
-	parts, err := m.admit(id, u, c)
+	parts, err := m.admit(byUpload, u, c)
 	if err != nil {
 		return err
 	}
@@ -256,30 +256,18 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 }
 
 // admit judges a commit at its home, completes its record, and returns its refset. It writes nothing.
-func (m *machine) admit(id vault.BackupID, u *Upload, c *Commit) (parts [][]byte, err error) {
+func (m *machine) admit(way wayIn, u *Upload, c *Commit) (parts [][]byte, err error) {
 	b := c.GetBackup()
 	switch {
 	case len(b.GetWraps()) != vault.Sites || u.Replaces != nil && len(u.Replaces.Tag) == 0:
 		return nil, malformed("commit")
 	case c.Checkpoints != u.Checkpoints:
-		return nil, StaleCheckpoint(id)
+		return nil, StaleCheckpoint(u.ID())
 	}
-	if err := u.CheckEmpty(b.Files, c.AllowEmpty); err != nil {
+	if parts, err = m.gather(u.ID(), c.Refs); err != nil {
 		return nil, err
 	}
-	if err := CheckHolders(m, b.Wraps...); err != nil {
-		return nil, err
-	}
-	if parts, err = m.gather(id, c.Refs); err != nil {
-		return nil, err
-	}
-	if packdir.ReachesLoss(m, parts...) {
-		return nil, vault.Errorf(vault.Damaged, "upload %s relies on chunks that have been lost since it began; back up again", id)
-	}
-	if err := m.checkName(u, c); err != nil {
-		return nil, err
-	}
-	if err := b.Charge.settle(m, m.at.Site, u.Source); err != nil {
+	if err := m.admission(&applicant{way, u, c, parts}); err != nil {
 		return nil, err
 	}
 	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)

@@ -81,6 +81,9 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		if verdict.earlier != nil {
 			return &api.CommitReply{Backup: verdict.earlier}, nil
 		}
+		if verdict.parked != nil {
+			return g.answerParked(ctx, from, verdict.parked)
+		}
 		commit.Once = verdict.condition
 	}
 	if commit.Charge, err = g.Quotas.Charge(ctx, charged); err != nil {

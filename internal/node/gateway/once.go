@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -25,14 +24,11 @@ import (
 
 var errNoStream = vault.Errorf(vault.Invalid, "only a stream can be saved once")
 
-func errOtherBytes(b *catalog.Backup) error {
-	return vault.Errorf(vault.Locked, "no backup was made: source %q has other bytes under that name, in backup %s", b.Source, b.ID())
-}
-
-// onceVerdict has one of its fields set.
+// onceVerdict has at most one of its fields set.
 type onceVerdict struct {
 	condition *catalog.Once
 	earlier   *api.Backup
+	parked    *catalog.Backup
 }
 
 // judgeOnce waits a little for a rival or a change that is under way. The manifest must have its root.
@@ -50,6 +46,9 @@ func (g *Gateway) judgeOnce(ctx context.Context, u *upload, manifest *api.Manife
 func (g *Gateway) tryOnce(ctx context.Context, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
 	query := names.Query{Source: u.Source, Name: keys.NameOf(manifest)}
 	hash := g.Keys.NameHash(query.Source, query.Name)
+	if err := g.checkTwinsParked(ctx, u.Source, manifest); err != nil {
+		return verdict, err
+	}
 	if err := g.Twin.ReserveName(ctx, u.Upload, hash); err != nil {
 		return verdict, err
 	}
@@ -62,27 +61,36 @@ func (g *Gateway) tryOnce(ctx context.Context, u *upload, manifest *api.Manifest
 	if err != nil {
 		return verdict, err
 	}
-	if len(saved.Backups) == 0 {
-		return onceVerdict{condition: catalog.OnceIn(state, u.Source, hash, u.Round)}, nil
+	switch {
+	case len(saved.Committed()) > 0:
+		verdict.earlier, err = g.standBy(ctx, u, manifest, saved)
+	case len(saved.Backups) > 0:
+		if err := g.checkSameBytes(ctx, manifest, saved.Fingerprint, saved.Backups[0].Listing()); err != nil {
+			return verdict, err
+		}
+		if verdict.parked = parkedAlike(state, u.Upload, saved); verdict.parked == nil || !u.MayPark {
+			return onceVerdict{}, errStillParked(saved.Backups[0].ID())
+		}
+	case g.guardsInLog():
+		verdict.condition = catalog.OnceWithParked(state, u.Source, hash, u.Round)
+	default:
+		verdict.condition = catalog.OnceIn(state, u.Source, hash, u.Round)
 	}
-	verdict.earlier, err = g.standBy(ctx, u, manifest, saved)
 	return verdict, err
 }
 
-// standBy returns the earlier backup that answers for the upload.
+// standBy returns the committed backup that answers for the upload.
 func (g *Gateway) standBy(ctx context.Context, u *upload, manifest *api.Manifest, saved names.Saved) (*api.Backup, error) {
-	sound := slices.IndexFunc(saved.Backups, func(b *catalog.Backup) bool { return !b.Damaged })
-	earlier := saved.Backups[max(sound, 0)]
+	committed := saved.Committed()
+	sound := slices.IndexFunc(committed, func(b *catalog.Backup) bool { return !b.Damaged })
+	earlier := committed[max(sound, 0)]
 	if err := g.Twin.AwaitSettled(ctx, earlier.ID()); err != nil {
 		return nil, err
 	}
-	fingerprint, err := g.Names.Fingerprint(ctx, manifest)
-	switch {
-	case err != nil:
+	if err := g.checkSameBytes(ctx, manifest, saved.Fingerprint, earlier.Listing()); err != nil {
 		return nil, err
-	case !bytes.Equal(fingerprint, saved.Fingerprint):
-		return nil, errOtherBytes(earlier)
-	case earlier.Damaged:
+	}
+	if earlier.Damaged {
 		return nil, vault.Errorf(vault.Damaged,
 			"no backup was made: backup %s has the same name and bytes, and is damaged: erase it, or save this copy without --once", earlier.ID())
 	}

@@ -1,17 +1,13 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/node/names"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/keys"
@@ -58,13 +54,14 @@ func (g *Gateway) park(
 		return nil, vault.Errorf(vault.Invalid, "an object of a bucket cannot be parked")
 	}
 	if request.Once {
-		earlier, err := g.parkedAlready(ctx, b.Upload, request.Manifest)
+		verdict, err := g.judgeOnceAlone(ctx, b.Upload, request.Manifest)
 		if err != nil {
 			return nil, vault.NoEffect(err)
 		}
-		if earlier != nil {
-			return g.answerParked(ctx, from, earlier)
+		if verdict.parked != nil {
+			return g.answerParked(ctx, from, verdict.parked)
 		}
+		commit.Once = verdict.condition
 	}
 	if commit.Charge, err = g.Quotas.ChargeParked(ctx, b); err != nil {
 		return nil, vault.NoEffect(err)
@@ -75,38 +72,6 @@ func (g *Gateway) park(
 	}
 	g.sessions.Remove(b.ID())
 	return g.commitAgain(ctx, from, b.ID())
-}
-
-// parkedAlready is judgeOnce by what this site knows. It returns a parked backup that has the same bytes and asks for
-// the same, or nil. No committed one can answer for the upload, since only both sites can extend its keep or its lock.
-func (g *Gateway) parkedAlready(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) (*catalog.Backup, error) {
-	if g.Keys.StreamHash(u.Source, manifest) == nil {
-		return nil, errNoStream
-	}
-	if err := g.Log.Barrier(ctx); err != nil {
-		return nil, err
-	}
-	state, release := g.Log.Snapshot()
-	defer release()
-	saved, err := g.Names.FindOnce(ctx, state, names.Query{Source: u.Source, Name: keys.NameOf(manifest), Parked: true})
-	if err != nil || len(saved.Backups) == 0 {
-		return nil, err
-	}
-	fingerprint, err := g.Names.Fingerprint(ctx, manifest)
-	if err != nil {
-		return nil, err
-	}
-	if !bytes.Equal(fingerprint, saved.Fingerprint) {
-		return nil, errOtherBytes(saved.Backups[0])
-	}
-	for _, b := range saved.Backups {
-		asked := b.Parking
-		if asked != nil && !b.Damaged && !b.AwaitsOfficer() && catalog.GetIntent(state, b.ID()) == nil &&
-			proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) {
-			return b, nil
-		}
-	}
-	return nil, nil
 }
 
 func (g *Gateway) shownParked(id vault.BackupID) (b *catalog.Backup) {

@@ -7,10 +7,12 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// No backup is acknowledged without recent word from both sites that they can read all of its chunks (R19).
+// No backup is acknowledged without recent word from both sites that they can read its key and all of its chunks (R19).
 
 const (
 	// wordLife is how long that word counts.
@@ -49,17 +51,29 @@ func (g *Gateway) confirmAgain(ctx context.Context, id vault.BackupID, since tim
 		return nil
 	}
 	refs, err := g.Twin.Refs(id)
-	if vault.KindOf(err) == vault.NotFound {
-		return nil // it has been erased, or has expired
+	if b := g.committed(id); b != nil && err == nil {
+		err = g.ConfirmWhole(ctx, b, refs)
 	}
-	if err == nil {
-		refs, err = g.Claims.Confirm(refs, site.CallTimeout)(ctx)
+	if err == nil || g.committed(id) == nil { // it may have been erased, or have expired
+		return nil
 	}
+	return vault.Errorf(vault.Unknown, "backup %s is logged, but is not known to be whole at both sites: %v", id, err.Error())
+}
+
+func (g *Gateway) committed(id vault.BackupID) (b *catalog.Backup) {
+	g.Log.View(func(state rsm.Reader) { b = catalog.GetBackup(state, id) })
+	return b
+}
+
+// ConfirmWhole fails unless both sites now say that they can read a backup's key and chunks. It need not be filed at either.
+func (g *Gateway) ConfirmWhole(ctx context.Context, b *catalog.Backup, refs refset.Set) error {
+	keyOpens := g.Keys.Confirm(b)
+	unreadable, err := g.Claims.Confirm(refs, site.CallTimeout)(ctx)
 	if err != nil {
-		return vault.Errorf(vault.Unknown, "backup %s is logged, but is not known to be whole at both sites: %v", id, err.Error())
+		return err
 	}
-	if len(refs) > 0 {
-		return vault.Errorf(vault.Unknown, "backup %s is logged, but one of the sites cannot read %d of its chunks now", id, refs.Len())
+	if len(unreadable) > 0 {
+		return vault.Errorf(vault.Unavailable, "one of the sites cannot read %d of its chunks now", unreadable.Len())
 	}
-	return nil
+	return keyOpens(ctx)
 }

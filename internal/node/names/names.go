@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -39,8 +40,8 @@ func NewFinder(keys *keys.Service, chunks tree.Fetch) *Finder {
 type Query struct {
 	Source string
 	Name   []byte
-	// Parked counts the backups that this site has parked too, as the newest.
-	Parked bool
+	// CommittedOnly leaves out the backups that this site has parked. Otherwise those count as the newest.
+	CommittedOnly bool
 	// Admits, if set, says which backups count.
 	Admits func(*catalog.Backup) bool
 }
@@ -62,7 +63,7 @@ func (f *Finder) Find(ctx context.Context, state rsm.Reader, q Query) iter.Seq2[
 	return func(yield func(Stream, error) bool) {
 		hash, old := f.keys.NameHash(q.Source, q.Name), f.searchTags(q.Name)
 		ids := catalog.MaybeNamed(state, q.Source, hash)
-		if q.Parked {
+		if !q.CommittedOnly {
 			ids = append(ids, catalog.ParkedMaybeNamed(state, q.Source, hash)...)
 		}
 		for most := firstKeys; len(ids) > 0; most = min(2*most, mostKeys) {
@@ -73,7 +74,7 @@ func (f *Finder) Find(ctx context.Context, state rsm.Reader, q Query) iter.Seq2[
 					continue
 				}
 				b := catalog.GetShown(state, id)
-				if q.Parked {
+				if !q.CommittedOnly {
 					b = cmp.Or(catalog.ShownParked(state, id), b)
 				}
 				fits := b.Indexed && hash.Fits(b) || !b.Indexed && old.fits(b)
@@ -148,6 +149,11 @@ func (f *Finder) Fingerprint(ctx context.Context, manifest *api.Manifest) ([]byt
 type Saved struct {
 	Backups     []*catalog.Backup // newest first
 	Fingerprint []byte
+}
+
+// Committed returns those of the backups that are not parked.
+func (s Saved) Committed() []*catalog.Backup {
+	return slices.DeleteFunc(slices.Clone(s.Backups), func(b *catalog.Backup) bool { return b.Parking != nil })
 }
 
 // FindOnce is Find for a name that is to have one content. It fails as Locked if it has two.

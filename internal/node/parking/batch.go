@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -53,6 +51,7 @@ func (s *Service) nextBatch(queue []vault.BackupID) (b *batch, rest []vault.Back
 			parts := m.EncodedRefs(state)
 			m.expect = catalog.ToExpect(m.Backup, parts)
 			m.refs, m.err = catalog.Union(parts)
+			m.unpark.TwinsWrap = s.lastWrap(m.ID(), b.fence)
 			for _, part := range parts {
 				size += len(part)
 			}
@@ -63,7 +62,7 @@ func (s *Service) nextBatch(queue []vault.BackupID) (b *batch, rest []vault.Back
 }
 
 func (b *batch) commit(ctx context.Context) {
-	for _, step := range []func(context.Context) error{b.pin, b.judgeCredentials, b.copyData, b.confirm, b.logCommits} {
+	for _, step := range []func(context.Context) error{b.pin, b.judgeCredentials, b.copyChunks, b.copyKeys, b.confirm, b.logCommits} {
 		going := b.going()
 		if len(going) == 0 {
 			break
@@ -76,7 +75,7 @@ func (b *batch) commit(ctx context.Context) {
 	}
 	b.finish(ctx)
 	for _, m := range b.members {
-		b.noteTry(m.ID(), m.err)
+		b.noteTry(m.ID(), givenKey{m.unpark.TwinsWrap, b.fence}, m.err)
 	}
 }
 
@@ -94,9 +93,9 @@ func each(members []*member, step func(*member) error) {
 	all.Wait()
 }
 
-func (b *batch) refs() refset.Set {
+func refsOf(members []*member) refset.Set {
 	all := refset.Set{}
-	for _, m := range b.going() {
+	for _, m := range members {
 		all.Merge(m.refs)
 	}
 	return all
@@ -139,22 +138,40 @@ func (b *batch) judgeCredentials(ctx context.Context) error {
 	return nil
 }
 
-// copyData gives the twin the chunks and the keys.
-func (b *batch) copyData(ctx context.Context) error {
-	var copying errgroup.Group
-	refs := b.refs()
-	copying.Go(func() error { return b.GiveTwin(ctx, refs) })
-	each(b.going(), func(m *member) (err error) {
-		m.unpark.TwinsWrap, err = b.Keys.GiveTwin(ctx, m.Backup)
-		return err
-	})
-	return copying.Wait()
+// copyChunks gives the twin the members' chunks.
+func (b *batch) copyChunks(ctx context.Context) error {
+	b.copyChunksOf(ctx, b.going())
+	return nil
 }
 
-// confirm claims the refs under the twin's epoch (R4), and has both sites say that they can read them (R19).
+// copyChunksOf asks for all in one call. If that fails it asks by halves, so that one member that does not fit keeps no other parked.
+func (b *batch) copyChunksOf(ctx context.Context, members []*member) {
+	err := b.GiveTwin(ctx, refsOf(members))
+	if err != nil && len(members) > 1 && ctx.Err() == nil && !b.Twin.TwinAway(ctx) {
+		b.copyChunksOf(ctx, members[:len(members)/2])
+		b.copyChunksOf(ctx, members[len(members)/2:])
+		return
+	}
+	for _, m := range members {
+		m.err = err
+	}
+}
+
+// copyKeys gives the twin the keys that no earlier try has given it. The twin keeps each one until the commit.
+func (b *batch) copyKeys(ctx context.Context) error {
+	each(b.going(), func(m *member) (err error) {
+		if m.unpark.TwinsWrap == nil {
+			m.unpark.TwinsWrap, err = b.Keys.GiveTwin(ctx, m.Backup)
+		}
+		return err
+	})
+	return nil
+}
+
+// confirm claims the refs under the twin's epoch (R4), and has both sites say that they can read them and the keys (R19).
 func (b *batch) confirm(ctx context.Context) error {
 	var epochs vault.Cycles
-	there, refs := b.Peers.Self().SiteID().Other(), b.refs()
+	there, refs := b.Peers.Self().SiteID().Other(), refsOf(b.going())
 	for _, m := range b.going() {
 		epochs[there] = max(epochs[there], m.epoch)
 	}
@@ -162,16 +179,26 @@ func (b *batch) confirm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	keyOpens := map[*member]func(context.Context) error{}
+	for _, m := range b.going() {
+		m.Wraps[there] = m.unpark.TwinsWrap
+		keyOpens[m] = b.Keys.Confirm(m.Backup)
+	}
 	unreadable, err := b.Claims.Confirm(refs, site.CallTimeout)(ctx)
 	if err != nil {
 		return err
 	}
 	lacking.Merge(unreadable)
-	for _, m := range b.going() {
+	each(b.going(), func(m *member) error {
 		if len(lacking) > 0 && m.refs.Without(lacking).Len() < m.refs.Len() {
-			m.err = vault.Errorf(vault.Unavailable, "one of the sites cannot read some of its chunks")
+			return vault.Errorf(vault.Unavailable, "one of the sites cannot read some of its chunks")
 		}
-	}
+		err := keyOpens[m](ctx)
+		if err != nil {
+			m.unpark.TwinsWrap = nil // the next try gives the key again
+		}
+		return err
+	})
 	return nil
 }
 
@@ -211,7 +238,7 @@ func (b *batch) judgeName(ctx context.Context, m *member) error {
 	if err != nil {
 		return err
 	}
-	query := names.Query{Source: m.Source, Name: keys.NameOf(manifest)}
+	query := names.Query{Source: m.Source, Name: keys.NameOf(manifest), CommittedOnly: true}
 	hash := b.Keys.NameHash(query.Source, query.Name)
 	if err := b.Twin.ReserveName(ctx, &catalog.Upload{Id: m.Id, Source: m.Source}, hash); err != nil {
 		return err
@@ -236,10 +263,14 @@ func (b *batch) judgeName(ctx context.Context, m *member) error {
 func (b *batch) finish(ctx context.Context) {
 	logged := slices.DeleteFunc(slices.Clone(b.members), func(m *member) bool { return m.err != nil })
 	each(logged, func(m *member) error {
-		if _, err := b.Twin.Committed(ctx, m.ID()); vault.KindOf(err) != vault.NotFound { // or it has a tombstone
+		_, err := b.Twin.Committed(ctx, m.ID())
+		switch {
+		case vault.KindOf(err) == vault.NotFound: // it has a tombstone
+			return nil
+		case err != nil:
 			return err
 		}
-		return nil
+		return b.freeFromPolicies(ctx, m)
 	})
 	logged = slices.DeleteFunc(logged, func(m *member) bool { return m.err != nil })
 	if len(logged) == 0 {

@@ -71,6 +71,13 @@ type setback struct {
 	err   error
 	pause time.Duration
 	due   time.Time
+	key   givenKey
+}
+
+// givenKey is a parked backup's key as the twin has been given it, under one of the cell's fences.
+type givenKey struct {
+	wrap  *catalog.Wrap
+	fence uint64
 }
 
 // New registers the leader's job.
@@ -158,8 +165,18 @@ func (s *Service) isDue(id vault.BackupID) bool {
 	return s.setbacks[id] == nil || !time.Now().Before(s.setbacks[id].due)
 }
 
-// noteTry takes the outcome of one.
-func (s *Service) noteTry(id vault.BackupID, err error) {
+// lastWrap returns the key that an earlier try has given the twin, or nil if a cell has restarted since.
+func (s *Service) lastWrap(id vault.BackupID, fence uint64) *catalog.Wrap {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := s.setbacks[id]; last != nil && last.key.fence == fence {
+		return last.key.wrap
+	}
+	return nil
+}
+
+// noteTry takes the outcome of a try.
+func (s *Service) noteTry(id vault.BackupID, key givenKey, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
@@ -170,7 +187,7 @@ func (s *Service) noteTry(id vault.BackupID, err error) {
 	if last := s.setbacks[id]; last != nil {
 		pause = min(2*last.pause, longestPause)
 	}
-	s.setbacks[id] = &setback{err, pause, time.Now().Add(pause)}
+	s.setbacks[id] = &setback{err, pause, time.Now().Add(pause), key}
 }
 
 func (s *Service) forgetSetbacks() {

@@ -77,6 +77,37 @@ func (s *Service) serveCommitted(ctx context.Context, _ *vault.Identity, request
 	return s.Committed(ctx, id)
 }
 
+// untilErased is the keep that takes a backup out of the policies' reach.
+var untilErased = &api.Span{Years: maxYears}
+
+// extensions returns the changes after which a backup stays, and is locked, for as long as a new one of the upload would be.
+// They are logged even if the record seems to have enough: its dates may come from wrong clocks, and a change that it shows
+// may not have been acknowledged.
+func (s *Service) extensions(b *catalog.Backup, u *catalog.Upload, date int64) (changes []*Change) {
+	atLeast := s.config.Peers.Map().Level() >= vault.GuardLevel
+	intent := func(action catalog.Action) *catalog.Intent {
+		return &catalog.Intent{Action: action, By: u.By, AtLeast: atLeast}
+	}
+	keepFor := func(span *api.Span) {
+		changes = append(changes, &Change{Id: b.Id, Intent: intent(catalog.Action_KEEP), Keep: span})
+	}
+	if catalog.NewPeriod(date, u.Keep) != nil {
+		keepFor(u.Keep)
+	} else {
+		if b.Keep != nil {
+			keepFor(nil)
+		}
+		if !b.Independent {
+			keepFor(untilErased)
+		}
+	}
+	// Below that level, the log refuses a lock that is shorter than the backup's.
+	if lock := catalog.NewPeriod(date, u.Lock); lock != nil && (atLeast || !b.Lock.Covers(view(s, catalog.Now), lock)) {
+		changes = append(changes, &Change{Id: b.Id, Intent: intent(catalog.Action_LOCK), Lock: u.Lock})
+	}
+	return changes
+}
+
 // Prolong gives an earlier backup the retention and the lock that an upload has asked for, where it has less.
 // It returns the backup's listing, or fails as Busy if that has gone meanwhile.
 func (s *Service) Prolong(ctx context.Context, b *catalog.Backup, u *catalog.Upload) (*api.Backup, error) {
@@ -84,16 +115,8 @@ func (s *Service) Prolong(ctx context.Context, b *catalog.Backup, u *catalog.Upl
 	if err != nil {
 		return nil, err
 	}
-	var changes []*Change
-	if !b.Keeps(catalog.NewPeriod(date, u.Keep)) {
-		changes = append(changes, &Change{Intent: &catalog.Intent{Action: catalog.Action_KEEP}, Keep: u.Keep})
-	}
-	if catalog.NewPeriod(date, u.Lock).GetUntil() > b.Lock.GetUntil() {
-		changes = append(changes, &Change{Intent: &catalog.Intent{Action: catalog.Action_LOCK}, Lock: u.Lock})
-	}
 	listing := view(s, catalog.GetHolds).Listing(b)
-	for _, change := range changes {
-		change.Id, change.Intent.By = b.Id, u.By
+	for _, change := range s.extensions(b, u, date) {
 		reply, err := s.ChangeAtHome(ctx, b.ID(), change)
 		switch refusal := vault.Kind(reply.GetRefused()); {
 		case err != nil:

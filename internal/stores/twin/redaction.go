@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,6 +91,36 @@ func (s *Service) resendCopy(ctx context.Context, id vault.BackupID, decide *cat
 		decide.Cancel, decide.Intent.Copy.Wraps[s.site.Other()] = false, wrap
 	}
 	return nil
+}
+
+// cancelBrokenCopies runs at the twin, just before it decides. Its decision destroys the original's key, and the
+// request may have waited for longer than some disks have lasted. So it asks about each copy again (R19).
+// A redaction that it cancels starts anew, and one that it has decided already gets the same answer.
+func (s *Service) cancelBrokenCopies(ctx context.Context, commands []*catalog.Command) {
+	var all sync.WaitGroup
+	for _, command := range commands {
+		if decide := command.GetDecide(); decide.GetIntent().GetCopy() != nil && !decide.Cancel {
+			all.Go(func() { decide.Cancel = s.confirmCopy(ctx, decide.Intent) != nil })
+		}
+	}
+	all.Wait()
+}
+
+func (s *Service) confirmCopy(ctx context.Context, erasure *catalog.Intent) error {
+	ctx, cancel := context.WithTimeout(ctx, slowTwinPatience)
+	defer cancel()
+	id, err := vault.ID16[vault.BackupID](erasure.Replacement)
+	if err != nil {
+		return err
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return err
+	}
+	_, refs, err := s.Pinned(id)
+	if err != nil {
+		return err
+	}
+	return s.config.ConfirmWhole(ctx, &catalog.Backup{Id: id[:], Wraps: erasure.Copy.Wraps}, refs)
 }
 
 // Carry drives a change to its end, at the backup's home. Its errors are those of a client's change,

@@ -16,7 +16,7 @@ import (
 var relayLimits = batch.Limits{InFlight: 16, BatchWeight: rsm.MaxCommandBytes / 2, QueueWeight: 64 << 20, Gap: 5 * time.Millisecond}
 
 // relay logs commands at the twin, in order, and returns the last one's result.
-// Sent through s.decisions, that one's result is also settled here.
+// Sent through s.decisions or s.swaps, that one's result is also settled here.
 func (s *Service) relay(ctx context.Context, via *batch.Batcher[*catalog.Command, *catalog.Result], commands ...*catalog.Command) (value []byte, err error) {
 	for i, command := range commands {
 		through := s.relays
@@ -77,6 +77,7 @@ func (s *Service) PastFence(ctx context.Context, command *catalog.Command, send 
 func twinFailed(err error) error { return fmt.Errorf("the other site does not answer: %w", err) }
 
 func (s *Service) serveRelay(ctx context.Context, _ *vault.Identity, commands *catalog.Command) (*catalog.Results, error) {
+	s.cancelBrokenCopies(ctx, commands.GetBatch().GetCommands())
 	raw, err := s.ProposeRelayed(ctx, commands)
 	if err != nil {
 		return nil, err
@@ -118,13 +119,18 @@ func (s *Service) relayIntent(ctx context.Context, id vault.BackupID, sequence u
 		}
 	}
 	commands := view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
-	if len(commands) > 0 {
-		if err := s.resendCopy(ctx, id, commands[len(commands)-1].GetDecide()); err != nil {
+	if len(commands) == 0 {
+		return nil, false, nil
+	}
+	via := s.decisions
+	if decide := commands[len(commands)-1].GetDecide(); decide.Intent.Copy != nil {
+		if err := s.resendCopy(ctx, id, decide); err != nil {
 			return nil, true, err
 		}
+		via = s.swaps
 	}
-	value, err = s.relay(ctx, s.decisions, commands...)
-	return value, len(commands) > 0, err
+	value, err = s.relay(ctx, via, commands...)
+	return value, true, err
 }
 
 // Decide takes an intent to the twin and logs the outcome. It returns the twin's refusal, if any.

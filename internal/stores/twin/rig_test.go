@@ -129,10 +129,11 @@ func simulate(t *testing.T, test func(*rig)) {
 			s, err := New(Config{
 				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
 				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(), ConfirmMap: r.confirmMap,
-				QuotaOf:  func(string) uint64 { return 0 },
-				Admit:    func(*vault.Identity) error { return nil },
-				Stranded: func(context.Context) bool { return false },
-				Compared: func() bool { return true },
+				QuotaOf:      func(string) uint64 { return 0 },
+				Admit:        func(*vault.Identity) error { return nil },
+				Stranded:     func(context.Context) bool { return false },
+				ConfirmWhole: func(context.Context, *catalog.Backup, refset.Set) error { return nil }, // this rig has no packs
+				Compared:     func() bool { return true },
 			})
 			require.NoError(t, err)
 			r.services = append(r.services, s)

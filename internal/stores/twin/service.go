@@ -18,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -74,6 +75,8 @@ type Config struct {
 	Fetch func(context.Context, []vault.BackupID) error
 	// Resupply gives the twin the packs and the key of a redacted copy whose upload is open there, and returns the key's wrap.
 	Resupply func(context.Context, *catalog.Backup) (*catalog.Wrap, error)
+	// ConfirmWhole fails unless both sites can read the key and the chunks of a redacted copy.
+	ConfirmWhole func(context.Context, *catalog.Backup, refset.Set) error
 	// QuotaOf returns a source's quota, or 0.
 	QuotaOf func(source string) uint64
 	// Admit refuses a credential that is revoked or expired, by all that ConfirmMap has brought.
@@ -114,6 +117,7 @@ type Service struct {
 
 	relays      *batch.Batcher[*catalog.Command, *catalog.Result]
 	decisions   *batch.Batcher[*catalog.Command, *catalog.Result]
+	swaps       *batch.Batcher[*catalog.Command, *catalog.Result] // decisions on redactions, which the twin may be slow to make
 	behind      *batch.Batcher[[]byte, bool]
 	drains      *batch.Batcher[vault.BackupID, bool]
 	waves       *batch.Batcher[struct{}, struct{}]
@@ -142,6 +146,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{config: config, site: self.SiteID(), cell: self.CellID(), began: time.Now()}
 	s.relays = batch.New(relayLimits, s.relayBatch)
 	s.decisions = batch.New(relayLimits, s.decideBatch)
+	s.swaps = batch.New(relayLimits, s.decideBatch)
 	s.behind = batch.New(behindLimits, s.behindBatch)
 	s.waves = newWaves()
 	s.drains = batch.New(drainLimits, s.drainBatch)

@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+)
+
+// There are six ways for a client's data to become a backup, and the home's log judges all of them here.
+// A guard applies to every way, unless its row says why it need not. So a new way gets every guard, and a new guard
+// covers every way, until someone has written down a reason.
+
+// wayIn is how a backup comes to exist.
+type wayIn int
+
+const (
+	byUpload wayIn = iota
+	byGroup
+	byParking
+	byUnparking
+	byRedaction
+	// byRepeat is a repeat of a stream that is saved once, which an earlier backup answers for.
+	byRepeat
+	waysIn
+)
+
+// applicant is what asks to become a backup.
+type applicant struct {
+	way wayIn
+	// upload has at least the ID and the source.
+	upload *Upload
+	// commit has the record, and the conditions under which its gateway has judged it.
+	commit *Commit
+	// parts is the encoded refset.
+	parts [][]byte
+}
+
+// guard is one reason to refuse an applicant. Its check writes nothing to the store.
+type guard struct {
+	name   string
+	check  func(*machine, *applicant) error
+	waived map[wayIn]string
+}
+
+const (
+	judgedWhenParked = "it was judged when it was parked, and that has been acknowledged"
+	takesAPlace      = "the copy takes the place of its original, which was judged"
+	addsNoBackup     = "it adds no backup"
+)
+
+// guards run in this order. The quota comes last, since it completes the record's charge.
+var guards = []guard{
+	{"emptiness", (*machine).checkNotEmptied, map[wayIn]string{
+		byUnparking: judgedWhenParked, byRedaction: "an officer may take every file out", byRepeat: addsNoBackup,
+	}},
+	{"key holders", (*machine).checkKeyHolders, map[wayIn]string{
+		byUnparking: "repair keeps a parked key, and the cell's fence covers the twin's", byRepeat: "its gateway asks the holders (R19)",
+	}},
+	{"lost chunks", (*machine).checkNoLoss, map[wayIn]string{
+		byRedaction: "the twin asks about every chunk before it decides (R19)", byRepeat: "its gateway asks about every chunk (R19)",
+	}},
+	{"name", (*machine).checkName, map[wayIn]string{byRedaction: takesAPlace, byRepeat: addsNoBackup}},
+	{"quota", (*machine).checkQuota, map[wayIn]string{
+		byUnparking: judgedWhenParked, byRedaction: takesAPlace, byRepeat: addsNoBackup,
+	}},
+}
+
+// admission returns the first refusal of any guard.
+func (m *machine) admission(a *applicant) error {
+	for _, g := range guards {
+		if _, waived := g.waived[a.way]; waived {
+			continue
+		}
+		if err := g.check(m, a); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// admitChange is admission for the changes to a backup that are a way in. It passes any other.
+func (m *machine) admitChange(b *Backup, in *Intent) error {
+	switch {
+	case in.Copy != nil:
+		return m.admission(&applicant{way: byRedaction, upload: m.copyOf(in), commit: &Commit{Backup: in.Copy}})
+	case in.AtLeast:
+		return m.admission(&applicant{way: byRepeat, upload: &Upload{Id: b.Id, Source: b.Source}, commit: &Commit{Backup: b}})
+	}
+	return nil
+}
+
+func (*machine) checkNotEmptied(a *applicant) error {
+	return a.upload.CheckEmpty(a.commit.Backup.Files, a.commit.AllowEmpty)
+}
+
+func (m *machine) checkKeyHolders(a *applicant) error {
+	return CheckHolders(m, a.commit.Backup.Wraps...)
+}
+
+func (m *machine) checkNoLoss(a *applicant) error {
+	switch {
+	case !packdir.ReachesLoss(m, a.parts...):
+		return nil
+	case a.way == byUnparking:
+		return vault.Errorf(vault.Damaged, "parked backup %s has lost some of its chunks", a.upload.ID())
+	}
+	return vault.Errorf(vault.Damaged, "upload %s relies on chunks that have been lost since it began; back up again", a.upload.ID())
+}
+
+func (m *machine) checkQuota(a *applicant) error {
+	charge, source := a.commit.Backup.Charge, a.upload.Source
+	if a.way != byParking || charge == nil {
+		return charge.settle(m, m.at.Site, source)
+	}
+	if ParkedBytes(m, source)+charge.whileParked() > charge.Allowance.GetBytes() {
+		return vault.Errorf(vault.Busy, "other backups of %q have been parked since this one was held against its quota", source)
+	}
+	charge.Allowance = nil
+	return nil
+}

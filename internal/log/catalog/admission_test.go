@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+)
+
+// waysThroughTheLog make a backup by each way, and return the error of the step that the admission judges.
+// ready is called just before that step.
+var waysThroughTheLog = map[wayIn]func(w *world, ready func()) error{
+	byUpload: func(w *world, ready func()) error {
+		u := w.begin(east, laptop())
+		return w.tryWhen(ready, w.commitCommands(u, 1, refsOf(1))[0])
+	},
+	byGroup:   func(w *world, ready func()) error { return w.tryWhen(ready, w.groupOfOne(false)) },
+	byParking: func(w *world, ready func()) error { return w.tryWhen(ready, w.groupOfOne(true)) },
+	byUnparking: func(w *world, ready func()) (err error) {
+		w.do(east, w.groupOfOne(true))
+		return w.tryWhen(ready, ToUnpark(ParkedOf(w.at(east), "laptop", nil)[0], &Unpark{Date: w.date, TwinsWrap: new(Wrap)}))
+	},
+	byRedaction: func(w *world, ready func()) error {
+		id := w.backup(east, laptop(), refsOf(1))
+		u := w.begin(east, &Upload{Source: "laptop", Replaces: &Replaces{Original: id[:]}})
+		w.do(east, CheckpointCommands(u.ID(), 1, 1, refsOf(1).EncodeParts(64))...)
+		in := w.intent(Action_ERASE)
+		in.Redacts, in.Replacement, in.Copy = true, u.Id, &Backup{Wraps: []*Wrap{{}, {}}}
+		return w.tryWhen(ready, intendCommand(id, in, FirstSequence+1))
+	},
+	byRepeat: func(w *world, ready func()) error {
+		id, in := w.backup(east, laptop(), refsOf(1)), w.lockFor(year)
+		in.AtLeast = true
+		return w.tryWhen(ready, intendCommand(id, in, FirstSequence+1))
+	},
+}
+
+func (w *world) tryWhen(ready func(), c *Command) error {
+	ready()
+	result, err := w.try(east, c)
+	if err != nil || c.GetCommitGroup() == nil {
+		return err
+	}
+	for _, refusal := range decode[Refusals](result).GetRefusals() {
+		return refusal.Err()
+	}
+	return nil
+}
+
+// groupOfOne opens a group, and returns the command that commits or parks it.
+func (w *world) groupOfOne(alone bool) *Command {
+	group, member := w.newID(east), w.newID(east)
+	w.do(east, &Command{Id: group[:], Op: &Command_OpenGroup{OpenGroup: &OpenGroup{Alone: alone, Members: []*GroupMember{{Id: member[:], Source: "laptop"}}}}})
+	commit := w.commitCommands(&Upload{Id: member[:]}, 1, refsOf(1))[0].GetCommit()
+	commit.Backup.Source = "laptop"
+	if alone {
+		commit.Backup.Parking = new(Parking)
+	}
+	return &Command{Id: group[:], Op: &Command_CommitGroup{CommitGroup: &CommitGroup{Members: []*GroupCommit{{Commit: commit}}}}}
+}
+
+// Each guard in turn is made to refuse everything. What each one refuses has tests of its own.
+func TestEveryWayInMeetsEveryGuardThatIsNotWaivedByName(t *testing.T) {
+	// The columns are: upload, group, parking, unparking, redaction, repeat.
+	applies := map[string]string{
+		"emptiness":   "yyy---",
+		"key holders": "yyy-y-",
+		"lost chunks": "yyyy--",
+		"name":        "yyyy--",
+		"quota":       "yyy---",
+	}
+	require.Len(t, applies, len(guards), "each guard has a row")
+	require.Len(t, waysThroughTheLog, int(waysIn), "each way has a column")
+	for i, g := range guards {
+		require.Len(t, applies[g.name], int(waysIn), g.name)
+		for way := range waysIn {
+			err := waysThroughTheLog[way](newWorld(t), func() {
+				guards[i].check = func(*machine, *applicant) error { return vault.Errorf(vault.Full, "the guard refuses") }
+			})
+			guards[i] = g
+			if applies[g.name][way] == 'y' {
+				require.ErrorIs(t, err, vault.Full, "%s, way %d", g.name, way)
+			} else {
+				require.NoError(t, err, "%s, way %d", g.name, way)
+				require.NotEmpty(t, g.waived[way])
+			}
+		}
+	}
+}

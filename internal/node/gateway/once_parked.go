@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/names"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+)
+
+// A parked stream has taken its name as much as a committed one has (R22, R24).
+
+// parkedNameCall returns the cell's newest parked backup of a name, if it has any, and its fingerprint.
+var parkedNameCall = wire.NewMethod[api.StreamRequest, api.StreamReply]("gateway.parkedName", vault.RoleNode, wire.NeedsLeader)
+
+func (g *Gateway) guardsInLog() bool { return g.Peers.Map().Level() >= vault.GuardLevel }
+
+// judgeOnceAlone is judgeOnce for an upload that is to be parked, by what this site knows. It returns a parked backup that
+// answers for the upload, or else the log's condition. No committed one can answer, since only both sites can extend its keep or its lock.
+func (g *Gateway) judgeOnceAlone(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) (verdict onceVerdict, _ error) {
+	hash := g.Keys.StreamHash(u.Source, manifest)
+	if hash == nil {
+		return verdict, errNoStream
+	}
+	if err := g.Log.Barrier(ctx); err != nil {
+		return verdict, err
+	}
+	state, release := g.Log.Snapshot()
+	defer release()
+	saved, err := g.Names.FindOnce(ctx, state, names.Query{Source: u.Source, Name: keys.NameOf(manifest)})
+	if err == nil && len(saved.Backups) > 0 {
+		err = g.checkSameBytes(ctx, manifest, saved.Fingerprint, saved.Backups[0].Listing())
+	}
+	if err != nil {
+		return verdict, err
+	}
+	if verdict.parked = parkedAlike(state, u, saved); verdict.parked == nil && g.guardsInLog() {
+		verdict.condition = catalog.OnceWithParked(state, u.Source, *hash, u.Round)
+	}
+	return verdict, nil
+}
+
+// checkSameBytes fails as Locked unless a stream has an earlier backup's fingerprint.
+func (g *Gateway) checkSameBytes(ctx context.Context, manifest *api.Manifest, fingerprint []byte, earlier *api.Backup) error {
+	own, err := g.Names.Fingerprint(ctx, manifest)
+	if err == nil && !bytes.Equal(own, fingerprint) {
+		return vault.Errorf(vault.Locked, "no backup was made: source %q has other bytes under that name, in backup %s",
+			earlier.Source, vault.BackupID(earlier.Id))
+	}
+	return err
+}
+
+// parkedAlike returns one of a name's backups that is parked, and will be committed with all that the upload asks for, or nil.
+func parkedAlike(state rsm.Reader, u *catalog.Upload, saved names.Saved) *catalog.Backup {
+	for _, b := range saved.Backups {
+		asked := b.Parking
+		if !asked.GetOnce() || b.Stuck() || catalog.GetIntent(state, b.ID()) != nil {
+			continue
+		}
+		if proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) {
+			return b
+		}
+	}
+	return nil
+}
+
+func errStillParked(id vault.BackupID) error {
+	return vault.Errorf(vault.Unavailable,
+		"no backup was made: backup %s has the same name and bytes, and is still parked: try again once it is committed or erased", id)
+}
+
+// checkTwinsParked fails if the twin has parked the name. One that it commits after its answer is in this log by then.
+func (g *Gateway) checkTwinsParked(ctx context.Context, source string, manifest *api.Manifest) error {
+	if !g.guardsInLog() {
+		return nil
+	}
+	reply, err := parkedNameCall.Call(ctx, site.Twin(g.Peers), &api.StreamRequest{Source: source, Name: keys.NameOf(manifest)})
+	if err != nil || reply.Backup == nil {
+		return err
+	}
+	if err := g.checkSameBytes(ctx, manifest, reply.Fingerprint, reply.Backup); err != nil {
+		return err
+	}
+	return errStillParked(vault.BackupID(reply.Backup.Id))
+}
+
+func (g *Gateway) serveParkedName(ctx context.Context, _ *vault.Identity, request *api.StreamRequest) (*api.StreamReply, error) {
+	if err := g.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	state, release := g.Log.Snapshot()
+	defer release()
+	reply := new(api.StreamReply)
+	if len(catalog.ParkedMaybeNamed(state, request.Source, g.Keys.NameHash(request.Source, request.Name))) == 0 {
+		return reply, nil
+	}
+	saved, err := g.Names.FindOnce(ctx, state, names.Query{Source: request.Source, Name: request.Name})
+	if len(saved.Backups) > 0 && len(saved.Committed()) == 0 { // the caller knows a committed one, which has the same bytes
+		reply.Backup, reply.Fingerprint = saved.Backups[0].Listing(), saved.Fingerprint
+	}
+	return reply, err
+}

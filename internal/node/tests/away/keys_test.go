@@ -1,0 +1,147 @@
+//go:build unix
+
+package away_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/rebuild"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// hideKeys returns what has a site's holders answer as if they had lost every shard that they have stored so far.
+// each sees every call before it is sent.
+func (c twoSites) hideKeys(at vault.Site, each func(*nodetest.HeldCall)) (lose func()) {
+	var (
+		mu           sync.Mutex
+		stored, lost = map[string]bool{}, map[string]bool{}
+	)
+	c.Steer(func(call *nodetest.HeldCall) error {
+		each(call)
+		blob, isBlob := call.Request.(*keys.Blob)
+		if !isBlob || !slices.ContainsFunc(c.at(at), func(m *nodetest.Machine) bool { return m.Config.Self().NodeID() == call.Node }) {
+			return call.Send()
+		}
+		mu.Lock()
+		hidden := false
+		switch call.Method {
+		case "keys.store":
+			for raw := range slices.Chunk(blob.Items, keys.SlotSize) {
+				slot, err := keys.ParseSlot(raw)
+				assert.NoError(c.T, err)
+				stored[string(binary.BigEndian.AppendUint64(slot.Backup[:], slot.Secret))] = true
+			}
+		case "keys.fetch":
+			hidden = lost[string(blob.Items)]
+		}
+		mu.Unlock()
+		if hidden {
+			return vault.Errorf(vault.Unavailable, "the disk is lost")
+		}
+		return call.Send()
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(lost, stored)
+	}
+}
+
+// loseKeysBefore holds up the first call that matches for longer than word of a backup counts, while a site loses its shards.
+func (c twoSites) loseKeysBefore(at vault.Site, matches func(*nodetest.HeldCall) bool) (happened *atomic.Bool) {
+	var lose func()
+	happened = new(atomic.Bool)
+	lose = c.hideKeys(at, func(call *nodetest.HeldCall) {
+		if matches(call) && happened.CompareAndSwap(false, true) {
+			lose()
+			time.Sleep(3 * time.Second)
+		}
+	})
+	return happened
+}
+
+func atEachSite(t *testing.T, test func(t *testing.T, c twoSites, at vault.Site)) {
+	for at, name := range nodetest.SiteNames {
+		t.Run(name, func(t *testing.T) { withSites(t, 1, func(t *testing.T, c twoSites) { test(t, c, vault.Site(at)) }) })
+	}
+}
+
+func TestV1_NoBackupIsAcknowledgedWithoutItsKeyAtBothSites(t *testing.T) {
+	for kind, input := range map[string]func() client.Input{"small": nodetest.Rota, "stream": func() client.Input { return nodetest.Noise(1, noiseBytes) }} {
+		t.Run(kind, func(t *testing.T) {
+			atEachSite(t, func(t *testing.T, c twoSites, at vault.Site) {
+				c.loseKeysBefore(at, asksForADecision)
+				_, err := c.Client("east").Backup(c.ctx, input(), client.BackupOptions{Source: "db"})
+				require.ErrorIs(t, err, client.Unknown)
+				require.ErrorContains(t, err, nodetest.SiteNames[at]+" cannot read its key")
+			})
+		})
+	}
+}
+
+func TestV1_ARedactionSwapsInNoCopyThatHasLostItsKey(t *testing.T) {
+	atEachSite(t, func(t *testing.T, c twoSites, at vault.Site) {
+		saved, err := c.Client("east").Backup(c.ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		lost := c.loseKeysBefore(at, asksForADecision)
+		_, _, err = c.Client("east").Redact(c.ctx, saved.ID, []string{"notes"})
+		require.NoError(t, err)
+		require.True(t, lost.Load())
+		require.Equal(t, map[string]string{"": "", "rota": "text"}, nodetest.ContentsOf(t, c.Client(nodetest.SiteNames[at]), c.saved("east")[0]))
+	})
+}
+
+func TestV1_AParkedBackupIsCommittedOnlyWithItsKeyAtTheTwin(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		id := c.parkNoise("east", "db", 1)
+		lost := c.loseKeysBefore(west, func(call *nodetest.HeldCall) bool { return strings.HasPrefix(call.Method, "claim.") })
+		c.heal()
+		require.True(t, lost.Load())
+		c.restores("west", id, 1)
+	})
+}
+
+func TestQ8_AParkedBackupThatDoesNotFitHoldsUpNoOtherAndTakesNoKeySlots(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		before, large, after := c.parkNoise("east", "db", 1), c.parkNoise("east", "db", 2), c.parkNoise("east", "db", 3)
+		var tooMuch refset.Set
+		c.ViewCurrent(c.at(east)[0], func(r rsm.Reader) { tooMuch, _ = catalog.Union(catalog.GetParked(r, large).EncodedRefs(r)) })
+		var wraps atomic.Int32
+		c.Steer(func(call *nodetest.HeldCall) error {
+			if call.Method == "keys.wrap" && bytes.Contains(call.Request.(*keys.Blob).Items, large[:]) {
+				wraps.Add(1)
+			}
+			if call.Method != "rebuild.take" {
+				return call.Send()
+			}
+			asked, err := refset.Decode(call.Request.(*rebuild.Page).Items)
+			if assert.NoError(t, err) && asked.Without(tooMuch).Len() < asked.Len() {
+				return vault.Errorf(vault.Full, "there is no room")
+			}
+			return call.Send()
+		})
+		nodetest.Join(c.at(east), c.at(west))
+		time.Sleep(time.Minute)
+		require.Equal(t, []client.BackupID{before, after}, c.saved("west"))
+		require.Zero(t, wraps.Load())
+	})
+}

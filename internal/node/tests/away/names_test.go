@@ -1,0 +1,127 @@
+//go:build unix
+
+package away_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestQ3_OneSiteParksOneContentUnderAName(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		c.BeforeProposals(func(p *nodetest.Proposal) { // both gateways find the name free before either parks
+			var command catalog.Command
+			if p.Machine == rsm.Catalog && command.UnmarshalVT(p.Command[1:]) == nil && command.GetPark() != nil {
+				time.Sleep(200 * time.Millisecond)
+			}
+		})
+		var (
+			racing sync.WaitGroup
+			kinds  [2]vault.Kind
+		)
+		for i := range kinds {
+			racing.Go(func() {
+				_, err := c.Client("east").Backup(c.ctx, nodetest.Noise(uint64(i), noiseBytes), client.BackupOptions{Source: "wal", Once: true, Park: true})
+				kinds[i] = vault.KindOf(err)
+			})
+		}
+		racing.Wait()
+		require.ElementsMatch(t, []vault.Kind{client.OneSite, client.Locked}, kinds)
+	})
+}
+
+func TestQ3_AParkedNameIsTakenAtBothSitesOnceTheyMeet(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		once := client.BackupOptions{Source: "wal", Once: true}
+		id := c.park("east", nodetest.Noise(1, noiseBytes), once).ID
+		allow := c.joinWithoutCommits()
+		for _, siteName := range nodetest.SiteNames {
+			_, err := c.Client(siteName).Backup(c.ctx, nodetest.Noise(2, noiseBytes), once)
+			require.ErrorIs(t, err, client.Locked, siteName)
+			_, err = c.Client(siteName).Backup(c.ctx, nodetest.Noise(1, noiseBytes), once)
+			require.ErrorIs(t, err, client.Unavailable, siteName)
+			require.ErrorContains(t, err, id.String())
+		}
+		require.Equal(t, id, c.park("east", nodetest.Noise(1, noiseBytes), once).ID)
+		allow()
+		c.Healthy()
+		again, err := c.Client("west").Backup(c.ctx, nodetest.Noise(1, noiseBytes), once)
+		require.NoError(t, err)
+		require.Equal(t, id, again.ID)
+		require.Equal(t, []client.BackupID{id}, c.saved("west"))
+	})
+}
+
+func TestQ4_ASiteThatCannotReadAParkedNameDoesNotDenyIt(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		c.park("east", nodetest.Noise(1, noiseBytes), client.BackupOptions{Source: "wal", Once: true})
+		find := func() error {
+			_, err := c.Client("west").Newest(c.ctx, client.NewestOptions{Source: "wal", Stream: "data"})
+			return err
+		}
+		c.refuseCalls("keys.fetch")
+		require.ErrorIs(t, find(), client.Unavailable)
+		c.stop(east)
+		require.ErrorIs(t, find(), client.NotFound, "a recovery from one site still ends")
+	})
+}
+
+// alike returns the start of a parked backup's ID, if a saved backup's starts the same.
+func alike(parked, saved []client.BackupID) string {
+	for _, p := range parked {
+		for _, s := range saved {
+			if [2]byte(p[14:]) == [2]byte(s[14:]) {
+				return p.String()[:4]
+			}
+		}
+	}
+	return ""
+}
+
+func TestQ5_TheStartOfAParkedIDNamesNoSavedBackup(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		crowd := func() {
+			var all sync.WaitGroup
+			at := c.Client("east")
+			for i := range 400 {
+				all.Go(func() {
+					_, _ = at.Backup(c.ctx, nodetest.Rota(), client.BackupOptions{Source: fmt.Sprint("pc-", i), Park: true})
+				})
+			}
+			all.Wait()
+		}
+		crowd()
+		crowd()
+		saved, prefix := c.saved("east"), ""
+		require.NotEmpty(t, saved)
+		c.cut()
+		for try := 0; prefix == ""; try++ {
+			require.Less(t, try, 20)
+			crowd()
+			prefix = alike(c.parked("east"), saved)
+		}
+		for _, siteName := range []string{"", "east", "west"} {
+			_, err := c.Client(siteName).Resolve(c.ctx, prefix, "")
+			require.ErrorIs(t, err, client.Invalid, siteName)
+		}
+		c.stop(east)
+		_, err := c.Client("").ResolveToErase(c.ctx, saved[0].String()[:12], "")
+		require.ErrorIs(t, err, client.Unavailable)
+		id, err := c.Client("").Resolve(c.ctx, saved[0].String()[:12], "")
+		require.NoError(t, err, "a restore needs one site")
+		require.Equal(t, saved[0], id)
+	})
+}
