@@ -64,14 +64,14 @@ func (c twoSites) hideKeys(at vault.Site, each func(*nodetest.HeldCall)) (lose f
 	}
 }
 
-// loseKeysBefore holds up the first call that matches for longer than word of a backup counts, while a site loses its shards.
-func (c twoSites) loseKeysBefore(at vault.Site, matches func(*nodetest.HeldCall) bool) (happened *atomic.Bool) {
+// loseKeysBefore holds up the first call that matches, while a site loses its shards.
+func (c twoSites) loseKeysBefore(at vault.Site, delay time.Duration, matches func(*nodetest.HeldCall) bool) (happened *atomic.Bool) {
 	var lose func()
 	happened = new(atomic.Bool)
 	lose = c.hideKeys(at, func(call *nodetest.HeldCall) {
 		if matches(call) && happened.CompareAndSwap(false, true) {
 			lose()
-			time.Sleep(3 * time.Second)
+			time.Sleep(delay)
 		}
 	})
 	return happened
@@ -87,7 +87,7 @@ func TestV1_NoBackupIsAcknowledgedWithoutItsKeyAtBothSites(t *testing.T) {
 	for kind, input := range map[string]func() client.Input{"small": nodetest.Rota, "stream": func() client.Input { return nodetest.Noise(1, noiseBytes) }} {
 		t.Run(kind, func(t *testing.T) {
 			atEachSite(t, func(t *testing.T, c twoSites, at vault.Site) {
-				c.loseKeysBefore(at, asksForADecision)
+				c.loseKeysBefore(at, 3*time.Second, asksForADecision) // longer than word of a backup counts
 				_, err := c.Client("east").Backup(c.ctx, input(), client.BackupOptions{Source: "db"})
 				require.ErrorIs(t, err, client.Unknown)
 				require.ErrorContains(t, err, nodetest.SiteNames[at]+" cannot read its key")
@@ -100,7 +100,7 @@ func TestV1_ARedactionSwapsInNoCopyThatHasLostItsKey(t *testing.T) {
 	atEachSite(t, func(t *testing.T, c twoSites, at vault.Site) {
 		saved, err := c.Client("east").Backup(c.ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
 		require.NoError(t, err)
-		lost := c.loseKeysBefore(at, asksForADecision)
+		lost := c.loseKeysBefore(at, 0, asksForADecision) // the leader would cancel a redaction that lingered
 		_, _, err = c.Client("east").Redact(c.ctx, saved.ID, []string{"notes"})
 		require.NoError(t, err)
 		require.True(t, lost.Load())
@@ -112,7 +112,7 @@ func TestV1_AParkedBackupIsCommittedOnlyWithItsKeyAtTheTwin(t *testing.T) {
 	withSites(t, 1, func(t *testing.T, c twoSites) {
 		c.cut()
 		id := c.parkNoise("east", "db", 1)
-		lost := c.loseKeysBefore(west, func(call *nodetest.HeldCall) bool { return strings.HasPrefix(call.Method, "claim.") })
+		lost := c.loseKeysBefore(west, 0, func(call *nodetest.HeldCall) bool { return strings.HasPrefix(call.Method, "claim.") })
 		c.heal()
 		require.True(t, lost.Load())
 		c.restores("west", id, 1)

@@ -5,8 +5,8 @@ package away_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,10 +20,12 @@ import (
 func TestQ3_OneSiteParksOneContentUnderAName(t *testing.T) {
 	withSites(t, 1, func(t *testing.T, c twoSites) {
 		c.cut()
+		var parking atomic.Int32
 		c.BeforeProposals(func(p *nodetest.Proposal) { // both gateways find the name free before either parks
 			var command catalog.Command
 			if p.Machine == rsm.Catalog && command.UnmarshalVT(p.Command[1:]) == nil && command.GetPark() != nil {
-				time.Sleep(200 * time.Millisecond)
+				parking.Add(1)
+				c.Await("both are about to park", func() bool { return parking.Load() > 1 })
 			}
 		})
 		var (

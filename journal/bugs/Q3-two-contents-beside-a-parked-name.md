@@ -1,0 +1,15 @@
+# Q3: One site took two contents under a name, if either was parked
+
+Fixed. A parked name is taken, at both sites. The race with `cell add` is [Q3a](Q3a-first-names-race-with-a-new-cell.md).
+
+**Found by** testers of the core and of outages (models).
+
+**How it showed.** Racing clients each parked other bytes under one name. And just after a cut, a plain `--once` saved other bytes under a name that was still parked.
+
+**Cause.** Parking looked at the name and then logged no condition. A search left parked backups out unless its caller asked for them, and this caller did not.
+
+**Fix.** A search includes them unless told not to. At level 3 the log's condition covers the parked backups, parking carries it, and the twin is asked for the name among its own parked ones. All ways in now pass [one admission](../admission.md).
+
+**Cost.** A `--once` commit crosses the link once more. The same bytes exit 5 while their name is parked, where they used to be saved a second time.
+
+**Tests.** `TestQ3_*` in `internal/node/tests/away`. The race's test first passed without the fix, since a delay of 200 ms did not bring the two commits together. They now wait for each other.
