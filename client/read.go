@@ -41,6 +41,8 @@ type ReadOptions struct {
 	BytesPerSecond int64
 	// ParkedWAL lets WriteWAL read a file that is only parked. Without it, that fails as Unavailable.
 	ParkedWAL bool
+	// EndAtBranch lets WriteWAL end with the timeline that it is asked for, though the log goes on in another.
+	EndAtBranch bool
 	// Opened, if set, gets the backup's listing before anything is read. It may be Incomplete.
 	Opened func(*Listing)
 }

@@ -16,7 +16,8 @@ import (
 //
 // It fails as NotFound only if the archive ends before that file. A segment that is missing from the middle
 // fails as Damaged, and so does a missing history file that hides stored timelines. A name that is stored with two
-// contents fails as Locked. A source with no segment at all is Failed. If source is "", it is the credential's own.
+// contents fails as Locked. A source with no segment at all is Failed, and so is a timeline's end from which the log
+// has branched, unless options.EndAtBranch is set. If source is "", it is the credential's own.
 func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string, options ReadOptions) error {
 	if source == "" {
 		source = c.OwnSource()
@@ -37,22 +38,55 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	if wal.IsSegment(name) && !slices.ContainsFunc(stored, wal.IsSegment) {
 		return vault.Errorf(Failed, "source %q holds no WAL segment at all: check its name", source)
 	}
-	later, listErr := wal.After(name, stored, func(history string) (string, error) {
-		var text strings.Builder
-		err := c.writeOnce(ctx, &text, source, history, options)
-		return text.String(), err
-	})
+	next, listErr := c.walArchive(ctx, source, stored, options).After(name)
 	switch {
 	case listErr != nil:
 		return vault.Errorf(Unavailable, "WAL file %s is not stored, and later timelines cannot be ruled out: %v", name, listErr.Error())
-	case later == "":
+	case next.Later == "" && next.Partial == "" && len(next.Branches) == 0:
 		return err
 	}
 	// A server that still runs may have archived both since the first look.
-	if err = c.writeOnce(ctx, to, source, name, options); KindOf(err) != NotFound {
+	switch err = c.writeOnce(ctx, to, source, name, options); {
+	case KindOf(err) != NotFound:
+		return err
+	case next.Later != "":
+		return vault.Errorf(Damaged, "the WAL has a gap: source %q lacks %s, and has the later %s", source, name, next.Later)
+	case !options.EndAtBranch:
+		return errBranches(name, next)
+	case next.Partial == "":
 		return err
 	}
-	return vault.Errorf(Damaged, "the WAL has a gap: source %q lacks %s, and has the later %s", source, name, later)
+	if err = c.writeOnce(ctx, to, source, next.Partial, options); KindOf(err) == NotFound {
+		return vault.Errorf(Unavailable, "%s was removed while it was being read", next.Partial)
+	}
+	return err
+}
+
+func errBranches(name string, next wal.Sequel) error {
+	if len(next.Branches) == 0 {
+		return vault.Errorf(Failed, "the WAL branches at %s, and only that segment's start is stored: to replay that and end there, give --end-at-branch", name)
+	}
+	return vault.Errorf(Failed, "the WAL branches: %s is not stored, and the log goes on in the timelines %v. "+
+		"To follow the newest, set recovery_target_timeline = %d. To go without them, give --end-at-branch",
+		name, next.Branches, slices.Max(next.Branches))
+}
+
+func (c *Client) walArchive(ctx context.Context, source string, names []string, options ReadOptions) wal.Archive {
+	return wal.Archive{
+		Names: names,
+		Read: func(name string) (string, error) {
+			var text strings.Builder
+			err := c.writeOnce(ctx, &text, source, name, options)
+			return text.String(), err
+		},
+		Size: func(name string) (uint64, error) {
+			saved, err := c.Newest(ctx, NewestOptions{Source: source, Stream: name, Parked: options.ParkedWAL})
+			if err != nil {
+				return 0, err
+			}
+			return saved.LogicalBytes, nil
+		},
+	}
 }
 
 // writeOnce writes the one content of a name. If it fails as NotFound, it has written nothing.

@@ -11,8 +11,8 @@ func (a *app) walFetchCommand() *cobra.Command {
 		Use:   "wal-fetch FILE [--source NAME]",
 		Short: "Write one file of PostgreSQL's archived WAL to standard output",
 		Long: `For PostgreSQL's restore_command. It exits 4 only if the archive ends before FILE. It exits 1
-if FILE is missing and later WAL is stored, or none at all, and 3 if FILE is stored with two contents.
-It exits 5 if FILE is only parked, unless --parked is given.`,
+if FILE is missing and later WAL is stored, on its timeline or one that branches off, or none at all.
+It exits 3 if FILE is stored with two contents, and 5 if FILE is only parked, unless --parked is given.`,
 		Example: `  lockvault wal-fetch 000000010000000A000000F3 --source wal-records > segment`,
 		Args:    cobra.MatchAll(cobra.ExactArgs(1), a.refuseJSON),
 	}
@@ -20,6 +20,7 @@ It exits 5 if FILE is only parked, unless --parked is given.`,
 	var options client.ReadOptions
 	a.readFlags(command, &options)
 	parkedFlag(command, &options.ParkedWAL)
+	command.Flags().BoolVar(&options.EndAtBranch, "end-at-branch", false, "let the WAL end with FILE's timeline, and go without those that branch off")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, err := a.connect()
 		if err != nil {

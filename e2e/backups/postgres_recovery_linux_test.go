@@ -75,12 +75,17 @@ func (r *recipe) server(data, settings string) *exec.Cmd {
 
 // start returns once the server takes writes. A stop with SIGQUIT archives nothing more.
 func (r *recipe) start(data, settings string) (stop func(syscall.Signal)) {
+	stop = r.launch(data, settings)
+	r.await("PostgreSQL to take writes", "SELECT NOT pg_is_in_recovery()")
+	return stop
+}
+
+func (r *recipe) launch(data, settings string) (stop func(syscall.Signal)) {
 	server := r.server(data, settings)
 	server.Stderr = r.T.Output()
 	require.NoError(r.T, server.Start())
 	stop = func(how syscall.Signal) { _ = server.Process.Signal(how); _ = server.Wait() }
 	r.T.Cleanup(func() { stop(syscall.SIGINT) })
-	r.await("PostgreSQL to take writes", "SELECT NOT pg_is_in_recovery()")
 	return stop
 }
 

@@ -1,16 +1,14 @@
-// Package wal tells a gap in PostgreSQL's archived write-ahead log from its end, by the names of the files.
+// Package wal tells the end of PostgreSQL's archived write-ahead log from a gap, and from a branch to another timeline.
 //
 // A segment's name is 24 hexadecimal digits: 8 for its timeline, and 16 for its place in the log. Other files add
 // a suffix to such a name, as in ".partial". A timeline's ".history" file lists the timelines that it descends from.
 package wal
 
 import (
-	"fmt"
-	"maps"
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 const timelineDigits, segmentDigits = 8, 24
@@ -29,39 +27,62 @@ func timelineOf(name string) string { return name[:timelineDigits] }
 
 func placeOf(name string) string { return name[timelineDigits:segmentDigits] }
 
-// After returns a stored file which shows that the log went on after a missing one, or "" if the log ends there.
-// For a segment, that is a later file of its timeline, or else the first of a timeline that left this one later.
-// read gives the text of a stored history file.
-func After(missing string, stored []string, read func(name string) (string, error)) (string, error) {
+// Archive is the stored files of one server and its successors.
+type Archive struct {
+	Names []string
+	// Read gives the text of a stored history file.
+	Read func(name string) (string, error)
+	// Size gives the size of a stored segment.
+	Size func(name string) (uint64, error)
+}
+
+// Sequel is what an archive has beyond a missing file. The zero value says that the log ends there.
+type Sequel struct {
+	// Later is a stored file which shows that the missing one is a gap. If it is set, the rest is not.
+	Later string
+	// Branches are the timelines on which the log went on, in order. Each has stored segments.
+	Branches []uint64
+	// Partial is the stored start of the missing segment, which a standby archives when it is promoted.
+	Partial string
+}
+
+// After returns what follows a missing segment or history file.
+func (a Archive) After(missing string) (next Sequel, _ error) {
 	if IsHistory(missing) {
-		return hiddenBy(missing, stored), nil
+		return Sequel{Later: hiddenBy(missing, a.Names)}, nil
 	}
-	firsts := map[string]string{} // of later timelines
-	for _, name := range slices.Sorted(slices.Values(stored)) {
-		if !segmentFile.MatchString(name) {
-			continue
-		}
-		switch timeline := timelineOf(name); {
-		case timeline == timelineOf(missing) && placeOf(name) > placeOf(missing):
-			return name, nil
-		case timeline > timelineOf(missing) && firsts[timeline] == "":
-			firsts[timeline] = name
+	var histories []string
+	firsts := map[string]string{} // by timeline
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(a.Names))) {
+		switch {
+		case IsHistory(name) && timelineOf(name) > timelineOf(missing):
+			histories = append(histories, name)
+		case !segmentFile.MatchString(name):
+		case name == missing+".partial":
+			next.Partial = name
+		case timelineOf(name) == timelineOf(missing) && placeOf(name) > placeOf(missing):
+			return Sequel{Later: name}, nil
+		case firsts[timelineOf(name)] == "":
+			firsts[timelineOf(name)] = name
 		}
 	}
-	for _, timeline := range slices.Sorted(maps.Keys(firsts)) {
-		first, history := firsts[timeline], timeline+".history"
-		if placeOf(first) <= placeOf(missing) || !slices.Contains(stored, history) {
-			continue
-		}
-		text, err := read(history)
+	for _, history := range histories {
+		left, descends, err := a.forkIn(history, timelineOf(missing))
 		if err != nil {
-			return "", err
+			return Sequel{}, err
 		}
-		if parentIn(text) == timelineOf(missing) {
-			return first, nil
+		switch first := firsts[timelineOf(history)]; {
+		case !descends:
+		case left.place > placeOf(missing):
+			return Sequel{Later: cmp.Or(first, history)}, nil
+		case left.place < placeOf(missing) && left.atTarget:
+			// An earlier recovery threw away what this one has replayed. A second try must be able to pass it.
+		case first != "":
+			number, _ := strconv.ParseUint(timelineOf(history), 16, 32) // its pattern has matched
+			next.Branches = append(next.Branches, number)
 		}
 	}
-	return "", nil
+	return next, nil
 }
 
 // hiddenBy returns a stored segment that a recovery would miss for lack of a history file, or "".
@@ -84,15 +105,4 @@ func hiddenBy(history string, stored []string) string {
 		}
 	}
 	return ""
-}
-
-// parentIn returns the timeline of a history file's last entry. An entry is a line that starts with that, in decimal.
-func parentIn(history string) (timeline string) {
-	for line := range strings.Lines(history) {
-		field, _, _ := strings.Cut(strings.TrimSpace(line), "\t")
-		if number, err := strconv.ParseUint(field, 10, 32); err == nil {
-			timeline = fmt.Sprintf("%08X", number)
-		}
-	}
-	return timeline
 }

@@ -9,31 +9,66 @@ import (
 
 func segment(timeline, place int) string { return fmt.Sprintf("%08X%016X", timeline, place) }
 
-func TestAGapIsToldFromTheEnd(t *testing.T) {
-	histories := map[string]string{
-		"00000002.history": "1\t0/C000000\tno recovery target specified\n",
-		"00000003.history": "1\t0/5000000\tbefore 2027-01-04\n\n2\t0/C000000\tno recovery target specified\n",
+// archiveOf has segments of 16 MiB. Each of the histories is that of the next timeline, from 2 on, or "" if it is not stored.
+func archiveOf(names []string, histories ...string) Archive {
+	texts := map[string]string{}
+	for i, text := range histories {
+		if name := fmt.Sprintf("%08X.history", i+2); text != "" {
+			texts[name], names = text, append(names, name)
+		}
 	}
+	return Archive{
+		Names: names,
+		Read:  func(name string) (string, error) { return texts[name], nil },
+		Size:  func(string) (uint64, error) { return 16 << 20, nil },
+	}
+}
+
+func failover(timeline, place int) string {
+	return fmt.Sprintf("%d\t0/%X\tno recovery target specified\n\n", timeline, place<<24+160)
+}
+
+func TestI1_TheEndIsToldFromAGapAndFromABranch(t *testing.T) {
+	type names = []string
+	const tried = "1\t0/5000000\tbefore 2027-01-04\n\n"
+	partial := segment(1, 10) + ".partial"
 	for what, test := range map[string]struct {
-		stored []string
-		want   string
+		archive Archive
+		want    Sequel
 	}{
-		"nothing":                          {},
-		"only earlier ones":                {[]string{segment(1, 8), segment(1, 9)}, ""},
-		"the next":                         {[]string{segment(1, 9), segment(1, 11)}, segment(1, 11)},
-		"one far on":                       {[]string{segment(1, 1<<40), segment(1, 1<<33)}, segment(1, 1<<33)},
-		"a later part":                     {[]string{segment(1, 11) + ".partial"}, segment(1, 11) + ".partial"},
-		"its own part":                     {[]string{segment(1, 10) + ".partial"}, ""},
-		"other files":                      {[]string{"notes", "base.tar", segment(1, 11) + "0"}, ""},
-		"a timeline that left earlier":     {[]string{"00000002.history", segment(2, 5), segment(2, 20)}, ""},
-		"a timeline that left there":       {[]string{"00000002.history", segment(2, 10), segment(2, 11)}, ""},
-		"a timeline that left later":       {[]string{"00000002.history", segment(2, 12)}, segment(2, 12)},
-		"a timeline that left another one": {[]string{"00000003.history", segment(3, 12)}, ""},
+		"nothing":           {},
+		"only earlier ones": {archiveOf(names{segment(1, 8), segment(1, 9)}), Sequel{}},
+		"the next":          {archiveOf(names{segment(1, 9), segment(1, 11)}), Sequel{Later: segment(1, 11)}},
+		"one far on":        {archiveOf(names{segment(1, 1<<40), segment(1, 1<<33)}), Sequel{Later: segment(1, 1<<33)}},
+		"a later part":      {archiveOf(names{segment(1, 11) + ".partial"}), Sequel{Later: segment(1, 11) + ".partial"}},
+		"its own part":      {archiveOf(names{partial}), Sequel{Partial: partial}},
+		"other files":       {archiveOf(names{"notes", "base.tar", segment(1, 11) + "0"}), Sequel{}},
+
+		"a recovery to an earlier moment": {archiveOf(names{segment(2, 5), segment(2, 20)}, tried), Sequel{}},
+		"a standby that lagged":           {archiveOf(names{segment(2, 5)}, failover(1, 5)), Sequel{Branches: []uint64{2}}},
+		"a failover there":                {archiveOf(names{segment(2, 10), segment(2, 11)}, failover(1, 10)), Sequel{Branches: []uint64{2}}},
+		"one that stored no segment":      {archiveOf(names{segment(1, 9)}, failover(1, 10)), Sequel{}},
+		"two failovers there":             {archiveOf(names{segment(3, 10)}, failover(1, 10), failover(1, 10)+failover(2, 10)), Sequel{Branches: []uint64{3}}},
+		"a later failover":                {archiveOf(names{segment(2, 12)}, failover(1, 12)), Sequel{Later: segment(2, 12)}},
+		"only its history":                {archiveOf(names{segment(1, 9)}, failover(1, 12)), Sequel{Later: "00000002.history"}},
+		"two later failovers":             {archiveOf(names{segment(3, 12)}, "", failover(1, 12)+failover(2, 12)), Sequel{Later: segment(3, 12)}},
+		"a failover after a recovery":     {archiveOf(names{segment(3, 12)}, "", tried+failover(2, 12)), Sequel{}},
 	} {
-		later, err := After(segment(1, 10), test.stored, func(name string) (string, error) { return histories[name], nil })
+		next, err := test.archive.After(segment(1, 10))
 		require.NoError(t, err)
-		require.Equal(t, test.want, later, what)
+		require.Equal(t, test.want, next, what)
 	}
+}
+
+func TestI1_AForksPlaceGoesByTheSizeOfTheSegments(t *testing.T) {
+	archive := archiveOf([]string{segment(1, 9)}, failover(1, 1))
+	archive.Size = func(string) (uint64, error) { return 1 << 20, nil }
+	next, err := archive.After(segment(1, 10))
+	require.NoError(t, err)
+	require.Equal(t, "00000002.history", next.Later)
+
+	_, err = archiveOf(nil, "some other text").After(segment(1, 10))
+	require.Error(t, err)
 }
 
 func TestAMissingHistoryIsAGapOnlyIfItHidesATimeline(t *testing.T) {
@@ -48,18 +83,16 @@ func TestAMissingHistoryIsAGapOnlyIfItHidesATimeline(t *testing.T) {
 		"expired in its turn":            {[]string{segment(2, 20), "00000003.history", segment(3, 21)}, ""},
 		"only the abandoned end is left": {[]string{segment(1, 8) + ".partial", segment(1, 12), segment(2, 9), segment(2, 13)}, ""},
 	} {
-		later, err := After("00000002.history", test.stored, nil)
+		next, err := Archive{Names: test.stored}.After("00000002.history")
 		require.NoError(t, err)
-		require.Equal(t, test.want, later, what)
+		require.Equal(t, test.want, next.Later, what)
 	}
 }
 
 func FuzzAfter(f *testing.F) {
 	f.Add(segment(2, 12), "1\t0/C000000\treason\n")
 	f.Fuzz(func(t *testing.T, name, history string) {
-		stored := []string{name, "00000002.history"}
-		later, err := After(segment(1, 10), stored, func(string) (string, error) { return history, nil })
-		require.NoError(t, err)
-		require.Contains(t, []string{"", name}, later)
+		next, _ := archiveOf([]string{name}, history).After(segment(1, 10)) // most texts are no history
+		require.Contains(t, []string{"", name, "00000002.history"}, next.Later)
 	})
 }

@@ -1,0 +1,48 @@
+package backups
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// failOver has a new standby stream 20 more rows, kills its primary, and promotes it. It returns how to stop the new primary.
+func (r *recipe) failOver(standby, port string, stopPrimary func(syscall.Signal)) (stop func(syscall.Signal)) {
+	r.run("pg_basebackup --pgdata " + standby + " --write-recovery-conf --checkpoint fast --no-sync")
+	r.sql("CREATE TABLE before_" + standby + " ()")
+	r.archiveAll()
+	stop = r.launch(standby, "port = "+port+"\n")
+	r.sql("INSERT INTO visits SELECT generate_series(1, 20)")
+	rows := r.sql("SELECT count(*) FROM visits")
+	r.env = append(r.env, "PGPORT="+port)
+	r.await("the standby to catch up", "SELECT count(*) = "+rows+" FROM visits")
+	stopPrimary(syscall.SIGQUIT)
+	require.Equal(r.T, "t", r.sql("SELECT pg_promote()"))
+	return stop
+}
+
+func TestI1_ThePostgreSQLRecipeDoesNotGoLiveBeforeAFailover(t *testing.T) {
+	t.Parallel()
+	r := newRecipe(t)
+	stop := r.start("old", r.archiving+"wal_keep_size = 64MB\n")
+	r.sql("CREATE TABLE visits (i int)")
+	r.run(r.baseBackup)
+	r.sql("INSERT INTO visits SELECT generate_series(1, 100)")
+	for _, standby := range [][2]string{{"second", "5433"}, {"third", "5434"}} {
+		stop = r.failOver(standby[0], standby[1], stop)
+		r.sql("INSERT INTO visits SELECT generate_series(1, 1000)")
+		r.archiveAll()
+	}
+	stop(syscall.SIGQUIT)
+
+	const advice = "recovery_target_timeline = 3"
+	r.requireRecoveryStops("whole", advice)
+	stop = r.start("whole", "recovery_target_name = ''\n"+advice+"\n")
+	require.Equal(t, "2140", r.sql("SELECT count(*) FROM visits"))
+	stop(syscall.SIGQUIT)
+
+	r.start("short", strings.Replace(r.unpackNewest("short"), "wal-fetch", "wal-fetch --end-at-branch", 1))
+	require.Equal(t, "120", r.sql("SELECT count(*) FROM visits"), "the last 20 are in the partial segment")
+}
