@@ -109,6 +109,10 @@ type BackupOptions struct {
 	// times for other bytes. Turn it on when a share is too large to read each night.
 	// See journal/bugs/N13-unproved-files-were-not-read.md.
 	TrustShareTimes bool
+	// TrustBitmap lets a ChangedImage use a bitmap that nothing ties to the last backup's disk.
+	// It gains reading only the dirty ranges. It is off, since a clone at the same address would get the other disk's bytes.
+	// Turn it on for a remote server whose bitmaps cannot be named after backups. See journal/bugs/I3-disk-no-longer-in-use.md.
+	TrustBitmap bool
 	// BytesPerSecond limits what is sent; 0 means no limit.
 	BytesPerSecond int64
 
@@ -216,6 +220,7 @@ func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Sec
 	switch {
 	case in.image != nil:
 		job.StreamName, job.Paths, job.Image = in.name, []string{in.name}, new(*in.image)
+		job.Image.TrustBitmap = options.TrustBitmap
 		return func() {}, nil
 	case in.files != nil:
 		job.Tree = source.Virtual(in.files)

@@ -15,7 +15,7 @@ import (
 )
 
 // Image is one file with the given name, which holds a whole disk: a block device, an image file, or an NBD export at
-// an address such as nbd://host/export or nbd+unix:///export?socket=path. Only ranges that are reported as zero are not read.
+// an address such as nbd://host/export or nbd+unix:///export?socket=path. Only a file's holes are not read.
 // A disk that cannot be read whole, or is seen to change meanwhile, fails the backup.
 func Image(name, disk string) Input { return Input{name: name, image: &backup.Image{Name: disk}} }
 

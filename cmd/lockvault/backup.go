@@ -103,6 +103,7 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	// Gains reading a thirtieth of a share's unchanged files, and not all. Off, since a file server can show the
 	// same times for other bytes. Turn it on when a share is too large to read each night.
 	// See journal/bugs/N13-unproved-files-were-not-read.md.
+	flags.BoolVar(&f.TrustBitmap, "trust-bitmap", false, "use a remote server's dirty bitmap, though its name lacks the ID that --since gives")
 	flags.BoolVar(&f.TrustShareTimes, "trust-share-times", false,
 		"on network shares and FUSE, read only the files that look changed, and a thirtieth of the rest")
 	// Gains a listing that needs no cluster (not measured). Off, since it saves nothing. Turn it on when trying out exclusions. It has no
@@ -153,7 +154,7 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 }
 
 // backupInput also prepares the process to outlive its terminal.
-func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
+func (a *app) backupInput(ctx context.Context, f *backupFlags, args []string) (client.Input, error) {
 	a.outliveOutput()
 	if f.image.disk != "" {
 		return f.image.input(), nil
@@ -161,7 +162,7 @@ func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
 	if f.stdinName == "" {
 		return f.pathInput(args), nil
 	}
-	return a.streamInput(f, args)
+	return a.streamInput(ctx, f, args)
 }
 
 func (f *backupFlags) pathInput(args []string) client.Input {
@@ -221,7 +222,7 @@ func (j *backupJSON) setCounts(c client.Counts) {
 
 func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	defer limitMemory()() // before the heap is large enough for a first collection
-	input, err := a.backupInput(f, args)
+	input, err := a.backupInput(ctx, f, args)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/disk"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
@@ -34,7 +36,7 @@ func trustsPipes() bool {
 }
 
 // streamInput returns the command's output if there is a command, and otherwise standard input.
-func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error) {
+func (a *app) streamInput(ctx context.Context, f *backupFlags, command []string) (client.Input, error) {
 	if len(command) > 0 {
 		return a.commandInput(f, command)
 	}
@@ -43,7 +45,7 @@ func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error
 	case human.IsTerminal(a.stdin):
 		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: give a command after --, or a file after <")
 	case pipe == nil:
-		return client.Stream(f.stdinName, a.stdin).Checked(watchFile(a.stdin)), nil
+		return watchedInput(ctx, f.stdinName, a.stdin)
 	case !f.trustPipe:
 		return client.Input{}, vault.Errorf(vault.Invalid,
 			"no backup was made: standard input is a pipe or a socket, which cannot tell whether its writer failed. "+
@@ -107,23 +109,19 @@ func (w *withheldPipe) refusal() error {
 var errInputChanged = errors.New("the file on standard input changed while it was read: " +
 	"try again once it is whole, or name it as a PATH to save it even so")
 
-// watchFile returns a check that fails once a regular file has been written to or cut short. Other input needs none.
-func watchFile(input io.Reader) func() error {
+// watchedInput returns input that fails if it is a file or a block device, and is written while it is read.
+func watchedInput(ctx context.Context, name string, input io.Reader) (client.Input, error) {
 	file, ok := input.(*os.File)
 	if !ok {
-		return nil
+		return client.Stream(name, input), nil
 	}
-	before, err := file.Stat()
-	if err != nil || !before.Mode().IsRegular() {
-		return nil
-	}
-	return func() error {
-		now, err := file.Stat()
-		if err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
+	stream, held, err := disk.Watch(ctx, file)
+	return client.Stream(name, stream).Checked(func() error {
+		if !held() {
 			return errInputChanged
 		}
-		return err
-	}
+		return nil
+	}), err
 }
 
 // inputPipe returns standard input if that is a pipe or a socket, and otherwise nil.

@@ -19,6 +19,9 @@ import (
 // maxKept is how many of the parent's extents one step carries.
 const maxKept = 1024
 
+// zeroStepBytes is how much of a range that is reported as zero is judged at once.
+const zeroStepBytes = 1 << 20
+
 // Image is a disk, which is saved as the one file Job.StreamName.
 type Image struct {
 	disk.Reader
@@ -26,6 +29,8 @@ type Image struct {
 	Name string
 	// Bitmap, if not "", names a dirty bitmap that has every write since the backup with the ID Since.
 	Bitmap, Since string
+	// TrustBitmap takes the caller's word that the bitmap belongs to that backup's disk.
+	TrustBitmap bool
 	// IsFlagged and Flag read and set the cluster's flag on a chain of this source: see api.Image.
 	IsFlagged func(ctx context.Context, chain uint64) bool
 	Flag      func(ctx context.Context, chain uint64) error
@@ -121,7 +126,9 @@ func (r *run) mayUseBitmap(old *tree.Entry, origin disk.Origin) bool {
 	case old.Size != image.Size():
 		doubt = "its size has changed"
 	case !origin.Matches(r.parent.image.Origin):
-		doubt = "the last backup was read from another file or server, and may be of a clone"
+		doubt = "the last backup was read from another file or server, and may be of a clone, or by release 0.6.0"
+	case !origin.IsSeen() && !image.TrustBitmap && !strings.Contains(strings.ToLower(image.Bitmap), strings.ToLower(r.parent.id)):
+		doubt = "nothing shows that its dirty bitmap belongs to the last backup's disk: put that backup's ID in the bitmap's name, or give --trust-bitmap"
 	case image.IsFlagged(r.ctx, r.parent.image.Chain):
 		doubt = "its dirty bitmap has missed a write"
 	default:
@@ -159,7 +166,16 @@ func (s *imageSaver) byBitmap(old *tree.Entry, round source.Round) error {
 	return disk.Plan(s.Image, extents, round, s)
 }
 
-func (s *imageSaver) Hole(length int64)            { s.Keep(tree.Extent{Length: length}) }
+// Hole joins neighbours, so that an image's holes lie alike however they were proved.
+func (s *imageSaver) Hole(length int64) {
+	if kept := s.next.kept; len(kept) > 0 && kept[len(kept)-1].IsHole() {
+		kept[len(kept)-1].Length += length
+		s.walked += uint64(length)
+	} else if length > 0 {
+		s.Keep(tree.Extent{Length: length})
+	}
+}
+
 func (s *imageSaver) CanKeep(old tree.Extent) bool { return !s.parent.isDuplicate(old) }
 
 func (s *imageSaver) Keep(old tree.Extent) {
@@ -167,6 +183,24 @@ func (s *imageSaver) Keep(old tree.Extent) {
 	if len(s.next.kept) == maxKept {
 		s.addStep()
 	}
+}
+
+// Zeros saves a range as a hole as far as reading shows it to be one.
+func (s *imageSaver) Zeros(offset, length int64) {
+	var blank int64
+	for end := offset + length; offset < end && s.ctx.Err() == nil; offset += zeroStepBytes {
+		step := min(end-offset, zeroStepBytes)
+		isBlank, err := disk.IsBlank(s.ctx, s.Image, offset, step)
+		s.check(s.Image.failure(err))
+		if isBlank {
+			blank += step
+			continue
+		}
+		s.Hole(blank)
+		s.Read(offset, step)
+		blank = 0
+	}
+	s.Hole(blank)
 }
 
 func (s *imageSaver) Read(offset, length int64) {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/client/source"
 )
 
 // settleTime is how long a device gets to finish the writes that it has been given.
@@ -17,8 +20,15 @@ const settleTime = 30 * time.Second
 
 type device struct {
 	*os.File
-	size   int64
-	opened string // see writes
+	size int64
+}
+
+// watchedDevice is a device that is open for a backup. It is read twice, since the kernel's counters miss many writes:
+// all if statistics are off, and those to the disk, the file or the storage array that lies under it.
+type watchedDevice struct {
+	*device
+	readings *source.Readings
+	opened   string // see writes
 }
 
 func newDevice(path string, flags int) (*device, error) {
@@ -33,34 +43,60 @@ func newDevice(path string, flags int) (*device, error) {
 	return &device{File: file, size: size}, nil
 }
 
-func openDevice(path string) (Reader, error) {
+func openDevice(ctx context.Context, path string) (Reader, error) {
 	d, err := newDevice(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
-	d.opened = d.writes()
-	// A file system on the device writes past the device's own cache, which may so hold old bytes.
-	_ = unix.Fadvise(int(d.Fd()), 0, 0, unix.FADV_DONTNEED) // no device refuses it
-	return d, nil
+	return d.watch(ctx), nil
 }
+
+func (d *device) watch(ctx context.Context) *watchedDevice {
+	watched := &watchedDevice{device: d, readings: source.NewReadings(ctx, d), opened: d.writes()}
+	d.dropCache()
+	return watched
+}
+
+func watchDevice(ctx context.Context, file *os.File) (_ io.ReaderAt, held func() bool) {
+	watched := (&device{File: file}).watch(ctx)
+	return watched, func() bool { return watched.Unchanged() == nil }
+}
+
+// dropCache has the next reads go to the device. A file system on it writes past its cache, which may so hold old bytes.
+func (d *device) dropCache() { _ = unix.Fadvise(int(d.Fd()), 0, 0, unix.FADV_DONTNEED) } // no device refuses it
 
 func openDeviceForWriting(path string) (Writer, error) {
 	d, err := newDevice(path, os.O_RDWR|unix.O_EXCL)
 	if errors.Is(err, unix.EBUSY) {
 		return nil, errors.New("it is mounted, or in use in another way")
 	}
-	return d, err
+	if err != nil {
+		return nil, err
+	}
+	d.dropCache()
+	return d, nil
 }
 
-func (d *device) Size() int64   { return d.size }
-func (*device) HasBitmap() bool { return false }
-func (*device) Origin() Origin  { return Origin{} }
-func (d *device) Extents(offset int64) ([]Extent, error) {
+func (d *device) Size() int64 { return d.size }
+
+func (*watchedDevice) ProvesZeros() bool { return true }
+func (*watchedDevice) HasBitmap() bool   { return false }
+func (*watchedDevice) Origin() Origin    { return Origin{} }
+
+func (d *watchedDevice) Extents(offset int64) ([]Extent, error) {
 	return []Extent{{Length: d.size - offset}}, nil
 }
 
-func (d *device) Unchanged() error {
+func (d *watchedDevice) ReadAt(into []byte, offset int64) (int, error) {
+	return d.readings.ReadAt(into, offset)
+}
+
+func (d *watchedDevice) Unchanged() error {
 	if d.writes() != d.opened {
+		return errChanged
+	}
+	d.dropCache()
+	if !d.readings.Hold() {
 		return errChanged
 	}
 	return nil

@@ -2,9 +2,21 @@
 
 package disk
 
-import "errors"
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/lockvault/lockvault/internal/client/source"
+)
 
 var errNeedsLinux = errors.New("block devices are supported only on Linux")
 
-func openDevice(string) (Reader, error)           { return nil, errNeedsLinux }
-func openDeviceForWriting(string) (Writer, error) { return nil, errNeedsLinux }
+func openDevice(context.Context, string) (Reader, error) { return nil, errNeedsLinux }
+func openDeviceForWriting(string) (Writer, error)        { return nil, errNeedsLinux }
+
+func watchDevice(ctx context.Context, file *os.File) (_ io.ReaderAt, held func() bool) {
+	readings := source.NewReadings(ctx, file)
+	return readings, readings.Hold
+}

@@ -1,6 +1,6 @@
 // Package disk reads and writes whole disks: block devices, image files and NBD exports.
 //
-// A range is skipped only if the disk reports it as zero, or if its dirty bitmap shows no write since the backup
+// A range is skipped only if it is a hole in a file, or if its dirty bitmap shows no write since the backup
 // that the range is taken from. Plan decides that, and says which of those ranges are to be checked (R28).
 package disk
 
@@ -25,6 +25,8 @@ type Reader interface {
 	Size() int64
 	// Extents describes at least one range from an offset on, which is 0 or the end of an earlier range.
 	Extents(offset int64) ([]Extent, error)
+	// ProvesZeros reports whether a range that Extents calls zero is sure to be so.
+	ProvesZeros() bool
 	// HasBitmap reports whether it has the dirty bitmap that was asked for. Without that, no extent is clean.
 	HasBitmap() bool
 	// Origin is empty unless the disk is an export.
@@ -45,26 +47,23 @@ func Open(ctx context.Context, name, bitmap string) (Reader, error) {
 	case err != nil:
 		return nil, err
 	case info.Mode().IsRegular():
-		file, size, err := source.OpenImage(name)
+		file, size, err := source.OpenImage(ctx, name)
 		return &imageFile{file, size}, err
 	case info.Mode().Type() == fs.ModeDevice:
-		return openDevice(name)
+		return openDevice(ctx, name)
 	}
 	return nil, errors.New("it is not a block device, a file or an NBD address")
 }
-
-type export struct{ *nbd.Client }
-
-func (export) Unchanged() error { return nil } // the protocol cannot tell
 
 type imageFile struct {
 	source.File
 	size int64
 }
 
-func (f *imageFile) Size() int64   { return f.size }
-func (*imageFile) HasBitmap() bool { return false }
-func (*imageFile) Origin() Origin  { return Origin{} }
+func (f *imageFile) Size() int64     { return f.size }
+func (*imageFile) ProvesZeros() bool { return true }
+func (*imageFile) HasBitmap() bool   { return false }
+func (*imageFile) Origin() Origin    { return Origin{} }
 
 func (f *imageFile) Close() error {
 	f.File.Close()

@@ -13,6 +13,10 @@ import (
 // maxServerImages bounds the digests in a manifest. A server with more open has its disk read whole.
 const maxServerImages = 1024
 
+// readingRules goes into each digest, so that no backup builds on one that was read by earlier rules.
+// Release 0.6.0 believed an export's reports of zeros, and its images may lack data.
+const readingRules = 2
+
 // Origin says where an export's disk and bitmap come from, so that a clone's backup is not taken for the disk's own.
 //
 // NBD gives a disk no identity. But a bitmap that has outlived its server is stored in a qcow2 file, and a server on
@@ -47,6 +51,12 @@ func (o Origin) Matches(earlier []uint64) bool {
 	return allKnown(o.address)
 }
 
+// IsSeen reports whether the server's files are in sight, and at most one of them can store the bitmap.
+// Otherwise another disk could be offered in this one's place, and would match too.
+func (o Origin) IsSeen() bool {
+	return o.process != 0 && len(slices.Compact(slices.Sorted(slices.Values(o.keepers)))) <= 1
+}
+
 // serverImage is a qcow2 file that a server has open.
 type serverImage struct {
 	identity      string
@@ -58,7 +68,7 @@ func (e export) Origin() (o Origin) {
 	conn, name := e.Peer()
 	address, machine := conn.RemoteAddr().String(), ""
 	digest := func(text string) uint64 {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%s\x00%s\x00%s", machine, name, text))
+		sum := sha256.Sum256(fmt.Appendf(nil, "%d\x00%s\x00%s\x00%s", readingRules, machine, name, text))
 		return binary.BigEndian.Uint64(sum[:])
 	}
 	if theirs, overTCP := conn.RemoteAddr().(*net.TCPAddr); !overTCP {

@@ -7,9 +7,11 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
-// Saver carries out a plan. Hole, Read and Keep together cover the disk, in order.
+// Saver carries out a plan. Hole, Zeros, Read and Keep together cover the disk, in order.
 type Saver interface {
 	Hole(length int64)
+	// Zeros takes a range that the disk reports as zero, with no proof. It must be read.
+	Zeros(offset, length int64)
 	Read(offset, length int64)
 	// Keep takes one of the parent's chunks, for which CanKeep has held.
 	Keep(tree.Extent)
@@ -21,6 +23,20 @@ type Saver interface {
 // A disk is sampled in about sampleRegions regions. Smaller ones would cost a seek for too little.
 const sampleRegions, leastRegionBytes, mostRegionBytes = 4096, 64 << 10, 4 << 20
 
+// content is what is known of a range's bytes.
+type content int
+
+const (
+	anyBytes content = iota
+	reportedZeros
+	provedZeros
+)
+
+type run struct {
+	content content
+	length  int64
+}
+
 type planner struct {
 	disk  Reader
 	saver Saver
@@ -28,11 +44,11 @@ type planner struct {
 	// offset is how far the reports have been used.
 	offset int64
 	// run is alike ranges that end at planned, and that the saver has yet to hear of.
-	run     Extent
+	run     run
 	planned int64
 }
 
-// PlanWhole has all of a disk read, but for what it reports as zero.
+// PlanWhole has all of a disk read, but for what it proves to be zero.
 func PlanWhole(disk Reader, saver Saver) error {
 	p := planner{disk: disk, saver: saver}
 	err := p.walk(disk.Size(), p.renew)
@@ -62,7 +78,11 @@ func Plan(disk Reader, parent iter.Seq2[tree.Extent, error], round source.Round,
 }
 
 func (p *planner) overHole(now Extent) {
-	if now.Clean && !now.Zero {
+	if now.Clean && now.Zero { // the parent has proved these
+		p.extend(provedZeros, now.Length)
+		return
+	}
+	if now.Clean {
 		p.saver.Check(p.planned, tree.Extent{Length: now.Length})
 	}
 	p.renew(now)
@@ -111,21 +131,35 @@ func (p *planner) walk(length int64, visit func(Extent)) (err error) {
 	return nil
 }
 
-// renew takes the next range from the disk. Neighbours are joined, so that they are cut into chunks as one.
+// renew takes the next range from the disk.
 func (p *planner) renew(now Extent) {
-	if now.Zero != p.run.Zero {
+	switch {
+	case !now.Zero:
+		p.extend(anyBytes, now.Length)
+	case p.disk.ProvesZeros():
+		p.extend(provedZeros, now.Length)
+	default:
+		p.extend(reportedZeros, now.Length)
+	}
+}
+
+// extend joins neighbours, so that they are cut into chunks as one.
+func (p *planner) extend(with content, length int64) {
+	if with != p.run.content {
 		p.flush()
 	}
-	p.run.Zero, p.run.Length, p.planned = now.Zero, p.run.Length+now.Length, p.planned+now.Length
+	p.run, p.planned = run{with, p.run.length + length}, p.planned+length
 }
 
 func (p *planner) flush() {
-	switch {
-	case p.run.Length == 0:
-	case p.run.Zero:
-		p.saver.Hole(p.run.Length)
+	switch length := p.run.length; {
+	case length == 0:
+	case p.run.content == provedZeros:
+		p.saver.Hole(length)
+	case p.run.content == reportedZeros:
+		p.saver.Zeros(p.planned-length, length)
 	default:
-		p.saver.Read(p.planned-p.run.Length, p.run.Length)
+		p.saver.Read(p.planned-length, length)
 	}
-	p.run.Length = 0
+	p.run.length = 0
 }

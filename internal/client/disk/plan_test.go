@@ -29,6 +29,8 @@ func bytesOf(x tree.Extent) []byte {
 
 func (m *model) Size() int64                { return int64(len(m.data)) }
 func (m *model) Hole(length int64)          { m.Keep(tree.Extent{Length: length}) }
+func (m *model) Zeros(_, length int64)      { m.Hole(length) }
+func (m *model) ProvesZeros() bool          { return false }
 func (m *model) Keep(x tree.Extent)         { m.saved = append(m.saved, x) }
 func (m *model) CanKeep(x tree.Extent) bool { return x.Key[0] != 1 }
 

@@ -28,6 +28,8 @@ var scratch = sync.Pool{New: func() any { return new([scratchBytes]byte) }}
 // handle is an open file or folder. An os.File would cost several more system calls each.
 type handle int
 
+func handleOf(file *os.File) handle { return handle(file.Fd()) }
+
 // uninterrupted repeats a system call that a signal cut short, and names the error of a lost file.
 func uninterrupted[T any](call func() (T, error)) (T, error) {
 	for {

@@ -87,3 +87,5 @@ func (h handle) describe(_, osPath string, n *Node) (err error) {
 
 // WidenPipe does nothing on this system.
 func WidenPipe(syscall.Conn) {}
+
+func handleOf(file *os.File) handle { return handle{file: file} }

@@ -1,6 +1,7 @@
-package main
+package disk
 
 import (
+	"io"
 	"os"
 	"testing"
 	"time"
@@ -16,9 +17,12 @@ func TestOnlyAChangeOfContentFailsAFileOnStandardInput(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 
-	check := watchFile(file)
+	stream, held, err := Watch(t.Context(), file)
+	require.NoError(t, err)
+	_, err = io.ReadAll(stream)
+	require.NoError(t, err)
 	require.NoError(t, os.Link(path, path+".1"))
-	require.NoError(t, check())
+	require.True(t, held())
 	require.NoError(t, os.WriteFile(path, []byte("new"), 0o600))
-	require.ErrorIs(t, check(), errInputChanged)
+	require.False(t, held())
 }
