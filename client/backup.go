@@ -120,6 +120,9 @@ type BackupOptions struct {
 	// about Paths has the entry's absolute path on this machine.
 	Progress func(logicalBytes uint64)
 	Note     func(Note)
+	// FileSaved, if set, gets the path of each regular file that goes into the backup, as a Note would have it.
+	// It may get one twice, and while Progress or Note runs.
+	FileSaved func(path string)
 }
 
 // BackupResult describes a committed backup.
@@ -157,7 +160,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache,
 		Source: options.Source, Keep: options.Keep.API(), Lock: options.Lock.API(), Labels: options.Labels,
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
-		Once: options.Once, Park: options.Park, Progress: options.Progress, Note: options.Note,
+		Once: options.Once, Park: options.Park, Progress: options.Progress, Note: options.Note, FileSaved: options.FileSaved,
 	}
 	input, removeSnapshot, err := input.taken(options.Note)
 	if err != nil {

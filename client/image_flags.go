@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -22,9 +23,32 @@ func (f *imageFlags) has(ctx context.Context, chain uint64) bool {
 		ctx, cancel := context.WithTimeout(ctx, detailsPatience)
 		defer cancel()
 		reply, _ := api.GetFlaggedChains.Call(ctx, f.client.anywhere(0).With(remote.Query), &api.FlaggedChainsRequest{Source: f.source})
-		f.asked, f.chains = true, reply.GetChains()
+		f.asked, f.chains = true, append(reply.GetChains(), f.owed(ctx)...)
 	}
 	return slices.Contains(f.chains, chain)
+}
+
+// owed returns the chains that the source's newest backups could not flag, since they were parked.
+func (f *imageFlags) owed(ctx context.Context) (chains []uint64) {
+	newest, err := f.client.Newest(ctx, NewestOptions{Source: f.source})
+	if err != nil {
+		return nil
+	}
+	for _, l := range []*Listing{newest, f.client.NewerParked(ctx, newest, time.Time{})} {
+		if l != nil {
+			chains = append(chains, f.client.imageOf(ctx, l.ID).GetUnflagged()...)
+		}
+	}
+	return chains
+}
+
+// imageOf returns what a backup's manifest has of an image, or nil if that is nothing or cannot be had.
+func (c *Client) imageOf(ctx context.Context, id BackupID) *api.Image {
+	reply, err := c.details(ctx, id.Cell(), &api.DetailsRequest{Backups: [][]byte{id[:]}})
+	if err != nil || len(reply.Details) == 0 {
+		return nil
+	}
+	return reply.Details[0].Manifest.GetImage()
 }
 
 func (f *imageFlags) add(ctx context.Context, chain uint64) error {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -129,6 +131,7 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options Recove
 		}
 	}
 	r.journal.Share(options.OtherJournals, plan, r.Only, !options.Restart)
+	r.namePlaces(ctx)
 	c.chooseBackups(ctx, r.tasks, r.journal)
 	result, err := r.run(ctx, func(t *task) (Restored, error) { return r.restoreUnlessBack(ctx, c, t) })
 	result.Unremembered = r.journal.Close(err == nil)
@@ -226,7 +229,12 @@ func (r *recoverer) runOne(ctx context.Context, t *task, work func(*task) (Resto
 }
 
 func (r *recoverer) readOptions(t *task) ReadOptions {
-	return ReadOptions{Paths: t.step.Paths, Critical: t.Critical}
+	noteFlag := func(opened *Listing) {
+		marked := *t.Backup // earlier states that were handed out stay as they are
+		marked.Suspect = marked.Suspect || opened.Suspect
+		r.locked(func() { t.Backup = &marked })
+	}
+	return ReadOptions{Paths: t.step.Paths, Critical: t.Critical, Opened: noteFlag}
 }
 
 func (r *recoverer) progressOf(t *task) func(done, total uint64) {
@@ -241,7 +249,7 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	}
 	options.Overwrite = options.Overwrite && !mayBeInUse
 	options.keep = cmp.Or(r.OtherJournals, r.Journal)
-	tellOthers := sync.OnceFunc(func() { r.journal.NoteBegun(t.Backup.ID, t.step.PlaceKey(t.Source)) })
+	tellOthers := sync.OnceFunc(func() { r.journal.NoteBegun(t.Backup.ID, t.place.Key()) })
 	options.Progress = func(done, total uint64) {
 		tellOthers()
 		if r.progressOf(t)(done, total); t.earlier != recovery.Begun && !mayBeInUse {
@@ -259,8 +267,9 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	if errors.Is(err, restore.ErrNotEmpty) {
 		// An earlier try may have placed all of it without noting that, or all but what it could not read.
 		switch found, would := c.preview(ctx, t.Backup.ID, t.Dest, options.ReadOptions); {
+		case mayBeInUse && would[Adjusted]: // to adjust a file is to replace it
 		case !would[Replaced] && (t.earlier == recovery.Begun || mayBeInUse):
-			options.Overwrite, options.onlyAlike = true, true
+			options.Overwrite, options.onlyAlike, options.onlyAdd = true, true, mayBeInUse
 			restored, err = c.Restore(ctx, t.Backup.ID, t.Dest, options)
 		case !would[Replaced] && !would[Added] && found.Files > 0:
 			r.locked(func() { t.Earlier = true })
@@ -280,12 +289,15 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	return restored, err
 }
 
-// preview returns what a restore over dest would do. Unless it can tell, that is to replace.
+// preview returns what a restore over dest would do, but for adjusting folders. Unless it can tell, that is to replace.
 func (c *Client) preview(ctx context.Context, id BackupID, dest string, options ReadOptions) (Restored, map[Action]bool) {
 	would := map[Action]bool{}
-	found, err := c.Restore(ctx, id, dest, RestoreOptions{
-		ReadOptions: options, Overwrite: true, DryRun: true, Changed: func(action Action, _ string) { would[action] = true },
-	})
+	note := func(action Action, path string) {
+		if info, err := os.Lstat(filepath.Join(dest, path)); action != Adjusted || path != "" && (err != nil || !info.IsDir()) {
+			would[action] = true
+		}
+	}
+	found, err := c.Restore(ctx, id, dest, RestoreOptions{ReadOptions: options, Overwrite: true, DryRun: true, Changed: note})
 	would[Replaced] = would[Replaced] || err != nil
 	return found, would
 }

@@ -23,6 +23,7 @@ type task struct {
 	step    *RecoveryStep
 	order   int // of its step
 	key     string
+	place   recovery.Place // as the journals spell it
 	earlier recovery.Stage // by the journal
 }
 
@@ -164,7 +165,7 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 
 func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
 	var err error
-	journal.Want(t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source))
+	journal.Want(t.place.Key(), t.place.PathsKey(t.step.Paths))
 	record, known := journal.Own(t.key)
 	if choice, made := journal.Own(t.step.ChoiceKey(t.Source)); made && !known { // the step has been mended
 		record, known = recovery.Record{Backup: choice.Backup, Stage: recovery.Chosen}, true

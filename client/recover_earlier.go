@@ -18,7 +18,7 @@ var errPartlyBack = errors.New(`it was restored earlier but for some paths, and 
 
 // restoreUnlessBack looks again when a source's turn has come, since another recovery may have brought it back meanwhile.
 func (r *recoverer) restoreUnlessBack(ctx context.Context, c *Client, t *task) (Restored, error) {
-	release, err := r.journal.Claim(ctx, t.step.PlaceKey(t.Source))
+	release, err := r.journal.Claim(ctx, t.place.Key())
 	if err != nil {
 		return Restored{}, err
 	}
@@ -35,7 +35,7 @@ func (r *recoverer) restoreUnlessBack(ctx context.Context, c *Client, t *task) (
 
 // isBack says whether an earlier try has brought a source back as planned. It fails if that source may be in use, and is not as planned.
 func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal) (bool, error) {
-	place, placed := journal.Get(t.step.PlaceKey(t.Source))
+	place, placed := journal.Get(t.place.Key())
 	redone := placed && place.Stage == recovery.Redone
 	if placed = redone || placed && place.Stage == recovery.Done; !placed && t.earlier != recovery.Done {
 		return false, nil
@@ -43,7 +43,7 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 	if redone && t.earlier == recovery.Partly && place.Backup == t.Backup.ID && !restore.IsBlank(t.Dest) {
 		return false, nil // what it lacks may yet be added
 	}
-	same, known := journal.Get(t.step.PathsKey(t.Source))
+	same, known := journal.Get(t.place.PathsKey(t.step.Paths))
 	asPlanned := t.earlier == recovery.Done && (!placed || place.Backup == t.Backup.ID) ||
 		known && same == recovery.Record{Backup: t.Backup.ID, Stage: recovery.Done} && place.Backup == t.Backup.ID
 	asPlanned = asPlanned && !redone
@@ -61,7 +61,7 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 	case found.Blank && (found.Lacking != "" || !asPlanned):
 		t.earlier = recovery.Chosen
 		journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
-		journal.Note(t.step.PlaceKey(t.Source), recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
+		journal.Note(t.place.Key(), recovery.Record{Backup: t.Backup.ID, Stage: recovery.Chosen})
 		return false, nil
 	case redone:
 		return false, fmt.Errorf("it was restored earlier, and may be in use, but a recovery that began to put backup %s there has not finished: finish that one, or %s", place.Backup, startAfresh)
@@ -75,16 +75,26 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 }
 
 func (t *task) noteDone(journal *recovery.Journal) {
-	journal.NoteDone(t.Source, t.Backup.ID, t.step.PlaceKey(t.Source), t.step.PathsKey(t.Source), t.key)
+	journal.NoteDone(t.Source, t.Backup.ID, t.place.Key(), t.place.PathsKey(t.step.Paths), t.key)
 }
 
 // notePartly keeps later tries, of any recovery, from replacing or deleting anything in a source that lacks some paths.
 func (t *task) notePartly(journal *recovery.Journal) {
 	journal.Note(t.key, recovery.Record{Backup: t.Backup.ID, Stage: recovery.Partly})
-	journal.NoteUnfinished(t.Source, t.Backup.ID, t.step.PlaceKey(t.Source))
+	journal.NoteUnfinished(t.Source, t.Backup.ID, t.place.Key())
 }
 
 func (t *task) noteChoice(journal *recovery.Journal, backup BackupID, stage recovery.Stage) {
 	journal.Note(t.key, recovery.Record{Backup: backup, Stage: stage})
 	journal.Note(t.step.ChoiceKey(t.Source), recovery.Record{Backup: backup, Stage: stage})
+}
+
+// namePlaces gives each task's place the name under which the journals know it.
+func (r *recoverer) namePlaces(ctx context.Context) {
+	places := make([]*recovery.Place, len(r.tasks))
+	for i, t := range r.tasks {
+		t.place = recovery.Place{Source: t.Source, Folder: t.Dest}
+		places[i] = &t.place
+	}
+	r.journal.Respell(ctx, places)
 }

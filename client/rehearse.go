@@ -58,6 +58,9 @@ func (c *Client) Rehearse(ctx context.Context, plan *RecoveryPlan, options Recov
 			read.Files, read.Bytes, err = s.Verify(selection, r.progressOf(t))
 			return err
 		})
+		if err == nil && t.Backup.Suspect {
+			err = vault.Errorf(Failed, "backup %s is suspect: its dirty bitmap has missed writes, so it may hold older bytes in places", t.Backup.ID)
+		}
 		return read, err
 	})
 	if ctx.Err() != nil {

@@ -30,8 +30,8 @@ type RestoreOptions struct {
 	Missed func(path string, why error)
 
 	// See restore.Options.
-	onlyAlike bool
-	keep      string
+	onlyAlike, onlyAdd bool
+	keep               string
 }
 
 type (
@@ -75,7 +75,8 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 	}
 	defer s.Close()
 	return restore.Run(s, dest, restore.Options{
-		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed, OnlyAlike: options.onlyAlike,
+		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed,
+		OnlyAlike: options.onlyAlike, OnlyAdd: options.onlyAdd,
 		Delete: options.Delete, Confirm: options.Confirm, DryRun: options.DryRun, NumericOwners: options.NumericOwners, Changed: options.Changed,
 		Keep: options.keep,
 	})

@@ -210,6 +210,39 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		require.Contains(t, run(step), "restored earlier")
 	})
 
+	t.Run("I7: the next run changes nothing that is there", func(t *testing.T) {
+		const step = "sources: db, paths: [a, b/file], overwrite: true"
+		for _, private := range []string{"/db/a/file", "/db/a"} {
+			out, run := begin(t)
+			e2e.WriteFile(t, out+"/db/b", nil)
+			require.Contains(t, run(step), "all is restored but")
+			require.NoError(t, errors.Join(os.Remove(out+"/db/b"), os.Chmod(out+private, 0o710)))
+			before := must(os.Stat(out + private))
+			said := run(step)
+			after := must(os.Stat(out + private))
+			require.True(t, os.SameFile(before, after))
+			require.Equal(t, before.Mode(), after.Mode())
+			require.Contains(t, said, "may be in use")
+		}
+	})
+
+	t.Run("I7: a source is known under any spelling of its folder", func(t *testing.T) {
+		for _, moved := range []bool{false, true} {
+			out, run := begin(t)
+			run("sources: db")
+			other, runOther := begin(t)
+			require.NoError(t, os.Remove(other))
+			if moved {
+				require.NoError(t, errors.Join(os.Rename(out, other), os.Symlink(other, out)))
+			} else {
+				require.NoError(t, os.Symlink(out, other))
+			}
+			e2e.WriteFile(t, out+"/db/a/file", []byte("new work"))
+			require.Contains(t, runOther("sources: db, overwrite: true"), "restored earlier")
+			require.Equal(t, "new work", string(must(os.ReadFile(out+"/db/a/file"))))
+		}
+	})
+
 	t.Run("a new volume is not taken for the source", func(t *testing.T) {
 		out, run := begin(t)
 		run("sources: db, overwrite: true")

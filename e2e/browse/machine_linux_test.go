@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 const asTheManual = "-drive file=disk.qcow2,format=qcow2,if=virtio,node-name=disk0"
@@ -92,6 +93,16 @@ func TestI3_ABitmapThatMayBeAClonesNeedsTheIDInItsName(t *testing.T) {
 	require.Less(t, int(last.ReadBytes), diskDataBytes/2)
 	h.sh(`qemu-img bitmap --add clone.qcow2 since-%s`, last.ID)
 	require.Less(t, int(night("clone.qcow2", "since-"+last.ID, last.ID).ReadBytes), diskDataBytes/2)
+}
+
+func TestKnownBug_N37ACloneThatIsCopiedInPlaceGetsTheOtherDisksBytes(t *testing.T) {
+	h := newHost(t)
+	h.sh(`qemu-img bitmap --add disk.qcow2 nightly; cp disk.qcow2 clone.qcow2; qemu-io -c 'write -P 1 5M 1' disk.qcow2`)
+	first := h.night("").ID
+	h.sh(`cp clone.qcow2 disk.qcow2`)
+	h.sh(`lockvault restore %s out`, h.night(first).ID)
+	_, differs := h.operate(`cmp out/disk.img first.img`)
+	knowntest.Expect(t, differs == nil, "a backup has the bytes of the disk that it was made of")
 }
 
 func TestI3_TheRecipeRefusesADiskThatTheMachineHasLeft(t *testing.T) {

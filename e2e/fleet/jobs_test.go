@@ -32,9 +32,10 @@ func setJob(c *e2e.Cluster, name, format string, args ...any) {
 }
 
 // startAgent runs a machine's agent, with all of its files in one folder.
-func startAgent(c *e2e.Cluster, source, dir string) (stop func()) {
+func startAgent(c *e2e.Cluster, source, dir string, flags ...string) (stop func()) {
 	machine := c.As(vault.Identity{Name: source, Roles: vault.RoleSource, Source: source}).WithNoLimit()
 	agent := machine.Command("agent", "--state", dir, "--commands", dir, "--covered-file", filepath.Join(dir, "covered"))
+	agent.Args = append(agent.Args, flags...)
 	require.NoError(c.T, agent.Start())
 	stop = sync.OnceFunc(func() {
 		_ = agent.Process.Signal(syscall.SIGTERM)

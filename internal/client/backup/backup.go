@@ -72,6 +72,8 @@ type Job struct {
 	// Progress and Note may be nil. They are called from one goroutine at a time.
 	Progress func(logicalBytes uint64)
 	Note     func(Note)
+	// FileSaved, if set, gets the path of each of the Tree's regular files as it is added.
+	FileSaved func(path string)
 }
 
 // Result describes a committed backup.
@@ -276,6 +278,8 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 	}
 	if r.Image != nil {
 		r.check(r.Image.failure(r.Image.Unchanged()))
+	} else if owed := r.parent.image.GetUnflagged(); len(owed) > 0 {
+		manifest.Image = &api.Image{Unflagged: owed} // the next image learns of them only from this backup
 	}
 	r.finishReview(manifest)
 	if r.counts.Files == 0 && r.counts.Unreadable > 0 {

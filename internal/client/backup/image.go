@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +35,9 @@ type Image struct {
 	// IsFlagged and Flag read and set the cluster's flag on a chain of this source: see api.Image.
 	IsFlagged func(ctx context.Context, chain uint64) bool
 	Flag      func(ctx context.Context, chain uint64) error
+
+	// unflagged are the chains that are owed a flag. Each backup carries them on until one can set it.
+	unflagged []uint64
 }
 
 // Errors that end an attempt which goes by a bitmap. The next one reads everything.
@@ -64,13 +68,13 @@ func RunImage(ctx context.Context, job *Job) (*Result, error) {
 	warn("all of it is read, since " + err.Error())
 	if wrong {
 		const earlier = "the backups that the bitmap has made since the last full read may hold old bytes"
-		if err := job.Image.Flag(ctx, missed.chain); err != nil && !job.Park {
-			return nil, vault.NoEffect(err) // the next try takes the same samples
-		} else if err != nil {
-			warn(earlier + ", and could not be flagged: " + err.Error())
-		} else {
-			warn(earlier + ", and are now flagged as suspect")
+		if err := job.Image.Flag(ctx, missed.chain); err != nil {
+			if !job.Park || job.Cluster.Map().Level() < vault.GuardLevel {
+				return nil, vault.NoEffect(err) // the next try takes the same samples
+			}
+			job.Image.unflagged = append(job.Image.unflagged, missed.chain)
 		}
+		warn(earlier + ", and are now flagged as suspect")
 	}
 	job.Reread = true
 	return Run(ctx, job)
@@ -81,6 +85,7 @@ func (p *pipeline) image(manifest *api.Manifest) error {
 	if size := p.Image.Size(); size >= tree.MaxFileSize || size == 0 && !p.AllowEmpty {
 		return p.Image.failure(fmt.Errorf("its size is %d bytes", size))
 	}
+	p.Image.settleFlags(p.ctx, p.parent.image.GetUnflagged())
 	p.start() // a lone batch would split no chunk
 	root := source.ImpliedFolder("")
 	p.add(step{node: &root})
@@ -97,10 +102,18 @@ func (p *pipeline) image(manifest *api.Manifest) error {
 		manifest.Image = &api.Image{Chain: rand.Uint64()}
 		err = disk.PlanWhole(p.Image, s)
 	}
-	manifest.Image.Origin = origin.Digests()
+	manifest.Image.Origin, manifest.Image.Unflagged = origin.Digests(), p.Image.unflagged
 	s.next.last = true
 	s.addStep()
 	return p.Image.failure(err)
+}
+
+// settleFlags sets the flags that are owed, those of the parent too, as far as it can.
+func (i *Image) settleFlags(ctx context.Context, parents []uint64) {
+	i.unflagged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(i.unflagged, parents))))
+	for len(i.unflagged) > 0 && i.Flag(ctx, i.unflagged[0]) == nil {
+		i.unflagged = i.unflagged[1:]
+	}
 }
 
 // failure is the error of a backup whose disk has failed, or nil.

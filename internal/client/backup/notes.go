@@ -113,6 +113,9 @@ func (r *run) record(n *source.Node) error {
 	if n.Content.Level > 0 && r.draft != nil {
 		return errNotSmall
 	}
+	if n.Kind == tree.File && r.FileSaved != nil && r.Tree != nil {
+		r.FileSaved(r.Tree.Locate(n.Path))
+	}
 	return r.builder.Add(&saved.Entry)
 }
 

@@ -83,16 +83,6 @@ func (s *Step) moment() string {
 	return at
 }
 
-// PlaceKey names a source at its destination, whatever else the plan says of it.
-func (s *Step) PlaceKey(source string) string {
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "place %q %q", source, s.Destination(source))))
-}
-
-// PathsKey is PlaceKey with the chosen paths, in any order.
-func (s *Step) PathsKey(source string) string {
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s %q", s.PlaceKey(source), slices.Sorted(slices.Values(s.Paths)))))
-}
-
 // OpenJournal reads the journal at path, or starts one. With no path it remembers nothing.
 func OpenJournal(path string) *Journal {
 	j := &Journal{records: records{}}

@@ -87,7 +87,7 @@ func (j *Journal) eachOther(do func(path string, lines []byte) error) {
 	}
 }
 
-// Want has other recoveries tell this one if they bring a source back. It takes a PlaceKey and the source's other keys.
+// Want has other recoveries tell this one if they bring a source back. It takes a place's key and the source's other keys.
 // What was learnt of those becomes this recovery's own, since the one that knew it may finish first.
 func (j *Journal) Want(place string, keys ...string) {
 	j.mu.Lock()
@@ -107,7 +107,7 @@ func (j *Journal) Want(place string, keys ...string) {
 	}
 }
 
-// NoteDone says that a source is back, under its PlaceKey and other keys, here and in each shared journal that has the source.
+// NoteDone says that a source is back, under its place's key and other keys, here and in each shared journal that has the source.
 func (j *Journal) NoteDone(source string, backup vault.BackupID, place string, keys ...string) {
 	j.noteEverywhere(source, Record{backup, Done}, place, keys)
 }
@@ -133,7 +133,7 @@ func (j *Journal) noteEverywhere(source string, r Record, place string, keys []s
 	})
 }
 
-// NoteBegun tells each shared journal that has a PlaceKey as back that it is about to change.
+// NoteBegun tells each shared journal that has a place's key as back that it is about to change.
 func (j *Journal) NoteBegun(backup vault.BackupID, place string) {
 	j.eachOther(func(path string, lines []byte) error {
 		theirs := records{}
@@ -160,7 +160,7 @@ func tell(path string, r Record, keys ...string) error {
 	return errors.Join(write(file, r, keys...), file.Close(), os.Chtimes(path, time.Time{}, before.ModTime()))
 }
 
-// Claim waits until no other recovery is at work on a PlaceKey, and then reads what this one has been told.
+// Claim waits until no other recovery is at work on a place's key, and then reads what this one has been told.
 // So a source that Get does not give as back cannot come back by another's hand before release.
 func (j *Journal) Claim(ctx context.Context, place string) (release func(), _ error) {
 	if j.file == nil {

@@ -111,6 +111,12 @@ func (j *job) replace(m *merged, name, path string) error {
 	if !j.Overwrite || j.OnlyAlike && !present.isLike(staged) {
 		return inTheWay(path)
 	}
+	if j.OnlyAdd && present.kind == tree.File { // one that is right was not staged
+		return inTheWay(path)
+	}
+	if j.OnlyAdd {
+		return m.from.unlink(name)
+	}
 	var folder *tree.Entry
 	if staged.isDir() {
 		folder = cmp.Or(j.folders[path], impliedFolder(path))

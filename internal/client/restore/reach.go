@@ -86,11 +86,14 @@ func (j *job) sparesFolder(e *tree.Entry, found status, self *target) (bool, err
 		return unread, err
 	}
 	found.modified = e.ModTime // any new entry moves it
-	if !j.marks.at(e.Path).keepsFolders || j.sameMetadata(e, found, self) {
+	if !j.marks.at(e.Path).keepsFolders && !j.OnlyAdd || j.sameMetadata(e, found, self) {
 		return false, nil
 	}
 	if j.repeating {
 		return true, nil
+	}
+	if j.OnlyAdd {
+		return true, j.miss(e.Path, errors.New("its owner, mode or attributes differ, and are left so, since it may be in use"))
 	}
 	return true, j.miss(e.Path, fmt.Errorf("set its owner and mode: %w", errOtherVolume))
 }

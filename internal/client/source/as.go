@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -43,6 +44,10 @@ func OpenSnapshot(snapshot, as string, filter Filter) (*Disk, error) {
 	realPath := realPathOf(snapshot)
 	s := &standIn{osPath: filepath.Clean(filepath.FromSlash(realPath + "/")), realPath: realPath, livePath: realPathOf(as)}
 	s.isFile = !info.IsDir()
+	if (info.IsDir() || info.Mode().IsRegular()) && s.isPlaceholder() {
+		return nil, vault.Errorf(vault.Failed,
+			"cannot back up %s: it is another file system or subvolume, which %s does not hold: take a snapshot of it by itself", as, snapshot)
+	}
 	return openDisk([]string{as}, filter, s)
 }
 
@@ -88,7 +93,7 @@ func (d *Disk) lackedBySnapshot(in handle, n *Node) (skipped string, err error) 
 	case m == nil && !in.isStub(n), d.patterns.empties(d.top, n.Path):
 		return "", nil
 	case d.filter.OneFileSystem, m != nil && isVolatile(m):
-		return skippedMount, nil
+		return SkippedMount, nil
 	case m != nil && slices.Contains([]string{"proc", "sysfs"}, m.FSType):
 		return skippedKernel, nil
 	case m == nil && isSiblingOrGone(in, d.Locate(n.Path)), d.realPath(n.Path) == d.snapshot.realPath:
@@ -108,12 +113,63 @@ func isSiblingOrGone(in handle, livePath string) bool {
 	if !in.isSnapshotOf(origin) {
 		return false
 	}
+	if in.hidesNoFiles(filepath.Base(livePath)) {
+		return true
+	}
+	// Only root can ask that. To others, a name that has gone may have been renamed.
 	h, err := openNamed(livePath, true)
 	if err != nil {
-		return errors.Is(err, ErrVanished)
+		return false
 	}
 	defer h.Close()
 	return h.isPristine() && h.isSnapshotOf(origin)
+}
+
+// isPlaceholder reports whether the snapshot's path only stands where the live path has another subvolume or file system.
+func (s *standIn) isPlaceholder() bool {
+	h, own, err := openAndStat(s.realPath)
+	if err != nil {
+		return false // the backup meets that error too
+	}
+	defer h.Close()
+	if h.isStub(&own) {
+		return true
+	}
+	table := readMounts()
+	point := table.holding(s.livePath)
+	above, _ := tree.Split(point)
+	// A snapshot of the folder above the mount point has the same names from there on.
+	copyAbove, sameNames := strings.CutSuffix(s.realPath, s.livePath[len(above):])
+	if point == "" || !sameNames || table.holding(s.realPath) != table.holding(copyAbove) {
+		return false
+	}
+	outer, outerNode, err := openAndStat(copyAbove)
+	if err != nil {
+		return false
+	}
+	defer outer.Close()
+	if outerNode.Device != own.Device {
+		return false
+	}
+	if names, _ := h.names(); len(names) == 0 && own.Size == 0 { // a file has no names
+		return true
+	}
+	live, liveNode, err := openAndStat(above)
+	if err != nil {
+		return false
+	}
+	defer live.Close()
+	return liveNode.Device != outerNode.Device && liveNode.Inode == outerNode.Inode && outer.isSnapshotOf(live)
+}
+
+func openAndStat(realPath string) (h handle, n Node, err error) {
+	if h, err = openNamed(cmp.Or(realPath, "/"), false); err != nil {
+		return h, n, err
+	}
+	if err = h.Stat(&n); err != nil {
+		h.Close()
+	}
+	return h, n, err
 }
 
 // snapshotMount returns api.Coverage.SnapshotMount.

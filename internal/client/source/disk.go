@@ -20,7 +20,7 @@ import (
 // Why something is skipped.
 const (
 	skippedSpecial = "it is a socket or the like, which cannot be restored"
-	skippedMount   = "it is another file system"
+	SkippedMount   = "it is another file system"
 	skippedKernel  = "the kernel makes up its contents"
 	skippedCache   = "it is tagged as a cache"
 	skippedSecret  = "it holds a credential, a token, key shards or the master secret of this cluster"

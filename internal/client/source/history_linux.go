@@ -3,7 +3,9 @@ package source
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -102,6 +104,16 @@ func (h handle) isSnapshotOf(live handle) bool {
 func (h handle) isStub(n *Node) bool {
 	var fs unix.Statfs_t
 	return n.Inode == btrfs.StubInode && unix.Fstatfs(int(h), &fs) == nil && uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC
+}
+
+// hidesNoFiles reports whether the subvolume behind a stub in h is proved to be deleted, or a pristine snapshot of h's own origin.
+func (h handle) hidesNoFiles(stub string) bool {
+	behind, err := btrfs.BehindStub(int(h), stub)
+	if err != nil {
+		return errors.Is(err, os.ErrNotExist)
+	}
+	own, err := btrfs.Describe(int(h))
+	return err == nil && behind.Pristine && behind.Origin == own.Origin
 }
 
 // isPristine reports whether h is in a read-only snapshot that has never been changed.

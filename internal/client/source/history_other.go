@@ -12,3 +12,4 @@ func (handle) listsChanges() bool                                          { ret
 func (handle) isSnapshotOf(handle) bool                                    { return false }
 func (handle) isStub(*Node) bool                                           { return false }
 func (handle) isPristine() bool                                            { return false }
+func (handle) hidesNoFiles(string) bool                                    { return false }

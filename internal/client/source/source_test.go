@@ -150,7 +150,7 @@ func TestMountPointsAreKeptEmpty(t *testing.T) {
 		reasons = append(reasons, n.Skipped)
 		return nil
 	}))
-	require.Equal(t, []string{"", skippedMount}, reasons)
+	require.Equal(t, []string{"", SkippedMount}, reasons)
 }
 
 func TestPatternFilesAsEditorsSaveThem(t *testing.T) {

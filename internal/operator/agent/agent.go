@@ -67,6 +67,9 @@ func Run(ctx context.Context, config Config) error {
 		for pause := time.Duration(0); pace.Await(ctx, a.ran, pause); {
 			pause = a.checkIn(ctx)
 			pause -= rand.N(pause / 4) // so that machines which started together drift apart
+			a.mu.Lock()
+			a.tellTimer() // a run may be stuck
+			a.mu.Unlock()
 		}
 	})
 	for ctx.Err() == nil {
@@ -142,6 +145,9 @@ func (a *agent) obey(orders *api.Orders) {
 	tasks := make([]*task, len(orders.Jobs))
 	for i, job := range orders.Jobs {
 		t := a.taskOf(job)
+		if !proto.Equal(t.Job, job) {
+			t.Saved = nil
+		}
 		if asked || !proto.Equal(t.Job, job) { // a mended job need not wait out its failures
 			t.Job, t.Asked, t.Failures, t.notBefore = job, t.Asked || asked, 0, time.Time{}
 		}

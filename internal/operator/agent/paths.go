@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -16,11 +18,11 @@ var secretFolders = []string{"/etc/lockvault", "/run/credentials"}
 func checkNoSecrets(job *api.Job, secrets []string) error {
 	for _, named := range append([]string{job.Image}, job.Paths...) {
 		resolved, err := filepath.EvalSymlinks(named)
-		if err != nil { // the backup says what is wrong with it
+		if named == "" || err != nil { // the backup says what is wrong with it
 			continue
 		}
-		for _, secret := range secrets {
-			if holds(secret, resolved) || holds(resolved, secret) && resolved != filepath.Clean(named) {
+		for _, secret := range withTargets(secrets) {
+			if holds(secret, named) || liesIn(secret, resolved) || holds(resolved, secret) && resolved != filepath.Clean(named) {
 				return vault.Errorf(vault.Denied, "%s would save files of %s, which no job may", named, secret)
 			}
 		}
@@ -28,21 +30,31 @@ func checkNoSecrets(job *api.Job, secrets []string) error {
 	return nil
 }
 
-// covers reports whether the jobs save some paths, and all the wanted ones among them.
-func covers(tasks []*task, wanted []string) bool {
-	for _, path := range wanted {
-		if !slices.ContainsFunc(tasks, func(t *task) bool { return saves(t.Job, path) }) {
-			return false
+// withTargets returns the folders, and the paths that links among them lead to.
+func withTargets(folders []string) []string {
+	all := slices.Clone(folders)
+	for _, folder := range folders {
+		if target, err := filepath.EvalSymlinks(folder); err == nil && target != folder {
+			all = append(all, target)
 		}
 	}
-	return slices.ContainsFunc(tasks, func(t *task) bool { return len(t.Job.Paths) > 0 })
+	return all
 }
 
-// saves counts only the named folders of a job that keeps to one file system or snapshot, since any under them may be a mount.
-func saves(job *api.Job, path string) bool {
-	return slices.ContainsFunc(job.Paths, func(named string) bool {
-		return holds(named, path) && (!job.OneFileSystem && !job.Snapshot || holds(path, named))
+// liesIn reports whether a path without links is, or lies under, a folder or anything in it, by whatever name or mount.
+func liesIn(folder, path string) (found bool) {
+	var way []fs.FileInfo
+	for below := ""; path != below; below, path = path, filepath.Dir(path) {
+		if info, err := os.Stat(path); err == nil {
+			way = append(way, info)
+		}
+	}
+	_ = filepath.WalkDir(folder, func(inside string, _ fs.DirEntry, _ error) error { // what cannot be seen cannot be saved
+		info, err := os.Stat(inside)
+		found = found || err == nil && slices.ContainsFunc(way, func(step fs.FileInfo) bool { return os.SameFile(step, info) })
+		return nil
 	})
+	return found
 }
 
 // holds reports whether path is folder or lies under it.

@@ -3,9 +3,11 @@
 package agent
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,18 +30,22 @@ func TestN69_NoJobSavesTheSecrets(t *testing.T) {
 	require.NoError(t, checkNoSecrets(&api.Job{Paths: []string{root + "/etc/", root + "/link/lockvault.txt"}}, secrets))
 }
 
-func TestN66_TheTimerGoesOnUntilJobsSaveAllItsPaths(t *testing.T) {
-	a, stop := agentIn(t, t.TempDir())
-	defer stop()
-	a.CoveredFile, a.TimerPaths = filepath.Join(t.TempDir(), "covered"), []string{"/etc", "/home"}
-	saving := func(job *api.Job) string {
-		job.Name, job.Sources, job.Window = "j", []string{"*"}, "22:00-06:00"
-		a.obey(&api.Orders{Jobs: []*api.Job{job}})
-		return a.CoveredFile
+func TestI11_NoJobSavesTheSecretsUnderAnotherName(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, errors.Join(
+		os.Mkdir(root+"/volume", 0o700), os.WriteFile(root+"/volume/key", nil, 0o600), os.Link(root+"/volume/key", root+"/second-name"),
+		os.Symlink("volume", root+"/linked"), os.Mkdir(root+"/plain", 0o700), os.Symlink("../volume/key", root+"/plain/key"),
+	))
+	for _, secret := range []string{"/linked", "/plain"} {
+		for _, path := range []string{secret + "/key", "/volume/key", "/second-name"} {
+			require.ErrorIs(t, checkNoSecrets(&api.Job{Paths: []string{root + path}}, []string{root + secret}), vault.Denied, path)
+		}
 	}
-	require.NoFileExists(t, saving(&api.Job{Paths: []string{"/srv"}}))
-	require.FileExists(t, saving(&api.Job{Paths: []string{"/etc", "/home/"}, OneFileSystem: true}))
-	require.NoFileExists(t, saving(&api.Job{Paths: []string{"/etc", "/home/ana"}}))
-	require.FileExists(t, saving(&api.Job{Paths: []string{"/"}}))
-	require.NoFileExists(t, saving(&api.Job{Paths: []string{"/"}, OneFileSystem: true}), "/home may be a mount")
+}
+
+func TestI5_TheTimerComesBackWhenNoJobHasSavedForLong(t *testing.T) {
+	now, wanted := wallClock(), []string{"/etc", "/home"}
+	tasks := []*task{{Served: now, Saved: wanted[:1]}, {Served: now.Add(-time.Hour), Saved: wanted[1:]}}
+	require.True(t, covers(tasks, wanted, now))
+	require.False(t, covers(tasks, wanted, now.Add(evidenceLasts-time.Minute)))
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -35,7 +37,8 @@ func (a *agent) run(ctx context.Context, t *task) {
 	t.Last.Running, t.Last.DoneBytes = true, 0
 	a.mu.Unlock()
 
-	result, err := a.backUp(running, job, func(done uint64) {
+	shown := evidenceFor(job, a.TimerPaths)
+	result, err := a.backUp(running, job, shown, func(done uint64) {
 		watchdog.Reset(longestStall)
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -53,12 +56,16 @@ func (a *agent) run(ctx context.Context, t *task) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t.end(began, wallClock(), result != nil)
+	t.Saved = nil
+	if result != nil && !result.Parked && proto.Equal(t.Job, job) {
+		t.Saved = shown.saved()
+	}
 	t.Last = &api.JobState{Job: job.Name, DoneBytes: t.Last.DoneBytes, Ended: time.Now().UnixMilli(), Cause: causeOf(job, err), Error: shortened(err)}
 	a.save()
 	a.ran.Ring()
 }
 
-func (a *agent) backUp(ctx context.Context, job *api.Job, progress func(uint64)) (*client.BackupResult, error) {
+func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progress func(uint64)) (*client.BackupResult, error) {
 	terms, err := jobfile.Check(job) // the machine does not take the cluster's word for a command's name
 	if err != nil {
 		return nil, err
@@ -72,8 +79,9 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, progress func(uint64))
 	}
 	options := client.BackupOptions{
 		Source: a.Source, Keep: terms.Keep, Lock: terms.Lock, Park: job.Park, BytesPerSecond: int64(terms.Rate),
-		Labels: map[string]string{"job": job.Name}, Progress: progress,
+		Labels: map[string]string{"job": job.Name}, Progress: progress, FileSaved: shown.fileSaved,
 		Note: func(n client.Note) {
+			shown.note(n)
 			a.Logger.Warn("a note on a file", "kind", n.Kind, "path", n.Path, "reason", n.Reason)
 		},
 	}

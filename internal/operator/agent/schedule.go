@@ -28,6 +28,8 @@ type task struct {
 	Asked    bool          `json:"asked"`
 	Failures int           `json:"failures"`
 	Last     *api.JobState `json:"last"`
+	// Saved are the timer's paths that the last run saved.
+	Saved []string `json:"saved"`
 
 	notBefore time.Time // zero until a run is owed
 }

@@ -99,7 +99,7 @@ func TestTheClusterCannotNameAProgramOutsideTheFolderOfCommands(t *testing.T) {
 	a := &agent{Config: Config{CommandDir: "/tmp"}}
 	for _, command := range []string{"../bin/true", "/bin/true", "true; true"} {
 		job := &api.Job{Name: "j", Sources: []string{"*"}, Window: "22:00-06:00", Command: command, File: "out"}
-		_, err := a.backUp(t.Context(), job, nil)
+		_, err := a.backUp(t.Context(), job, new(evidence), nil)
 		require.ErrorContains(t, err, "no folder or arguments")
 	}
 	_, err := new(agent).inputOf(&api.Job{Command: "true"})

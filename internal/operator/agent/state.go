@@ -72,9 +72,16 @@ func readState(file string) (*state, error) {
 
 // save only warns, since a full disk must not stop the backups. The caller holds mu.
 func (a *agent) save() {
-	covered := covers(a.Tasks, a.TimerPaths)
-	if err := errors.Join(config.WriteJSON(a.stateFile(), a.state), a.setCovered(covered)); err != nil {
+	if err := config.WriteJSON(a.stateFile(), a.state); err != nil {
 		a.Logger.Warn("cannot save how the jobs stand", "error", err)
+	}
+	a.tellTimer()
+}
+
+// tellTimer has the timer stand down or go on. The caller holds mu.
+func (a *agent) tellTimer() {
+	if err := a.setCovered(covers(a.Tasks, a.TimerPaths, wallClock())); err != nil {
+		a.Logger.Warn("cannot tell the timer whether to run", "error", err)
 	}
 }
 

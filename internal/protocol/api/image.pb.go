@@ -31,7 +31,9 @@ type Image struct {
 	// As in a Coverage, for the samples of those ranges.
 	RoundEnd uint32 `protobuf:"fixed32,3,opt,name=round_end,json=roundEnd,proto3" json:"round_end,omitempty"`
 	// Digests of the NBD server that it was read from, and of that server's files. The next backup uses a bitmap only from there.
-	Origin        []uint64 `protobuf:"fixed64,640,rep,packed,name=origin,proto3" json:"origin,omitempty"`
+	Origin []uint64 `protobuf:"fixed64,640,rep,packed,name=origin,proto3" json:"origin,omitempty"`
+	// Chains of this source that have missed a write, and could not be flagged while a site was away. Level 3.
+	Unflagged     []uint64 `protobuf:"fixed64,900,rep,packed,name=unflagged,proto3" json:"unflagged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *Image) GetRoundEnd() uint32 {
 func (x *Image) GetOrigin() []uint64 {
 	if x != nil {
 		return x.Origin
+	}
+	return nil
+}
+
+func (x *Image) GetUnflagged() []uint64 {
+	if x != nil {
+		return x.Unflagged
 	}
 	return nil
 }
@@ -248,12 +257,13 @@ var File_internal_protocol_api_image_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_image_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/image.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"p\n" +
+	"!internal/protocol/api/image.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"\x8f\x01\n" +
 	"\x05Image\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x1b\n" +
 	"\tby_bitmap\x18\x02 \x01(\bR\bbyBitmap\x12\x1b\n" +
 	"\tround_end\x18\x03 \x01(\aR\broundEnd\x12\x17\n" +
-	"\x06origin\x18\x80\x05 \x03(\x06R\x06origin\"i\n" +
+	"\x06origin\x18\x80\x05 \x03(\x06R\x06origin\x12\x1d\n" +
+	"\tunflagged\x18\x84\a \x03(\x06R\tunflagged\"i\n" +
 	"\tChainFlag\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\x06R\x05chain\x12.\n" +

@@ -86,8 +86,12 @@ func Describe(fd int) (Subvolume, error) {
 	return Subvolume{
 		FileSystem: whole.id, ID: info.id, Origin: info.origin, MadeIn: info.madeIn,
 		Made:     time.Unix(info.made.seconds, int64(info.made.nanos)),
-		Pristine: info.origin != UUID{} && info.flags&readOnlyFlag != 0 && info.changedIn <= info.madeIn,
+		Pristine: isPristine(info.origin, info.flags, info.changedIn, info.madeIn),
 	}, err
+}
+
+func isPristine(origin UUID, flags, changedIn, madeIn uint64) bool {
+	return origin != UUID{} && flags&readOnlyFlag != 0 && changedIn <= madeIn
 }
 
 // Commit puts all that has been written to the file system on its disks, and returns the last transaction that is there.
@@ -111,10 +115,10 @@ func MayBeOverwritten(fd int) bool {
 // search is the kernel's struct btrfs_ioctl_search_args. It finds the items from one key to another, where a key is
 // an inode, a type and an offset, but only in tree blocks of the given generations.
 type search struct {
-	_, minInode, maxInode, minOffset, maxOffset, minGeneration, maxGeneration uint64
-	minType, maxType, items                                                   uint32
-	_                                                                         [36]byte
-	found                                                                     [3992]byte
+	tree, minInode, maxInode, minOffset, maxOffset, minGeneration, maxGeneration uint64
+	minType, maxType, items                                                      uint32
+	_                                                                            [36]byte
+	found                                                                        [3992]byte
 }
 
 // itemHeaderBytes is the size of struct btrfs_ioctl_search_header.
