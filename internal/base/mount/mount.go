@@ -13,6 +13,9 @@ import (
 	"github.com/moby/sys/mountinfo"
 )
 
+// OwnType is the kind of FUSE file system that serves backups.
+const OwnType = "lockvault"
+
 // Place is where a file system is mounted.
 type Place struct {
 	// Points is the mount point, listed once for each mount that is stacked there.

@@ -22,6 +22,7 @@ const (
 	skippedSpecial = "it is a socket or the like, which cannot be restored"
 	SkippedMount   = "it is another file system"
 	skippedKernel  = "the kernel makes up its contents"
+	skippedBackups = "it is a mount of Lockvault's own backups"
 	skippedCache   = "it is tagged as a cache"
 	skippedSecret  = "it holds a credential, a token, key shards or the master secret of this cluster"
 	skippedRestore = "it belongs to a restore that has not finished"

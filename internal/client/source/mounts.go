@@ -26,6 +26,10 @@ func mountTable() []*mountinfo.Info {
 	return all
 }
 
+// isOwnMount reports whether a mount, which may be nil, is one of "lockvault mount" or a bind mount of one. A backup that walked
+// into it would give its source a copy of other sources' files, which their erasure does not reach.
+func isOwnMount(m *mountinfo.Info) bool { return m != nil && m.FSType == "fuse."+mount.OwnType }
+
 // has reports whether a mount is among these, at whatever path.
 func (ms mounts) has(m *mountinfo.Info) bool {
 	for _, other := range ms {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/client"
+	mounts "github.com/lockvault/lockvault/internal/base/mount"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -55,7 +56,7 @@ func Serve(ctx context.Context, c *client.Client, dir string, options Options) e
 	defer m.closeBackups()
 	nodes := fs.NewNodeFS(&rootNode{madeUp: madeUp{mount: m}}, &fs.Options{NullPermissions: true})
 	server, err := fuse.NewServer(&pageDropper{RawFileSystem: nodes}, dir, &fuse.MountOptions{
-		FsName: "lockvault", Name: "lockvault", DirectMount: true,
+		FsName: "lockvault", Name: mounts.OwnType, DirectMount: true,
 		DirectMountFlags: syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV,
 		Options:          []string{"ro", "nosuid", "nodev"},
 		MaxReadAhead:     noReadAhead,
