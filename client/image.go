@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -79,13 +80,13 @@ func (c *Client) RestoreImage(ctx context.Context, id BackupID, dest string, opt
 			return s.Finish(err)
 		}
 		size = file.Size
-		target, err := disk.OpenForWriting(ctx, dest)
+		target, err := disk.OpenForWriting(s, dest)
 		if err != nil {
-			return diskError("cannot restore to", dest, err)
+			return cmp.Or(context.Cause(s.Context()), diskError("cannot restore to", dest, err))
 		}
 		defer target.Close()
 		if err := checkTarget(ctx, target, size, options.Overwrite); err != nil {
-			return diskError("cannot restore to", dest, err)
+			return cmp.Or(context.Cause(s.Context()), diskError("cannot restore to", dest, err))
 		}
 		progress := func(done int64) {
 			if options.Progress != nil {
@@ -93,7 +94,7 @@ func (c *Client) RestoreImage(ctx context.Context, id BackupID, dest string, opt
 			}
 		}
 		return s.Stream(func(yield func(*Entry, error) bool) { yield(file, nil) }, func(_ *Entry, content io.Reader) error {
-			return disk.Fill(ctx, target, content.(disk.Content), size, progress)
+			return disk.Fill(s.Context(), target, content.(disk.Content), size, progress)
 		})
 	})
 	return size, err

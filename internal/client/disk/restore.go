@@ -35,19 +35,41 @@ func IsDisk(name string) bool {
 	return nbd.IsAddress(name) || err == nil && info.Mode().Type() == fs.ModeDevice
 }
 
-// OpenForWriting opens an NBD export, or a block device that is not in use.
-func OpenForWriting(ctx context.Context, name string) (Writer, error) {
+// Lease is the right to read the backup that a disk is filled from. It ends before an erasure is acknowledged (R15).
+type Lease interface {
+	// Context ends with the lease.
+	Context() context.Context
+	// Output returns a writer that passes bytes on only while the lease runs.
+	Output(io.Writer) io.Writer
+}
+
+// OpenForWriting opens an NBD export, or a block device that is not in use. It takes bytes only while the lease runs.
+func OpenForWriting(lease Lease, name string) (Writer, error) {
 	if !IsDisk(name) {
 		return nil, errors.New("it is not a block device or an NBD address")
 	}
 	if !nbd.IsAddress(name) {
-		return openDeviceForWriting(name)
+		device, err := openDeviceForWriting(name)
+		return leasedDevice{device, lease}, err
 	}
-	client, err := nbd.Dial(ctx, name, "")
-	if err == nil && client.ReadOnly() {
+	client, err := nbd.Dial(lease.Context(), name, "")
+	if err != nil {
+		return nil, err
+	}
+	if client.ReadOnly() {
 		return nil, errors.Join(errors.New("the export is read-only"), client.Close())
 	}
-	return client, err
+	client.Guard(lease.Output)
+	return client, nil
+}
+
+type leasedDevice struct {
+	Writer
+	lease Lease
+}
+
+func (d leasedDevice) WriteAt(data []byte, offset int64) (int, error) {
+	return d.lease.Output(io.NewOffsetWriter(d.Writer, offset)).Write(data)
 }
 
 func isZero(data []byte) bool {

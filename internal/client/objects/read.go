@@ -36,9 +36,18 @@ func (b *Bucket) open(ctx context.Context, o *api.StoredObject) (*file, error) {
 	return f, nil
 }
 
+// Reader gives an object's bytes under a lease.
+type Reader interface {
+	io.ReadCloser
+	// Output returns a writer that passes bytes on only while that lease runs.
+	Output(io.Writer) io.Writer
+}
+
+func (r *reader) Output(w io.Writer) io.Writer { return r.file.Output(w) }
+
 // Read returns some of an object's bytes, which must lie within it. The reader gives none unless a lease is running, and
 // keeps the last until it has checked that the object is still there (R15). It fails as NotFound once that is erased.
-func (b *Bucket) Read(ctx context.Context, o *api.StoredObject, offset, length int64) (io.ReadCloser, error) {
+func (b *Bucket) Read(ctx context.Context, o *api.StoredObject, offset, length int64) (Reader, error) {
 	f, err := b.open(ctx, o)
 	if err != nil {
 		return nil, err

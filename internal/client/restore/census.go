@@ -107,7 +107,7 @@ func (c *census) count(folder handle) error {
 	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return c.job.isRecord(e.Name()) })
+	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return c.job.isRecord(e.Name()) || c.job.isKept(e.Name()) })
 	c.entries.Add(int64(len(entries)))
 	var helpers errgroup.Group
 	for _, e := range entries {

@@ -1,6 +1,8 @@
 package restore
 
 import (
+	"bytes"
+	"encoding/gob"
 	"fmt"
 	"strings"
 
@@ -49,6 +51,10 @@ func (n *node) weigh() {
 func (j *job) withAttributes(e *tree.Entry, shed bool) (*tree.Entry, error) {
 	if !shed {
 		return e, nil
+	}
+	if name := j.setAside[e.Path]; name != "" {
+		whole := *e
+		return &whole, gob.NewDecoder(bytes.NewReader(readOwn(j.staging, name))).Decode(&whole.Xattrs)
 	}
 	whole, err := j.snapshot.Lookup(e.Path)
 	if err != nil {

@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 // A merge first only renames, and keeps all that it replaces in the staging. If a lease still runs after the
-// last rename, it is committed: folders get their metadata, and what was kept goes. Otherwise see undo.go.
+// last rename, it is committed: folders get their metadata, and what was kept goes. See lastcheck.go and undo.go.
 
 // merged is what a merge has done in one folder of the destination.
 type merged struct {
@@ -23,11 +24,23 @@ type merged struct {
 	staging  handle // of its file system
 	moves    []moved
 	below    []*merged
+	byName   map[string]*merged // the same
+}
+
+func (m *merged) add(below *merged) {
+	if m.byName == nil {
+		m.byName = map[string]*merged{}
+	}
+	if m.byName[below.name] == nil {
+		m.byName[below.name], m.below = below, append(m.below, below)
+	}
 }
 
 type moved struct {
 	name string
 	kept int // numbers what stood there, if anything did
+	// keptIn is the staging that has that. A second round may give the folder another.
+	keptIn handle
 	// linked says that the entry took the name in one step, since what stood there got a further one.
 	linked, wasFolder bool
 }
@@ -42,17 +55,11 @@ func (j *job) mergedTop() *merged {
 }
 
 // keptName is that of a replaced entry in a staging. No backup can hold a name with its own ID in it.
-func (j *job) keptName(kept int) string { return j.prefix + ".old-" + strconv.Itoa(kept) }
+func (j *job) keptName(kept int) string { return j.prefix + keptMark + strconv.Itoa(kept) }
 
-// mergeRound puts all that is staged in place.
-func (j *job) mergeRound() error {
-	top := j.mergedTop()
-	if err := j.merge(top); err != nil {
-		return j.stopPlacing(err, top)
-	}
-	j.committed = true
-	return j.commit(top)
-}
+const keptMark = ".old-"
+
+func (j *job) isKept(name string) bool { return strings.HasPrefix(name, j.prefix+keptMark) }
 
 func (j *job) merge(m *merged) error {
 	names, err := j.unplaced(m.from)
@@ -106,7 +113,7 @@ func (j *job) replace(m *merged, name, path string) error {
 		return err
 	}
 	if staged.isDir() && present.isDir() {
-		return j.mergeFolders(m, &merged{name: name, path: path, before: present})
+		return j.mergeFolders(m, cmp.Or(m.byName[name], &merged{name: name, path: path, before: present}))
 	}
 	if !j.Overwrite || j.OnlyAlike && !present.isLike(staged) {
 		return inTheWay(path)
@@ -128,7 +135,7 @@ func (j *job) replace(m *merged, name, path string) error {
 		return err
 	}
 	j.replaced++
-	step := moved{name: name, kept: j.replaced, wasFolder: present.isDir()}
+	step := moved{name: name, kept: j.replaced, keptIn: m.staging, wasFolder: present.isDir()}
 	kept := j.keptName(step.kept)
 	if !staged.isDir() && !present.isDir() {
 		step.linked = m.to.link(name, m.staging, kept) == nil
@@ -172,7 +179,7 @@ func (j *job) displace(m *merged, name, kept string) error {
 	} else if err != nil { // no other round would do better
 		err = fmt.Errorf("move aside what is there: %v", err)
 	} else if err = move(m.to, aside, m.to, name); err != nil {
-		err = errors.Join(err, j.putBack(m, name, kept))
+		err = errors.Join(err, j.putBack(m, m.staging, name, kept))
 	}
 	if err != nil {
 		return leftBehind(err, aside, removeAll(m.to, aside))
@@ -181,8 +188,8 @@ func (j *job) displace(m *merged, name, kept string) error {
 }
 
 // putBack returns a replaced entry to its free name. If it cannot, the staging must stay.
-func (j *job) putBack(m *merged, name, kept string) error {
-	return j.strand(m, name, kept, move(m.staging, kept, m.to, name))
+func (j *job) putBack(m *merged, staging handle, name, kept string) error {
+	return j.strand(m, name, kept, move(staging, kept, m.to, name))
 }
 
 // strand keeps the staging if an error leaves a replaced entry in it.
@@ -201,14 +208,25 @@ func (j *job) mergeFolders(in, m *merged) error {
 		}
 	}
 	return j.within(in, m, func() error {
-		in.below = append(in.below, m)
+		in.add(m)
 		defer m.to.relock(m.before)
 		return j.merge(m)
 	})
 }
 
 // within opens both sides of a merged folder for some work.
-func (j *job) within(in, m *merged, work func() error) (err error) {
+func (j *job) within(in, m *merged, work func() error) error {
+	return j.withinStaged(in, m, func() (err error) {
+		if m.to, err = in.to.unlock(m.name, m.before); err != nil {
+			return err
+		}
+		defer func() { _ = m.to.close() }()
+		return work()
+	})
+}
+
+// withinStaged opens only its staged side.
+func (j *job) withinStaged(in, m *merged, work func() error) error {
 	if v := j.volumes[m.path]; v != nil {
 		m.from, m.staging = v.staging, v.staging
 	} else {
@@ -221,10 +239,6 @@ func (j *job) within(in, m *merged, work func() error) (err error) {
 		}
 		defer func() { _ = m.from.close() }()
 	}
-	if m.to, err = in.to.unlock(m.name, m.before); err != nil {
-		return err
-	}
-	defer func() { _ = m.to.close() }()
 	return work()
 }
 
@@ -252,15 +266,15 @@ func (j *job) dropKept(in *merged, step moved) error {
 	kept := j.keptName(step.kept)
 	if !step.wasFolder {
 		if step.kept != 0 {
-			_ = in.staging.unlink(kept) // the staging's removal tries again
+			_ = step.keptIn.unlink(kept) // the staging's removal tries again
 		}
 		return nil
 	}
-	found, err := in.staging.stat(kept)
+	found, err := step.keptIn.stat(kept)
 	if err == nil {
-		err = j.reportRemoved(in.staging, kept, tree.Join(in.path, step.name), found)
+		err = j.reportRemoved(step.keptIn, kept, tree.Join(in.path, step.name), found)
 	}
-	return cmp.Or(err, removeAll(in.staging, kept))
+	return cmp.Or(err, removeAll(step.keptIn, kept))
 }
 
 func (j *job) commitFolder(in, m *merged) error {

@@ -3,6 +3,7 @@ package restore
 import (
 	"errors"
 	"io/fs"
+	"iter"
 
 	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -101,12 +102,16 @@ func (m *mirror) leave() (err error) {
 
 // walk gives each selected entry, and the folders that lead to them, to visit. It passes over lost parts of the tree.
 func (j *job) walk(m *mirror, visit func(*tree.Entry, twin) error) error {
+	return j.walkThrough(j.snapshot.Entries(j.selection, true), m, visit)
+}
+
+func (j *job) walkThrough(entries iter.Seq2[*tree.Entry, error], m *mirror, visit func(*tree.Entry, twin) error) error {
 	defer func() {
 		for m.left = nil; m.at != nil; {
 			_ = m.leave() // only a left can fail
 		}
 	}()
-	for e, err := range j.snapshot.Entries(j.selection, true) {
+	for e, err := range entries {
 		var t twin
 		if errors.Is(err, snapshot.ErrGap) && m.left == nil || err == nil && j.placed.Contains(e.Path) {
 			continue

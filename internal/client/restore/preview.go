@@ -52,7 +52,10 @@ func (j *job) preview(path string) (err error) {
 		return err
 	})
 	if err == nil && j.Delete && j.merging {
-		err = (&pruner{job: j}).run()
+		p := &pruner{job: j}
+		if err = p.readOutline(); err == nil {
+			err = p.run()
+		}
 	}
 	if err == nil && j.readOnly != nil {
 		err = j.miss("", fmt.Errorf("nothing would change, since the destination may not be written to: %v", j.readOnly))

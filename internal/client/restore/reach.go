@@ -101,7 +101,7 @@ func (j *job) sparesFolder(e *tree.Entry, found status, self *target) (bool, err
 // wasUnread reports whether a folder's entry is not to be trusted. A backup has an entry, without attributes,
 // for one that it skipped or could not open, and has the bare mount point for a volume that was missing.
 func (j *job) wasUnread(e *tree.Entry, found status, self *target) (bool, error) {
-	if !j.reach.spares(e.Path, true) && !j.marks.rules[e.Path].quietIfEmpty {
+	if !j.mayBeUnread(e.Path) {
 		return false, nil
 	}
 	leftOut := slices.ContainsFunc(j.snapshot.Manifest.GetCoverage().GetLeftOut(), func(path []byte) bool { return string(path) == e.Path })
@@ -112,12 +112,30 @@ func (j *job) wasUnread(e *tree.Entry, found status, self *target) (bool, error)
 		return false, nil
 	}
 	// A record that was cut short names folders that were read too. Those have contents.
-	for below, err := range j.snapshot.Entries(snapshot.Selection{e.Path}, false) {
-		if err != nil || below.Path != e.Path {
+	has, err := j.hasContents(e.Path)
+	return !has && err == nil, err
+}
+
+func (j *job) mayBeUnread(folder string) bool {
+	return j.reach.spares(folder, true) || j.marks.rules[folder].quietIfEmpty
+}
+
+// hasContents reports whether the backup has anything in a folder. It reads each answer once.
+func (j *job) hasContents(folder string) (bool, error) {
+	has, known := j.withContents[folder]
+	if known {
+		return has, nil
+	}
+	for e, err := range j.snapshot.Entries(snapshot.Selection{folder}, false) {
+		if err != nil {
 			return false, err
 		}
+		if has = e.Path != folder; has {
+			break
+		}
 	}
-	return true, nil
+	j.withContents[folder] = has
+	return has, nil
 }
 
 // noteFolding takes a folder's names, before spares is asked about them.

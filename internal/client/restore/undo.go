@@ -82,7 +82,7 @@ func (j *job) takeBack(in *merged, step moved) error {
 	kept := j.keptName(step.kept)
 	if step.linked {
 		_ = in.to.link(step.name, in.from, step.name) // or else a resume fetches it again
-		return j.strand(in, step.name, kept, in.staging.rename(kept, in.to, step.name))
+		return j.strand(in, step.name, kept, step.keptIn.rename(kept, in.to, step.name))
 	}
 	err := move(in.to, step.name, in.from, step.name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -94,5 +94,5 @@ func (j *job) takeBack(in *merged, step moved) error {
 	case err != nil:
 		return j.strand(in, step.name, kept, err)
 	}
-	return j.putBack(in, step.name, kept)
+	return j.putBack(in, step.keptIn, step.name, kept)
 }

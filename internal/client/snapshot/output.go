@@ -3,7 +3,9 @@ package snapshot
 import (
 	"io"
 	"io/fs"
+	"net"
 	"os"
+	"syscall"
 
 	"golang.org/x/term"
 )
@@ -33,6 +35,12 @@ func waitsForReader(file *os.File) (waits bool) {
 	return waits
 }
 
+// socket is a connection with nothing between it and the kernel.
+type socket interface {
+	net.Conn
+	syscall.Conn
+}
+
 type output struct {
 	ensureLease func() error
 	to          io.Writer
@@ -42,6 +50,9 @@ type output struct {
 func (o *output) Write(data []byte) (int, error) {
 	if o.file != nil {
 		return writeWithoutWaiting(o.file, data, o.ensureLease)
+	}
+	if conn, ok := o.to.(socket); ok {
+		return writeToSocket(conn, data, o.ensureLease)
 	}
 	if err := o.ensureLease(); err != nil {
 		return 0, err

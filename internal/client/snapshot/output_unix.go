@@ -41,3 +41,28 @@ func writeWithoutWaiting(file *os.File, data []byte, allowed func() error) (done
 	})
 	return done, cmp.Or(err, closed)
 }
+
+// writeToSocket asks allowed before each write, none of which waits. Between them it heeds the deadline, and a Close.
+func writeToSocket(conn socket, data []byte, allowed func() error) (done int, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	ended := raw.Write(func(fd uintptr) bool {
+		for err == nil && done < len(data) {
+			if err = allowed(); err != nil {
+				break
+			}
+			switch n, failed := unix.Write(int(fd), data[done:]); {
+			case errors.Is(failed, unix.EAGAIN):
+				return false
+			case failed == nil:
+				done += n
+			case !errors.Is(failed, unix.EINTR):
+				err = os.NewSyscallError("write", failed)
+			}
+		}
+		return true
+	})
+	return done, cmp.Or(err, ended)
+}

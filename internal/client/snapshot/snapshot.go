@@ -51,6 +51,7 @@ type Snapshot struct {
 	Manifest *api.Manifest
 
 	ctx     context.Context // ends with the reason why reading must stop
+	callers context.Context // what ctx derives from
 	stop    context.CancelCauseFunc
 	root    vault.Pointer
 	cluster *remote.Cluster
@@ -93,6 +94,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	if err != nil {
 		return nil, err
 	}
+	s.callers = ctx
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	s.Backup, s.Manifest = reply.Backup, reply.Manifest
 	if s.root, err = vault.ParsePointer(reply.Manifest.GetRoot()); err != nil || s.Backup == nil {
@@ -239,6 +241,9 @@ func (s *Snapshot) Gone() bool { return s.gone.Load() }
 
 // Context ends when reading must stop.
 func (s *Snapshot) Context() context.Context { return s.ctx }
+
+// Interrupted returns why the context that Open was given has ended, if it has. What becomes of the backup has no bearing on it.
+func (s *Snapshot) Interrupted() error { return context.Cause(s.callers) }
 
 // Close stops all reading and gives the leases back, so that an erasure need not wait.
 func (s *Snapshot) Close() {

@@ -91,8 +91,13 @@ func (r *request) get(in *s3.GetObjectInput, withBody bool) (*s3.GetObjectOutput
 		out.ChecksumType = types.ChecksumType(checksum.Type)
 		setChecksum(out, checksum)
 	}
-	if withBody && length > 0 {
-		out.Body, err = r.download(r.bucket, o, offset, length)
+	if !withBody || length == 0 {
+		return out, nil
+	}
+	d, err := r.download(r.bucket, o, offset, length)
+	if err == nil {
+		d.sendOn(r.http.Conn())
+		out.Body = d
 	}
 	return out, err
 }
@@ -185,7 +190,7 @@ func partRange(o *api.StoredObject, number int32) (offset, length int64, _ error
 }
 
 // download starts to read a range. It has the first block at once, since a failure after the headers can only cut the connection.
-func (e *endpoint) download(b *objects.Bucket, o *api.StoredObject, offset, length int64) (io.ReadCloser, error) {
+func (e *endpoint) download(b *objects.Bucket, o *api.StoredObject, offset, length int64) (*download, error) {
 	done, err := e.awaitTurn(e.downloads, length)
 	if err != nil {
 		return nil, err
@@ -195,7 +200,7 @@ func (e *endpoint) download(b *objects.Bucket, o *api.StoredObject, offset, leng
 		done()
 		return nil, err
 	}
-	d := &download{block: make([]byte, min(length, blockBytes)), end: sync.OnceFunc(func() {
+	d := &download{rest: rest, block: make([]byte, min(length, blockBytes)), end: sync.OnceFunc(func() {
 		_ = rest.Close() // it never fails
 		done()
 	})}
@@ -209,6 +214,7 @@ func (e *endpoint) download(b *objects.Bucket, o *api.StoredObject, offset, leng
 
 // download gives its lease back with its last byte, so that it holds up no erasure afterwards.
 type download struct {
+	rest  objects.Reader
 	all   io.Reader
 	block []byte
 	end   func()

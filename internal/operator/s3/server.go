@@ -88,7 +88,7 @@ func (l impatientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return impatientConn{conn}, nil
+	return impatientConn{&leasedConn{TCPConn: conn.(*net.TCPConn)}}, nil
 }
 
 type impatientConn struct{ net.Conn }

@@ -34,6 +34,7 @@ type Client struct {
 	bitmap   string            // that context's name
 
 	sending sync.Mutex
+	out     io.Writer        // the connection, or what Guard has put before it
 	mu      sync.Mutex       // guards the rest
 	calls   map[uint64]*call // by cookie; nil once the connection has ended
 	cookie  uint64
@@ -54,6 +55,13 @@ func (c *Client) HasBitmap() bool {
 	return has
 }
 
+// Guard has all further requests go through the writer that wrap returns for the connection.
+func (c *Client) Guard(wrap func(io.Writer) io.Writer) {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	c.out = wrap(c.conn)
+}
+
 // Close ends the connection.
 func (c *Client) Close() error {
 	_ = c.conn.SetWriteDeadline(time.Now().Add(time.Second)) // it fails only if that has ended already
@@ -69,7 +77,7 @@ func (c *Client) send(r request, payload []byte) {
 	if len(payload) > 0 {
 		message = append(message, payload)
 	}
-	if _, err := message.WriteTo(c.conn); err != nil {
+	if _, err := message.WriteTo(c.out); err != nil {
 		c.stop(explainHangUp(err))
 	}
 }

@@ -66,7 +66,7 @@ func Dial(ctx context.Context, uri, bitmap string) (*Client, error) {
 
 func newClient(ctx context.Context, conn net.Conn, export, bitmap string) (*Client, error) {
 	c := &Client{
-		conn: conn, in: bufio.NewReader(conn), name: export, sizes: blockSizes{Least: 1, Most: mostPayload},
+		conn: conn, out: conn, in: bufio.NewReader(conn), name: export, sizes: blockSizes{Least: 1, Most: mostPayload},
 		contexts: map[string]uint32{}, bitmap: bitmapContext + bitmap, calls: map[uint64]*call{},
 	}
 	c.ctx, c.stop = context.WithCancelCause(ctx)

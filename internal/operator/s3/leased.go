@@ -1,0 +1,55 @@
+package s3
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"sync/atomic"
+)
+
+// leasedConn sends a download's bytes only while its lease runs, so that none waits here for a slow client
+// while an erasure is acknowledged (R15). It lies under the library's buffer and under TLS.
+type leasedConn struct {
+	*net.TCPConn
+	sending atomic.Pointer[sending]
+}
+
+type sending struct {
+	out io.Writer
+	end func()
+}
+
+// sendOn leaves a download's end to the connection that it goes out on. The library closes a body before it has sent the
+// last of it, so the lease lasts until the connection is read again, or closed.
+func (d *download) sendOn(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	c := conn.(impatientConn).Conn.(*leasedConn)
+	c.follow(&sending{d.rest.Output(c.TCPConn), d.end})
+	d.end = func() {}
+}
+
+// follow ends the download before, if any.
+func (c *leasedConn) follow(next *sending) {
+	if last := c.sending.Swap(next); last != nil {
+		last.end()
+	}
+}
+
+func (c *leasedConn) Write(data []byte) (int, error) {
+	if s := c.sending.Load(); s != nil {
+		return s.out.Write(data)
+	}
+	return c.TCPConn.Write(data)
+}
+
+func (c *leasedConn) Read(into []byte) (int, error) {
+	c.follow(nil)
+	return c.TCPConn.Read(into)
+}
+
+func (c *leasedConn) Close() error {
+	defer c.follow(nil)
+	return c.TCPConn.Close()
+}
