@@ -37,6 +37,9 @@ const smallBackupBytes = 512 << 10
 
 // Job is one backup to make.
 type Job struct {
+	// Began is when the caller began to read the bytes, if it did so before Run. A case's closing counts the job from then.
+	Began time.Time
+
 	Cluster *remote.Cluster
 	Codec   *chunk.Codec
 	Cache   cache.Cache
@@ -96,7 +99,7 @@ type Result struct {
 // Run makes the backup. If it returns an error, no backup was made, unless the
 // error is of kind vault.Unknown.
 func Run(ctx context.Context, job *Job) (*Result, error) {
-	noted, start := map[Note]bool{}, &outset{began: time.Now()}
+	noted, start := map[Note]bool{}, &outset{began: cmp.Or(job.Began, time.Now())}
 	defer start.dropStandIn()
 	small := job.repeatable() && job.Image == nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
 	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted, outset: start})

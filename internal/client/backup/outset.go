@@ -23,14 +23,24 @@ type outset struct {
 
 // check is called once an attempt has begun. Any later closing waits for its upload.
 func (o *outset) check(ctx context.Context, job *Job, id vault.BackupID, begun *api.BeginReply) error {
+	// A first attempt can have missed a closing only if the job read something before it.
+	unseen := !job.Began.IsZero()
+	if o.known {
+		unseen = o.home != id.Home() || o.cell != id.Cell() || o.cutOff != begun.CutOff
+	}
+	if age := time.Since(o.began); unseen && age >= api.ClosingGrace {
+		if err := checkClosings(ctx, job, age); err != nil {
+			return err
+		}
+	}
 	if !o.known {
 		o.home, o.cell, o.cutOff, o.known = id.Home(), id.Cell(), begun.CutOff, true
-		return nil
 	}
-	age := time.Since(o.began)
-	if age < api.ClosingGrace || o.home == id.Home() && o.cell == id.Cell() && o.cutOff == begun.CutOff {
-		return nil
-	}
+	return nil
+}
+
+// checkClosings fails if a case of the job's source was being closed while it ran.
+func checkClosings(ctx context.Context, job *Job, age time.Duration) error {
 	_, err := api.CheckClosings.Call(ctx, job.Cluster.Anywhere(0).With(remote.Query), &api.ClosingsRequest{Source: job.Source, Age: int64(age)})
 	if vault.KindOf(err) == vault.Stale {
 		return vault.Rekind(vault.Unavailable, err) // no other attempt would do better

@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/backup"
@@ -35,7 +36,7 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	body := &body{reader: cmp.Or[io.Reader](put.Body, new(bytes.Reader)), finish: put.Finish}
 	job := &backup.Job{
 		Cluster: config.Cluster, Codec: config.Codec, Cache: config.Cache, Source: b.Source(), Keep: put.Keep, Lock: put.Lock,
-		StreamName: PathOf(o.Key), Paths: []string{PathOf(o.Key)},
+		StreamName: PathOf(o.Key), Paths: []string{PathOf(o.Key)}, Began: time.Now(),
 		Object: &backup.Object{Cell: vault.CellID(b.Cell), Conditional: o.Condition != nil, Stretches: b.stretches(put.Joined)},
 	}
 	job.Object.Describe = func() (*api.Object, error) { return o, body.end() }

@@ -542,7 +542,12 @@ type Review struct {
 	Names  uint32 `protobuf:"varint,130,opt,name=names,proto3" json:"names,omitempty"`
 	Rivals uint32 `protobuf:"varint,180,opt,name=rivals,proto3" json:"rivals,omitempty"`
 	// When the first step was taken.
-	Began         int64 `protobuf:"varint,400,opt,name=began,proto3" json:"began,omitempty"`
+	Began int64 `protobuf:"varint,400,opt,name=began,proto3" json:"began,omitempty"`
+	// From level 3: how many parts the case's reserve had when the shares began.
+	ReserveParts uint32 `protobuf:"varint,880,opt,name=reserve_parts,json=reserveParts,proto3" json:"reserve_parts,omitempty"`
+	// Set during the passes over the reserve: what the first pass found, and the last part that has been compared.
+	Found         *Share `protobuf:"bytes,881,opt,name=found,proto3" json:"found,omitempty"`
+	Compared      []byte `protobuf:"bytes,882,opt,name=compared,proto3" json:"compared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +631,27 @@ func (x *Review) GetBegan() int64 {
 	return 0
 }
 
+func (x *Review) GetReserveParts() uint32 {
+	if x != nil {
+		return x.ReserveParts
+	}
+	return 0
+}
+
+func (x *Review) GetFound() *Share {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *Review) GetCompared() []byte {
+	if x != nil {
+		return x.Compared
+	}
+	return nil
+}
+
 // Share is one cell's part of a review at one site: the backups that began there.
 type Share struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -643,7 +669,9 @@ type Share struct {
 	Locked        uint32 `protobuf:"varint,9,opt,name=locked,proto3" json:"locked,omitempty"`
 	FirstLockEnds int64  `protobuf:"varint,10,opt,name=first_lock_ends,json=firstLockEnds,proto3" json:"first_lock_ends,omitempty"`
 	// Only in a reply: names that the request lacked.
-	Links         []*api.Link `protobuf:"bytes,130,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*api.Link `protobuf:"bytes,130,rep,name=links,proto3" json:"links,omitempty"`
+	// Only in a reply, from level 3: this page's backups that hold the paths.
+	Sure          [][]byte `protobuf:"bytes,880,rep,name=sure,proto3" json:"sure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,11 +783,20 @@ func (x *Share) GetLinks() []*api.Link {
 	return nil
 }
 
+func (x *Share) GetSure() [][]byte {
+	if x != nil {
+		return x.Sure
+	}
+	return nil
+}
+
 type ShareRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Search        *api.SearchRequest     `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
-	Close         bool                   `protobuf:"varint,2,opt,name=close,proto3" json:"close,omitempty"`
-	Share         *Share                 `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Search *api.SearchRequest     `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
+	Close  bool                   `protobuf:"varint,2,opt,name=close,proto3" json:"close,omitempty"`
+	Share  *Share                 `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"`
+	// From level 3: look only for these fingerprints, and reply with those that show a lookalike as links.
+	Reserve       []*api.Link `protobuf:"bytes,880,rep,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +852,180 @@ func (x *ShareRequest) GetShare() *Share {
 	return nil
 }
 
+func (x *ShareRequest) GetReserve() []*api.Link {
+	if x != nil {
+		return x.Reserve
+	}
+	return nil
+}
+
+// PrintsRequest asks a backup's home for a page of the fingerprints of a case's files in it. It needs level 3.
+type PrintsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Search        *api.SearchRequest     `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
+	From          *PrintsPosition        `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrintsRequest) Reset() {
+	*x = PrintsRequest{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrintsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrintsRequest) ProtoMessage() {}
+
+func (x *PrintsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrintsRequest.ProtoReflect.Descriptor instead.
+func (*PrintsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PrintsRequest) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *PrintsRequest) GetSearch() *api.SearchRequest {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
+func (x *PrintsRequest) GetFrom() *PrintsPosition {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type PrintsReply struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prints []*api.Link            `protobuf:"bytes,1,rep,name=prints,proto3" json:"prints,omitempty"`
+	// Not set on the last page.
+	Next          *PrintsPosition `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrintsReply) Reset() {
+	*x = PrintsReply{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrintsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrintsReply) ProtoMessage() {}
+
+func (x *PrintsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrintsReply.ProtoReflect.Descriptor instead.
+func (*PrintsReply) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PrintsReply) GetPrints() []*api.Link {
+	if x != nil {
+		return x.Prints
+	}
+	return nil
+}
+
+func (x *PrintsReply) GetNext() *PrintsPosition {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// PrintsPosition is the last file of a page, and the place of the case that it lies in.
+type PrintsPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Place         []byte                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrintsPosition) Reset() {
+	*x = PrintsPosition{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrintsPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrintsPosition) ProtoMessage() {}
+
+func (x *PrintsPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrintsPosition.ProtoReflect.Descriptor instead.
+func (*PrintsPosition) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PrintsPosition) GetPlace() []byte {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *PrintsPosition) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 // NamesRequest asks a backup's home for the other names in it. The reply is a Case with only links.
 type NamesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +1037,7 @@ type NamesRequest struct {
 
 func (x *NamesRequest) Reset() {
 	*x = NamesRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +1049,7 @@ func (x *NamesRequest) String() string {
 func (*NamesRequest) ProtoMessage() {}
 
 func (x *NamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +1062,7 @@ func (x *NamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamesRequest.ProtoReflect.Descriptor instead.
 func (*NamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NamesRequest) GetBackup() []byte {
@@ -880,7 +1091,7 @@ type HoldList struct {
 
 func (x *HoldList) Reset() {
 	*x = HoldList{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1103,7 @@ func (x *HoldList) String() string {
 func (*HoldList) ProtoMessage() {}
 
 func (x *HoldList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1116,7 @@ func (x *HoldList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldList.ProtoReflect.Descriptor instead.
 func (*HoldList) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HoldList) GetHolds() []*api.Hold {
@@ -934,7 +1145,7 @@ type SealedHolds struct {
 
 func (x *SealedHolds) Reset() {
 	*x = SealedHolds{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1157,7 @@ func (x *SealedHolds) String() string {
 func (*SealedHolds) ProtoMessage() {}
 
 func (x *SealedHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1170,7 @@ func (x *SealedHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedHolds.ProtoReflect.Descriptor instead.
 func (*SealedHolds) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{13}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealedHolds) GetRevision() uint64 {
@@ -995,7 +1206,7 @@ type SearchTicket struct {
 
 func (x *SearchTicket) Reset() {
 	*x = SearchTicket{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1218,7 @@ func (x *SearchTicket) String() string {
 func (*SearchTicket) ProtoMessage() {}
 
 func (x *SearchTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1231,7 @@ func (x *SearchTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTicket.ProtoReflect.Descriptor instead.
 func (*SearchTicket) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{14}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SearchTicket) GetSearch() []byte {
@@ -1048,7 +1259,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1271,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1284,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{15}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StandingRequest) GetReference() string {
@@ -1132,7 +1343,7 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"reinstated\x18\x03 \x01(\rR\n" +
 	"reinstated\x12\x18\n" +
 	"\aremoved\x18\x04 \x01(\x03R\aremoved\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"\xbf\x01\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"\xb1\x02\n" +
 	"\x06Review\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x12\n" +
@@ -1140,7 +1351,10 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x06shares\x18\x04 \x03(\v2\x16.lockvault.cases.ShareR\x06shares\x12\x15\n" +
 	"\x05names\x18\x82\x01 \x01(\rR\x05names\x12\x17\n" +
 	"\x06rivals\x18\xb4\x01 \x01(\rR\x06rivals\x12\x15\n" +
-	"\x05began\x18\x90\x03 \x01(\x03R\x05began\"\x9f\x02\n" +
+	"\x05began\x18\x90\x03 \x01(\x03R\x05began\x12$\n" +
+	"\rreserve_parts\x18\xf0\x06 \x01(\rR\freserveParts\x12-\n" +
+	"\x05found\x18\xf1\x06 \x01(\v2\x16.lockvault.cases.ShareR\x05found\x12\x1b\n" +
+	"\bcompared\x18\xf2\x06 \x01(\fR\bcompared\"\xb4\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
@@ -1153,11 +1367,23 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x06locked\x18\t \x01(\rR\x06locked\x12&\n" +
 	"\x0ffirst_lock_ends\x18\n" +
 	" \x01(\x03R\rfirstLockEnds\x12*\n" +
-	"\x05links\x18\x82\x01 \x03(\v2\x13.lockvault.api.LinkR\x05links\"\x88\x01\n" +
+	"\x05links\x18\x82\x01 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12\x13\n" +
+	"\x04sure\x18\xf0\x06 \x03(\fR\x04sure\"\xb8\x01\n" +
 	"\fShareRequest\x124\n" +
 	"\x06search\x18\x01 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12,\n" +
-	"\x05share\x18\x03 \x01(\v2\x16.lockvault.cases.ShareR\x05share\"\\\n" +
+	"\x05share\x18\x03 \x01(\v2\x16.lockvault.cases.ShareR\x05share\x12.\n" +
+	"\areserve\x18\xf0\x06 \x03(\v2\x13.lockvault.api.LinkR\areserve\"\x92\x01\n" +
+	"\rPrintsRequest\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x124\n" +
+	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\x123\n" +
+	"\x04from\x18\x03 \x01(\v2\x1f.lockvault.cases.PrintsPositionR\x04from\"o\n" +
+	"\vPrintsReply\x12+\n" +
+	"\x06prints\x18\x01 \x03(\v2\x13.lockvault.api.LinkR\x06prints\x123\n" +
+	"\x04next\x18\x02 \x01(\v2\x1f.lockvault.cases.PrintsPositionR\x04next\":\n" +
+	"\x0ePrintsPosition\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\fR\x05place\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\\\n" +
 	"\fNamesRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x124\n" +
 	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\"[\n" +
@@ -1188,7 +1414,7 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
 	(*Cutoff)(nil),            // 1: lockvault.cases.Cutoff
@@ -1201,38 +1427,47 @@ var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Review)(nil),            // 8: lockvault.cases.Review
 	(*Share)(nil),             // 9: lockvault.cases.Share
 	(*ShareRequest)(nil),      // 10: lockvault.cases.ShareRequest
-	(*NamesRequest)(nil),      // 11: lockvault.cases.NamesRequest
-	(*HoldList)(nil),          // 12: lockvault.cases.HoldList
-	(*SealedHolds)(nil),       // 13: lockvault.cases.SealedHolds
-	(*SearchTicket)(nil),      // 14: lockvault.cases.SearchTicket
-	(*StandingRequest)(nil),   // 15: lockvault.cases.StandingRequest
-	(*api.Case)(nil),          // 16: lockvault.api.Case
-	(*requests.Request)(nil),  // 17: lockvault.requests.Request
-	(*api.Opening)(nil),       // 18: lockvault.api.Opening
-	(*api.Link)(nil),          // 19: lockvault.api.Link
-	(*api.SearchRequest)(nil), // 20: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 21: lockvault.api.Hold
+	(*PrintsRequest)(nil),     // 11: lockvault.cases.PrintsRequest
+	(*PrintsReply)(nil),       // 12: lockvault.cases.PrintsReply
+	(*PrintsPosition)(nil),    // 13: lockvault.cases.PrintsPosition
+	(*NamesRequest)(nil),      // 14: lockvault.cases.NamesRequest
+	(*HoldList)(nil),          // 15: lockvault.cases.HoldList
+	(*SealedHolds)(nil),       // 16: lockvault.cases.SealedHolds
+	(*SearchTicket)(nil),      // 17: lockvault.cases.SearchTicket
+	(*StandingRequest)(nil),   // 18: lockvault.cases.StandingRequest
+	(*api.Case)(nil),          // 19: lockvault.api.Case
+	(*requests.Request)(nil),  // 20: lockvault.requests.Request
+	(*api.Opening)(nil),       // 21: lockvault.api.Opening
+	(*api.Link)(nil),          // 22: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 23: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 24: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	16, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	17, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
-	18, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
+	19, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	20, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	21, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
 	1,  // 3: lockvault.cases.Command.cutoff:type_name -> lockvault.cases.Cutoff
 	1,  // 4: lockvault.cases.Closing.cutoff:type_name -> lockvault.cases.Cutoff
 	2,  // 5: lockvault.cases.ClosingsReply.closings:type_name -> lockvault.cases.Closing
 	2,  // 6: lockvault.cases.VouchRequest.closing:type_name -> lockvault.cases.Closing
 	9,  // 7: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
-	19, // 8: lockvault.cases.Share.links:type_name -> lockvault.api.Link
-	20, // 9: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
-	9,  // 10: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	20, // 11: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
-	21, // 12: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	20, // 13: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 8: lockvault.cases.Review.found:type_name -> lockvault.cases.Share
+	22, // 9: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	23, // 10: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	9,  // 11: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
+	22, // 12: lockvault.cases.ShareRequest.reserve:type_name -> lockvault.api.Link
+	23, // 13: lockvault.cases.PrintsRequest.search:type_name -> lockvault.api.SearchRequest
+	13, // 14: lockvault.cases.PrintsRequest.from:type_name -> lockvault.cases.PrintsPosition
+	22, // 15: lockvault.cases.PrintsReply.prints:type_name -> lockvault.api.Link
+	13, // 16: lockvault.cases.PrintsReply.next:type_name -> lockvault.cases.PrintsPosition
+	23, // 17: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	24, // 18: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	23, // 19: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -1246,7 +1481,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ import (
 // stagingName matches a restore's hidden folder. Any other name that stands in it does so by chance.
 var stagingName = regexp.MustCompile("^" + regexp.QuoteMeta(tree.StagingMark) + "[0-9a-f]{32}-[0-9a-f]+$")
 
-// blurred returns what a redacted copy keeps of the record of what its backup left out. Nothing in it has the last
+// blurred returns what a redacted copy keeps of the record of what its backup left out. No path or pattern in it has the last
 // name of one of the paths. It covers all that the record did, so a rollback to the copy spares no less.
 func blurred(c *api.Coverage, paths []string) *api.Coverage {
 	names := make([]string, len(paths))
@@ -38,7 +38,7 @@ func blurred(c *api.Coverage, paths []string) *api.Coverage {
 		}
 		kept.Exclude = append(kept.Exclude, []byte(strings.Join(parts, "/")))
 	}
-	kept.AclAccounts = slices.DeleteFunc(slices.Clone(c.AclAccounts), func(a *api.Account) bool { return tells(string(a.Name)) })
+	kept.AclAccounts = c.AclAccounts
 	for _, sums := range c.MountSums {
 		parts := strings.Split(string(sums.Folder), "/")
 		if at := slices.IndexFunc(parts, tells); at >= 0 {
@@ -86,4 +86,28 @@ func symlinksLeft(all *api.Symlinks, detours api.Detours, paths []string) *api.S
 		kept.MoreUnder = []byte(above)
 	}
 	return kept
+}
+
+// accounts holds the users and groups that the ACLs in a redacted copy name. The copy keeps their names, as it keeps those of
+// its files' owners: a restore would give a bare number's rights to whoever has it. Any other name may be the person's, and goes.
+type accounts map[account]bool
+
+type account struct {
+	group bool
+	id    uint32
+}
+
+func (a accounts) note(e *tree.Entry) {
+	for _, xattr := range e.Xattrs {
+		if xattr.IsACL() {
+			tree.RenumberACL(xattr.Value, func(group bool, id uint32) uint32 {
+				a[account{group, id}] = true
+				return id
+			})
+		}
+	}
+}
+
+func (a accounts) among(named []*api.Account) []*api.Account {
+	return slices.DeleteFunc(slices.Clone(named), func(one *api.Account) bool { return !a[account{one.Group, one.Id}] })
 }

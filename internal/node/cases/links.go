@@ -69,9 +69,10 @@ func (l links) has(e *tree.Entry) bool {
 	return false
 }
 
-// otherNames returns the names, outside the places, of the files that are inside. Only if some have any does it read the whole tree.
-func otherNames(l api.Layout, source string, places []string) (names []*api.Link, err error) {
-	linked, err := linksUnder(l.Tree, places)
+// otherNames returns the names, outside the case's places, of the files that are inside. Only if some have any does it read the whole tree.
+func otherNames(l api.Layout, source string, held holding) (names []*api.Link, err error) {
+	places := slices.Concat(held.telling, held.spared)
+	linked, err := linksUnder(l.Tree, held.telling)
 	if err != nil || len(linked.keys) == 0 {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -25,17 +26,12 @@ import (
 // maxLookalikes is how many one finding names. The rest show once those have been ruled on.
 const maxLookalikes = 64
 
+// namelessTop is a name that no folder can have.
+const namelessTop = "\x00"
+
 // lookalikes returns a finding for a backup with lookalikes that are not ruled out, or nil.
 func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.Layout, b *catalog.Backup) (*api.Finding, error) {
-	wanted := slices.DeleteFunc(slices.Concat(in.paths, in.led[b.Source]), func(name string) bool { return !path.IsAbs(name) })
-	if len(wanted) == 0 {
-		return nil, nil
-	}
-	search := lookalikeSearch{Layout: l, ruledOut: map[string]bool{}, restored: in.restored, best: closest{}}
-	_, ruledOut := in.ruledOn(b)
-	for _, name := range ruledOut {
-		search.ruledOut[name] = true
-	}
+	wanted, search := in.namesakesOf(b.Source), in.newLookalikeSearch(l, b)
 	search.aboveRoots(wanted)
 	if err := search.inTree(ctx, searcher, wanted); err != nil {
 		return nil, err
@@ -60,21 +56,50 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 	return finding, nil
 }
 
+// namesakesOf returns the paths whose last names make lookalikes in a source. A relative one gives way to its absolute form there.
+func (in scope) namesakesOf(source string) []string {
+	led := in.led[source]
+	return slices.DeleteFunc(slices.Concat(in.paths, led), func(name string) bool {
+		return !path.IsAbs(name) && slices.ContainsFunc(led, func(form string) bool { return path.IsAbs(form) && strings.HasSuffix(form, "/"+name) })
+	})
+}
+
+// fromReserve returns a finding whose links are the fingerprints of the reserve that show a lookalike in a backup, or nil.
+func (in scope) fromReserve(ctx context.Context, searcher *tree.Searcher, l api.Layout, b *catalog.Backup) (*api.Finding, error) {
+	search := in.newLookalikeSearch(l, b)
+	if err := search.byPrints(ctx, searcher, in.reserve, b.Source); err != nil || len(search.same) == 0 {
+		return nil, err
+	}
+	finding, names := &api.Finding{OnlyLinks: true}, slices.Sorted(maps.Keys(search.same))
+	for _, name := range names[:min(len(names), maxLookalikes)] {
+		finding.Links = append(finding.Links, search.same[name])
+	}
+	return finding, nil
+}
+
+func (in scope) newLookalikeSearch(l api.Layout, b *catalog.Backup) *lookalikeSearch {
+	search := &lookalikeSearch{Layout: l, ruled: map[string]bool{}, restored: in.restored, best: closest{}, same: map[string]*api.Link{}}
+	for _, name := range slices.Concat(in.ruledOn(b)) {
+		search.ruled[name] = true
+	}
+	return search
+}
+
 // lookalikeSearch is the search of one backup.
 type lookalikeSearch struct {
 	api.Layout
-	ruledOut map[string]bool
+	ruled    map[string]bool
 	restored []string // see scope
-	// best holds the lookalikes by name, and same those that have a fingerprint of the case's files.
+	// best holds the lookalikes by name, and same those that have a fingerprint of the case's files, with one such.
 	best closest
-	same []string
+	same map[string]*api.Link
 }
 
 // surest returns the lookalikes to show now. The surer ones show first and alone, so that to include them takes
 // nobody else's files along: those with a fingerprint and the name, then those with a fingerprint, and then the namesakes.
 func (s *lookalikeSearch) surest(wanted []string) []string {
 	both := closest{}
-	for _, name := range s.same {
+	for name := range s.same {
 		for _, of := range wanted {
 			both.add(of, name)
 		}
@@ -83,7 +108,7 @@ func (s *lookalikeSearch) surest(wanted []string) []string {
 	case len(both) > 0:
 		return both.all()
 	case len(s.same) > 0:
-		return s.same
+		return slices.Collect(maps.Keys(s.same))
 	}
 	return s.best.all()
 }
@@ -91,7 +116,7 @@ func (s *lookalikeSearch) surest(wanted []string) []string {
 // counts reports whether a lookalike matters to this search.
 func (s *lookalikeSearch) counts(name string) bool {
 	place, _ := s.Place(name)
-	return !s.ruledOut[name] && (s.restored == nil || overlaps(place, s.restored))
+	return !s.ruled[name] && (s.restored == nil || overlaps(place, s.restored))
 }
 
 // closest holds, for each path, the lookalikes that share the longest end with it. So to include /snap/patients/4471/scan
@@ -116,7 +141,7 @@ func (s *lookalikeSearch) aboveRoots(wanted []string) {
 	for _, root := range s.Named {
 		for folder := root; folder != ""; folder, _ = tree.Split(folder) {
 			for _, name := range wanted {
-				if path.Base(folder) == path.Base(name) && !overlaps(name[1:], []string{root}) {
+				if path.Base(folder) == path.Base(name) && !overlaps(name, []string{"/" + root}) {
 					s.note(name, "/"+folder)
 				}
 			}
@@ -158,9 +183,16 @@ func (s *lookalikeSearch) inTree(ctx context.Context, searcher *tree.Searcher, w
 // isNeighbour reports whether an entry with a path's last name lies in another folder beside the path's own, in one root.
 // Without this, a case on /srv/patients/4471/scan would need a ruling for every patient in every backup.
 func (s *lookalikeSearch) isNeighbour(e *tree.Entry, of string) bool {
-	name := s.Name(e.Path)
+	l := s.Layout
+	if !path.IsAbs(of) {
+		if l.Named == nil { // a source's streams and objects lie in one root, which has no name
+			l.Origin = api.Origin{Named: []string{namelessTop}, Top: namelessTop}
+		}
+		of = l.Name(of)
+	}
+	name := l.Name(e.Path)
 	above, abovePath := path.Dir(path.Dir(name)), path.Dir(path.Dir(of))
-	inRoot := slices.ContainsFunc(s.Named, func(root string) bool { return tree.Within(above[1:], root) })
+	inRoot := slices.ContainsFunc(l.Named, func(root string) bool { return tree.Within(above[1:], root) })
 	switch {
 	case !inRoot || sharedEnd(of, name) > 1:
 		return false

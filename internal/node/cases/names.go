@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"iter"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -47,19 +49,35 @@ func mergeNames(store rsm.Writer, c *api.Case, sent []*api.SealedNames) {
 		for _, names := range sealedNames(store, c.Reference) {
 			store.Delete(append(namesPrefix(c.Reference), names.Id...))
 		}
+		var parts [][]byte
+		for key := range rsm.ScanPrefix(store, reservePrefix(c.Reference)) {
+			parts = append(parts, slices.Clone(key))
+		}
+		for _, key := range parts {
+			store.Delete(key)
+		}
 		return
 	}
 	for _, names := range sent {
-		store.Set(append(namesPrefix(c.Reference), names.Id...), names.Sealed)
+		prefix := namesPrefix
+		if names.Reserve {
+			prefix = reservePrefix
+		}
+		store.Set(append(prefix(c.Reference), names.Id...), names.Sealed)
 	}
+}
+
+func keysOf(links []*api.Link) map[string]bool {
+	keys := make(map[string]bool, len(links))
+	for _, link := range links {
+		keys[link.Key()] = true
+	}
+	return keys
 }
 
 // without returns the links that are not among the known, each once.
 func without(links, known []*api.Link) (fresh []*api.Link) {
-	seen := make(map[string]bool, len(known))
-	for _, link := range known {
-		seen[link.Key()] = true
-	}
+	seen := keysOf(known)
 	for _, link := range links {
 		if key := link.Key(); !seen[key] {
 			seen[key], fresh = true, append(fresh, link)
@@ -70,16 +88,16 @@ func without(links, known []*api.Link) (fresh []*api.Link) {
 
 // learn adds names to a case at both sites, and to c, whose own are unsealed.
 func (s *service) learn(ctx context.Context, c *api.Case, links []*api.Link) error {
-	fresh := withoutSurplusPrints(without(links, c.Links), len(c.Links))
+	return s.addNames(ctx, c, withoutSurplusPrints(without(links, c.Links), len(c.Links)))
+}
+
+// addNames is learn for names that the case lacks, and must have all of.
+func (s *service) addNames(ctx context.Context, c *api.Case, fresh []*api.Link) error {
 	if err := checkLinks(slices.Concat(c.Links, fresh)); err != nil {
 		return err
 	}
-	for len(fresh) > 0 {
-		var some []*api.Link
-		for size := 0; len(fresh) > 0 && size < namesBytes; fresh = fresh[1:] {
-			some, size = append(some, fresh[0]), size+fresh[0].SizeVT()
-		}
-		names, err := s.sealNames(some)
+	for some := range inCommands(fresh) {
+		names, err := s.sealNames(&api.Case{Links: some})
 		if err != nil {
 			return err
 		}
@@ -91,12 +109,29 @@ func (s *service) learn(ctx context.Context, c *api.Case, links []*api.Link) err
 	return nil
 }
 
-func (s *service) sealNames(links []*api.Link) (*api.SealedNames, error) {
+// inCommands yields links in pieces of about namesBytes.
+func inCommands(links []*api.Link) iter.Seq[[]*api.Link] {
+	return func(yield func([]*api.Link) bool) {
+		for rest := links; len(rest) > 0; {
+			count := 0
+			for size := 0; count < len(rest) && size < namesBytes; count++ {
+				size += rest[count].SizeVT()
+			}
+			if !yield(rest[:count]) {
+				return
+			}
+			rest = rest[count:]
+		}
+	}
+}
+
+func (s *service) sealNames(names *api.Case) (*api.SealedNames, error) {
 	id := hmac.New(sha256.New, s.PathSecret[:])
-	for _, link := range links {
+	for _, link := range names.Links {
 		id.Write([]byte(link.Key() + "\x00"))
 	}
-	sealed, err := s.seal(sealsPaths, &api.Case{Links: links})
+	id.Write(slices.Concat(names.Backups...))
+	sealed, err := s.seal(sealsPaths, names)
 	return &api.SealedNames{Id: id.Sum(nil), Sealed: sealed}, err
 }
 
@@ -106,11 +141,10 @@ func (s *service) learnFrom(ctx context.Context, reference string, backups [][]b
 	if err != nil || c.Closed != 0 || c.NeedsPaths {
 		return err
 	}
+	cells := len(s.Peers.Map().Cells)
+	backups = slices.DeleteFunc(slices.Clone(backups), func(raw []byte) bool { return int(vault.BackupID(raw).Cell()) >= cells })
 	for _, raw := range backups {
 		id := vault.BackupID(raw)
-		if int(id.Cell()) >= len(s.Peers.Map().Cells) {
-			continue
-		}
 		request := &NamesRequest{Backup: raw, Search: &api.SearchRequest{Paths: c.Paths, Links: c.Links, Names: true}}
 		found, err := namesCall.Call(ctx, s.Peers.Cell(id.Home(), id.Cell()), request)
 		if err == nil {
@@ -120,19 +154,24 @@ func (s *service) learnFrom(ctx context.Context, reference string, backups [][]b
 			return err
 		}
 	}
-	return nil
+	return s.gather(ctx, c, backups)
+}
+
+func (s *service) backupAndScope(ctx context.Context, rawID []byte, search *api.SearchRequest) (*catalog.Backup, scope, error) {
+	id, err := vault.ID16[vault.BackupID](rawID)
+	if err != nil {
+		return nil, scope{}, err
+	}
+	in, err := s.checkScope(search.GetPaths(), search.GetLinks())
+	if err != nil {
+		return nil, in, err
+	}
+	b, err := s.Twin.Backup(ctx, id)
+	return b, in, err
 }
 
 func (s *service) serveNames(ctx context.Context, _ *vault.Identity, request *NamesRequest) (*api.Case, error) {
-	id, err := vault.ID16[vault.BackupID](request.Backup)
-	if err != nil {
-		return nil, err
-	}
-	in, err := checkScope(request.Search.GetPaths(), request.Search.GetLinks())
-	if err != nil {
-		return nil, err
-	}
-	b, err := s.Twin.Backup(ctx, id)
+	b, in, err := s.backupAndScope(ctx, request.Backup, request.Search)
 	if vault.KindOf(err) == vault.NotFound {
 		return new(api.Case), nil
 	} else if err != nil {

@@ -5,10 +5,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -22,7 +26,7 @@ import (
 // Inode numbers play no part: file systems reuse them, and some snapshots show other ones. So a copy that was made
 // in the same tick of the clock is a lookalike: see journal/bugs/N50-form-copied-in-one-tick.md.
 
-// A case that has this many other names learns no more fingerprints, which leaves its room to rulings and hard links.
+// A case that has this many other names keeps further fingerprints in its reserve, which leaves room for rulings and hard links.
 const maxNamesWithPrints = 4096
 
 // stampOf returns the part of a fingerprint that takes no further reading. It is never zero.
@@ -51,52 +55,98 @@ func samePrint(a, b *api.Link) bool {
 	return bytes.HasPrefix(a.Origin, b.Origin) || bytes.HasPrefix(b.Origin, a.Origin)
 }
 
-// printsOf returns the fingerprints of up to limit files at or below a place.
-func printsOf(l api.Layout, place string, limit int) (prints []*api.Link, _ error) {
-	for entry, err := range l.Tree.Under(place) {
-		if err != nil || len(prints) == limit {
-			return prints, err
-		}
-		if entry.Kind != tree.File {
-			continue
-		}
-		link, err := printOf(l, place, entry)
-		if err != nil {
-			return nil, err
-		}
-		prints = append(prints, link)
-	}
-	return prints, nil
+// printSet holds fingerprints by their stamps.
+type printSet struct {
+	byStamp map[uint64][]*api.Link
+	// queryID differs between sets with other stamps.
+	queryID func() [sha256.Size]byte
 }
 
-// newPrints returns what a case with so many names may learn from a backup. As with names, what lies behind a source's
-// symlink counts only in that source. A hard link is left out, since its name may pass to another file.
-func (in scope) newPrints(l api.Layout, source string, held holding, names int) (prints []*api.Link, _ error) {
-	led := slices.Concat(in.led[source], held.led)
-	for _, place := range held.places {
-		if names+len(prints) >= maxNamesWithPrints {
-			break
+// newPrintSet takes the fingerprints among some links.
+func newPrintSet(links []*api.Link) *printSet {
+	byStamp := map[uint64][]*api.Link{}
+	for _, link := range links {
+		if link.Fingerprint != 0 {
+			byStamp[link.Fingerprint] = append(byStamp[link.Fingerprint], link)
 		}
+	}
+	return &printSet{byStamp, sync.OnceValue(func() [sha256.Size]byte {
+		return sha256.Sum256(fmt.Appendf(nil, "stamps %d", slices.Sorted(maps.Keys(byStamp))))
+	})}
+}
+
+// eachPrint gives take the fingerprints of the case's files in a backup that follow a position. If take returns false, it
+// returns how far it came. As with names, what lies behind a source's symlink counts only in that source.
+// A hard link is left out, since its name may pass to another file.
+func (in scope) eachPrint(l api.Layout, source string, held holding, from *PrintsPosition, take func(*api.Link) bool) (*PrintsPosition, error) {
+	led := slices.Concat(in.led[source], held.led)
+	for _, place := range held.telling {
 		name := l.Name(place)
 		liesIn := func(folder string) bool {
 			return tree.Within(place, folder) || tree.Within(name, folder) || tree.Within(l.Real(name), folder)
 		}
 		direct := slices.ContainsFunc(in.paths, liesIn)
-		if !direct && !slices.ContainsFunc(led, liesIn) {
+		if !direct && !slices.ContainsFunc(led, liesIn) || tree.Compare(place, string(from.GetPlace())) < 0 {
 			continue
 		}
-		some, err := printsOf(l, place, maxNamesWithPrints-names-len(prints))
-		if err != nil {
-			return nil, err
+		start := place
+		if from != nil && place == string(from.Place) {
+			start = tree.After(string(from.Path))
 		}
-		for _, link := range some {
+		for entry, err := range filesUnder(l.Tree, place, start) {
+			if err != nil {
+				return nil, err
+			}
+			if l.Named == nil && entry.Inode == 0 { // a stream or an object was on no disk, so no snapshot shows it
+				continue
+			}
+			link, err := printOf(l, place, entry)
+			if err != nil {
+				return nil, err
+			}
 			if !direct {
 				link.Source = source
 			}
-			prints = append(prints, link)
+			if !take(link) {
+				return &PrintsPosition{Place: []byte(place), Path: []byte(entry.Path)}, nil
+			}
 		}
 	}
-	return prints, nil
+	return nil, nil
+}
+
+// filesUnder yields the regular files at or below a place, from a position on.
+func filesUnder(reader *tree.Reader, place, start string) iter.Seq2[*tree.Entry, error] {
+	return func(yield func(*tree.Entry, error) bool) {
+		_ = reader.Seek(start) // Next repeats its error
+		for {
+			switch entry, err := reader.Next(); {
+			case errors.Is(err, io.EOF):
+				return
+			case err != nil:
+				yield(nil, err)
+				return
+			case !tree.Within(entry.Path, place), entry.Kind == tree.File && !yield(entry, nil):
+				return
+			}
+		}
+	}
+}
+
+// newPrints returns the fingerprints in a backup that a case's names lack, as far as those have room.
+func (in scope) newPrints(l api.Layout, source string, held holding, names []*api.Link) (prints []*api.Link, _ error) {
+	room := maxNamesWithPrints - len(names)
+	if room <= 0 || len(held.telling) == 0 {
+		return nil, nil
+	}
+	seen := keysOf(names)
+	_, err := in.eachPrint(l, source, held, nil, func(link *api.Link) bool {
+		if key := link.Key(); !seen[key] {
+			seen[key], prints = true, append(prints, link)
+		}
+		return len(prints) < room
+	})
+	return prints, err
 }
 
 // withoutSurplusPrints drops the fingerprints for which a case with so many names has no room.
@@ -109,14 +159,14 @@ func withoutSurplusPrints(fresh []*api.Link, names int) (kept []*api.Link) {
 	return kept
 }
 
-// byPrints notes what holds a file with one of the case's fingerprints, which are given by their stamps.
-func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher, known map[uint64][]*api.Link, source string) error {
-	if len(known) == 0 {
+// byPrints notes what holds a file with one of the case's fingerprints.
+func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher, known *printSet, source string) error {
+	if len(known.byStamp) == 0 {
 		return nil
 	}
 	query := tree.Query{
-		ID:      sha256.Sum256(fmt.Appendf(nil, "stamps %d", slices.Sorted(maps.Keys(known)))),
-		Matches: func(e *tree.Entry) bool { return e.Kind == tree.File && known[stampOf(e)] != nil },
+		ID:      known.queryID(),
+		Matches: func(e *tree.Entry) bool { return e.Kind == tree.File && known.byStamp[stampOf(e)] != nil },
 	}
 	return searcher.Search(ctx, s.Tree, query, func(place string) error {
 		entry, err := s.Tree.Lookup(place)
@@ -128,11 +178,12 @@ func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher,
 			if err != nil {
 				return err
 			}
-			same := slices.ContainsFunc(known[seen.Fingerprint], func(k *api.Link) bool {
+			alike := known.byStamp[seen.Fingerprint]
+			same := slices.IndexFunc(alike, func(k *api.Link) bool {
 				return samePrint(k, seen) && (k.Source == "" || k.Source == source)
 			})
-			if name := s.Name(place); same && name != "" && name != "/" && s.counts(name) {
-				s.same = append(s.same, name)
+			if name := s.Name(place); same >= 0 && name != "" && name != "/" && s.counts(name) {
+				s.same[name] = alike[same]
 			}
 			if place == "" {
 				return nil

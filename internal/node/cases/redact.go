@@ -28,7 +28,7 @@ var errNoSuchPath = errors.New("no such path")
 func (s *service) passToHome(ctx context.Context, from *vault.Identity, request *api.RedactRequest) (*api.ChangeReply, error) {
 	home, err := s.Twin.HomeOf(request.Backup, request.Ticket)
 	if err == nil {
-		_, err = checkScope(request.Paths, request.Links)
+		_, err = s.checkScope(request.Paths, request.Links)
 	}
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func (s *service) redact(ctx context.Context, _ *vault.Identity, request *api.Re
 	if err != nil {
 		return nil, err
 	}
-	in, err := checkScope(request.Paths, request.Links)
+	in, err := s.checkScope(request.Paths, request.Links)
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +159,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	if err != nil {
 		return nil, err
 	}
+	inACLs := accounts{}
 	builder, everything := tree.NewBuilder(out), slices.Contains(places, "")
 	for err = reader.Seek(""); err == nil; {
 		var entry *tree.Entry
@@ -170,7 +171,8 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 		}
 		if _, unwanted := slices.BinarySearchFunc(places, entry.Path, tree.Compare); entry.Path != "" && (unwanted || everything) {
 			err = reader.Seek(tree.After(entry.Path))
-		} else if !linked.has(entry) {
+		} else if !linked.has(entry) || overlaps(entry.Path, held.spared) {
+			inACLs.note(entry)
 			files, err = files || entry.Kind != tree.Dir, builder.Add(entry)
 		}
 	}
@@ -189,6 +191,9 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	}
 	if !files {
 		manifest.Labels = nil // they may name the person, and describe nothing that is left
+	}
+	if c := manifest.Coverage; c != nil {
+		c.AclAccounts = inACLs.among(c.AclAccounts)
 	}
 	forget(manifest, slices.DeleteFunc(gone, func(path string) bool { return path == "" || path == "/" }))
 	return &api.CommitRequest{

@@ -56,7 +56,14 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 			return nil, err
 		}
 	}
-	for began := time.Now(); !r.ended(); {
+	for began := time.Now(); ; {
+		if r.ended() {
+			if more, err := s.nextPass(c, r); err != nil {
+				return nil, err
+			} else if !more {
+				break
+			}
+		}
 		switch spent := time.Since(began); {
 		case change.InSteps && spent >= stepFor:
 			progress, err := s.seal(sealsReview, r)
@@ -75,7 +82,7 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		} else if c.Closed != 0 || c.NeedsPaths {
 			return s.review(ctx, closing, change, by, today)
 		}
-		r.searchFor(c)
+		r.searchFor(c, s.reserveParts(c.Reference))
 	}
 	all, outcome := r.total(), &api.Case{Reference: c.Reference, Nonce: c.Nonce, Rivals: c.Rivals, Reviewed: max(today, c.Reviewed+1)}
 	if all.Due+all.Held == 0 {
@@ -125,19 +132,45 @@ func (s *service) resume(c *api.Case, change *api.CaseChange, today int64) (r *R
 		}
 	}
 	r.Date = today
-	r.searchFor(c)
+	r.searchFor(c, s.reserveParts(c.Reference))
 	return r, fresh
 }
 
-// searchFor starts the passes again if the case has gained names or openings since they began.
-func (r *Review) searchFor(c *api.Case) {
-	if int(r.Names) == len(c.Links) && int(r.Rivals) == len(c.Rivals) {
+// searchFor starts the passes again if the case has gained names, openings or parts of its reserve since they began.
+func (r *Review) searchFor(c *api.Case, reserveParts uint32) {
+	if int(r.Names) == len(c.Links) && int(r.Rivals) == len(c.Rivals) && (r.Found == nil || r.ReserveParts == reserveParts) {
+		r.ReserveParts = reserveParts
 		return
 	}
-	r.Names, r.Rivals = uint32(len(c.Links)), uint32(len(c.Rivals))
+	r.Names, r.Rivals, r.ReserveParts = uint32(len(c.Links)), uint32(len(c.Rivals)), reserveParts
+	r.Found, r.Compared = nil, nil
+	r.startPass()
+}
+
+func (r *Review) startPass() {
 	for i, share := range r.Shares {
 		r.Shares[i] = &Share{Site: share.Site, Cell: share.Cell, Asked: share.Asked}
 	}
+}
+
+// nextPass follows a pass that has ended with one over more of the case's reserve, if that could change the outcome.
+func (s *service) nextPass(c *api.Case, r *Review) (more bool, err error) {
+	all := r.total()
+	if all.Due+all.Held > 0 {
+		return false, nil
+	}
+	if r.Found != nil {
+		if _, r.Compared, err = s.printsOfPass(c.Reference, r.Compared); err != nil {
+			return false, err
+		}
+	}
+	prints, _, err := s.printsOfPass(c.Reference, r.Compared)
+	if len(prints) == 0 {
+		return false, err
+	}
+	r.Found = all
+	r.startPass()
+	return true, nil
 }
 
 func (p *Share) holders() uint32 { return p.Due + p.Held + p.Locked }
@@ -151,6 +184,9 @@ func (p *Share) add(other *Share) {
 
 func (r *Review) total() *Share {
 	all := new(Share)
+	if r.Found != nil {
+		all.add(r.Found)
+	}
 	for _, share := range r.Shares {
 		all.add(share)
 	}
@@ -168,6 +204,13 @@ func (r *Review) ended() bool {
 
 func (s *service) step(ctx context.Context, c *api.Case, r *Review) error {
 	search, waits := &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources, Names: true}, r.total().holders() == 0
+	var reserve []*api.Link
+	if r.Found != nil {
+		var err error
+		if reserve, _, err = s.printsOfPass(c.Reference, r.Compared); err != nil {
+			return err
+		}
+	}
 	group, asking := errgroup.WithContext(ctx)
 	for i, share := range r.Shares {
 		if share.Passed && (share.Uploads == 0 || !waits) {
@@ -175,7 +218,7 @@ func (s *service) step(ctx context.Context, c *api.Case, r *Review) error {
 		}
 		group.Go(func() (err error) {
 			home := s.Peers.Cell(vault.Site(share.Site), vault.CellID(share.Cell))
-			r.Shares[i], err = shareCall.Call(asking, home, &ShareRequest{Search: search, Close: r.Close, Share: share})
+			r.Shares[i], err = shareCall.Call(asking, home, &ShareRequest{Search: search, Close: r.Close, Share: share, Reserve: reserve})
 			return err
 		})
 	}
@@ -183,10 +226,18 @@ func (s *service) step(ctx context.Context, c *api.Case, r *Review) error {
 		return err
 	}
 	var links []*api.Link
+	var sure [][]byte
 	for _, share := range r.Shares {
 		links, share.Links = append(links, share.Links...), nil
+		sure, share.Sure = append(sure, share.Sure...), nil
 	}
-	return s.learn(ctx, c, links)
+	if r.Found != nil {
+		return s.addNames(ctx, c, without(links, c.Links))
+	}
+	if err := s.learn(ctx, c, links); err != nil {
+		return err
+	}
+	return s.gather(ctx, c, sure)
 }
 
 // reviewShare searches one more page, or waits a moment for the uploads that were open during the last pass.
@@ -212,12 +263,15 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 		share.Due += s.heldBack(search.Sources)
 	}
 	search.After = share.After
-	page, err := s.search(ctx, search, func(id vault.BackupID) bool { return id.Home() == s.Peers.Self().SiteID() })
+	page, err := s.search(ctx, search, request.Reserve, func(id vault.BackupID) bool { return id.Home() == s.Peers.Self().SiteID() })
 	if err != nil {
 		return nil, err
 	}
 	for _, f := range page.Findings {
 		share.Links = append(share.Links, f.Links...)
+		if !f.OnlyLinks && f.Unreadable == "" && s.Peers.Map().Level() >= vault.GuardLevel {
+			share.Sure = append(share.Sure, f.Backup.Id)
+		}
 		switch {
 		case f.OnlyLinks:
 		case len(f.Backup.Holds) > 0:

@@ -52,12 +52,12 @@ func (s *service) rule(ctx context.Context, request *requests.Request, change *a
 	}
 	var links []*api.Link
 	for _, path := range ruling.Paths {
-		links = append(links, &api.Link{Path: path, Source: ruling.Source, BackupCreated: ruling.Created, RuledOut: !ruling.Include})
+		links = append(links, &api.Link{Path: path, Source: ruling.Source, Origin: ruling.Backup, BackupCreated: ruling.Created, RuledOut: !ruling.Include})
 	}
 	if err := checkLinks(slices.Concat(c.Links, without(links, c.Links))); err != nil {
 		return nil, err
 	}
-	names, err := s.sealNames(links)
+	names, err := s.sealNames(&api.Case{Links: links})
 	if err != nil {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 	if search == nil {
 		return nil, vault.Errorf(vault.Invalid, "malformed review")
 	}
-	in, err := checkScope(search.Paths, search.Links)
+	in, err := f.checkScope(search.Paths, search.Links)
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func takeBack(store rsm.Writer, reference string, key uint64) {
 		store.Set(caseKey(reference), raw)
 	default:
 		doomed = append(doomed, caseKey(reference))
-		for _, prefix := range [][]byte{namesPrefix(reference), backupsPrefix(reference)} {
+		for _, prefix := range [][]byte{namesPrefix(reference), reservePrefix(reference), backupsPrefix(reference)} {
 			for entry := range rsm.ScanPrefix(store, prefix) {
 				doomed = append(doomed, bytes.Clone(entry))
 			}

@@ -42,6 +42,9 @@ func (l *Link) Key() string {
 	if l.Fingerprint != 0 {
 		return fmt.Sprintf("\x00%x %x %s", l.Fingerprint, l.Origin, l.Source)
 	}
-	return fmt.Sprintf("%s\x00%d %d %d %x %d %t %s",
-		l.Path, l.Size, l.Modified, l.Inode, l.Origin[:len(l.Origin)/2], l.BackupCreated, l.RuledOut, l.Source)
+	origin := l.Origin
+	if l.BackupCreated == 0 { // a hard link is the same in whichever source it was seen
+		origin = origin[:len(origin)/2]
+	}
+	return fmt.Sprintf("%s\x00%d %d %d %x %d %t %s", l.Path, l.Size, l.Modified, l.Inode, origin, l.BackupCreated, l.RuledOut, l.Source)
 }

@@ -359,11 +359,12 @@ type Link struct {
 	// If set, it is no hard link, but where one of the paths led in a backup of this source. In that source's backups it counts as the path does.
 	Source string `protobuf:"bytes,130,opt,name=source,proto3" json:"source,omitempty"`
 	// For a hard link: 8 bytes of a hash of its first chunk, and 8 of the source in which it was seen. Releases up to 0.4.0 kept none.
+	// For a ruling: the ID of the backup that was ruled on. Releases up to 0.6.0 kept none, and ignore it.
 	Origin []byte `protobuf:"bytes,171,opt,name=origin,proto3" json:"origin,omitempty"`
 	// If set with source, a backup was named through a symlink and saved the files under this path, in a folder with this inode.
 	// It only casts doubt, on that source's backups that have the same folder there and no record of their symlinks.
 	Inode uint64 `protobuf:"varint,172,opt,name=inode,proto3" json:"inode,omitempty"`
-	// If set, the path is a lookalike in the source's backup of this date, or in a redacted copy of that, and counts in no other.
+	// If set, this is a ruling on a backup of the source with this date. The path is a lookalike in it and its redacted copies.
 	BackupCreated int64 `protobuf:"varint,231,opt,name=backup_created,json=backupCreated,proto3" json:"backup_created,omitempty"`
 	// With that: an officer has said that it is not one of the case's files.
 	RuledOut bool `protobuf:"varint,230,opt,name=ruled_out,json=ruledOut,proto3" json:"ruled_out,omitempty"`
@@ -471,8 +472,10 @@ func (x *Link) GetFingerprint() uint64 {
 type SealedNames struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A keyed hash of them.
-	Id            []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Sealed        []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Id     []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sealed []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// From level 3: they are fingerprints for the case's reserve. In place of backups it has the readings that it completes.
+	Reserve       bool `protobuf:"varint,880,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +522,13 @@ func (x *SealedNames) GetSealed() []byte {
 		return x.Sealed
 	}
 	return nil
+}
+
+func (x *SealedNames) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
 }
 
 // ClosingsRequest asks whether a case that covers a source was being closed during a backup. It fails as Stale if so.
@@ -1997,10 +2007,11 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05inode\x18\xac\x01 \x01(\x04R\x05inode\x12&\n" +
 	"\x0ebackup_created\x18\xe7\x01 \x01(\x03R\rbackupCreated\x12\x1c\n" +
 	"\truled_out\x18\xe6\x01 \x01(\bR\bruledOut\x12!\n" +
-	"\vfingerprint\x18\xa4\x03 \x01(\x06R\vfingerprint\"5\n" +
+	"\vfingerprint\x18\xa4\x03 \x01(\x06R\vfingerprint\"P\n" +
 	"\vSealedNames\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\";\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x19\n" +
+	"\areserve\x18\xf0\x06 \x01(\bR\areserve\";\n" +
 	"\x0fClosingsRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\"\xa0\x02\n" +

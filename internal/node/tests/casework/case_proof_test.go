@@ -37,6 +37,11 @@ func (c clinic) backUp(source string, paths ...string) client.BackupID {
 
 // answer does what "case redact" and "case close" do.
 func answer(o nodetest.Office, reference string) error {
+	redactWhatIsDue(o, reference)
+	return o.CloseCase(o.Ctx, &client.Case{Reference: reference})
+}
+
+func redactWhatIsDue(o nodetest.Office, reference string) {
 	for again := true; again; {
 		open, err := o.Case(o.Ctx, reference)
 		require.NoError(o, err)
@@ -50,7 +55,6 @@ func answer(o nodetest.Office, reference string) error {
 			}
 		}
 	}
-	return o.CloseCase(o.Ctx, &client.Case{Reference: reference})
 }
 
 func TestACaseClosesOnlyOnceItsFileIsGoneByEveryWay(t *testing.T) {

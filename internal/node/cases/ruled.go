@@ -1,0 +1,90 @@
+package cases
+
+import (
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A ruling names one backup by its ID, and follows it through its redacted copies. It says nothing of any other backup.
+// In that backup, what is ruled out stays whatever else the case has learnt or included. Only the case's own paths outrank it.
+
+// datedBackup narrows down the rulings that may be a backup's. Backups that commit together share one.
+type datedBackup struct {
+	source  string
+	created int64
+}
+
+// ruledOn returns those of a backup's lookalikes that are included, and those that are ruled out.
+func (in scope) ruledOn(b *catalog.Backup) (included, ruledOut []string) {
+	for _, link := range in.rulings[datedBackup{b.Source, b.Created}] {
+		var applies bool
+		in.view(func(r rsm.Reader) { applies = isRulingOn(r, link, b) })
+		switch {
+		case applies && link.RuledOut:
+			ruledOut = append(ruledOut, string(link.Path))
+		case applies:
+			included = append(included, string(link.Path))
+		}
+	}
+	return included, ruledOut
+}
+
+// isRulingOn reports whether a ruling with a backup's source and date was made on that backup, or on one that it is a copy of.
+func isRulingOn(r rsm.Reader, ruling *api.Link, b *catalog.Backup) bool {
+	if len(ruling.Origin) == 0 {
+		return isKnownByDate(r, b)
+	}
+	for raw := ruling.Origin; len(raw) == len(vault.BackupID{}); {
+		id := vault.BackupID(raw)
+		if id == b.ID() {
+			return true
+		}
+		raw = catalog.GetTombstone(r, id).GetErasure().GetReplacement()
+	}
+	return false
+}
+
+// isKnownByDate reports whether a ruling by a release up to 0.6.0, which has no ID, can mean only this backup.
+// An object never is: the others of its date may have been deleted since.
+func isKnownByDate(r rsm.Reader, b *catalog.Backup) bool {
+	if b.Object != nil {
+		return false
+	}
+	for id := range catalog.Listed(r, b.Source, nil) {
+		if id != b.ID() && catalog.GetBackup(r, id).GetCreated() == b.Created {
+			return false
+		}
+	}
+	return true
+}
+
+// sparing returns places that cover all that the given ones do, but for the spared ones and the folders on the way to those.
+func sparing(l api.Layout, places, spared []string) (rest []string, _ error) {
+	isSpared := func(place string) bool {
+		return slices.ContainsFunc(spared, func(folder string) bool { return tree.Within(place, folder) })
+	}
+	for _, place := range places {
+		if !overlaps(place, spared) {
+			rest = append(rest, place)
+			continue
+		}
+		if isSpared(place) {
+			continue
+		}
+		for entry, err := range l.Tree.Under(place) {
+			if err != nil {
+				return nil, err
+			}
+			covered := len(rest) > 0 && tree.Within(entry.Path, rest[len(rest)-1])
+			if !covered && !overlaps(entry.Path, spared) {
+				rest = append(rest, entry.Path)
+			}
+		}
+	}
+	return rest, nil
+}

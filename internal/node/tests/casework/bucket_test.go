@@ -1,0 +1,121 @@
+//go:build unix
+
+package casework_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/objects"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+const bucketName, bucketSource = "office", "s3:office"
+
+type bucket struct {
+	*objects.Bucket
+	o nodetest.Office
+}
+
+func newBucket(o nodetest.Office) bucket {
+	key, err := o.IssueS3Key(o.Ctx, "desk", bucketName)
+	require.NoError(o, err)
+	endpoint := o.As(vault.Identity{Name: "endpoint", Roles: vault.RoleSource, Source: "s3:*"}).ObjectStore()
+	session, err := endpoint.Open(o.Ctx, key.AccessKey, bucketName)
+	require.NoError(o, err)
+	require.NoError(o, session.ChangeBucket(o.Ctx, api.BucketChange_CREATE, &api.Bucket{Name: bucketName}))
+	session, err = endpoint.Open(o.Ctx, key.AccessKey, bucketName)
+	require.NoError(o, err)
+	b, err := session.Bucket(o.Ctx, bucketName)
+	require.NoError(o, err)
+	return bucket{b, o}
+}
+
+func (b bucket) put(key string, body io.Reader) error {
+	_, err := b.Put(b.o.Ctx, &objects.Put{Object: &api.Object{Key: []byte(key)}, Body: body})
+	return err
+}
+
+// putTogether stores objects side by side, so that they share a date.
+func (b bucket) putTogether(texts map[string]string) {
+	var puts errgroup.Group
+	for key, text := range texts {
+		puts.Go(func() error { return b.put(key, strings.NewReader(text)) })
+	}
+	require.NoError(b.o, puts.Wait())
+}
+
+func findings(o nodetest.Office, reference string) []*client.Finding {
+	open, err := o.Case(o.Ctx, reference)
+	require.NoError(o, err)
+	return nodetest.Collect(o.T, o.SearchCase(o.Ctx, open))
+}
+
+func TestJ1_ARulingLeavesOtherBackupsOfTheSameDateAlone(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, liveScan)
+		c.backUp("s", "srv")
+		letters := map[string]string{}
+		for _, name := range "abcdefgh" {
+			letters["desk/4471/letter-"+string(name)] = "text"
+		}
+		newBucket(o).putTogether(letters)
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+
+		all := findings(o, "DSR")
+		together := all[len(all)-3:]
+		require.Equal(o, together[0].Backup.Created, together[2].Backup.Created)
+		require.NoError(o, o.RuleOutOfCase(o.Ctx, "DSR", together[0], "an invoice"))
+		require.Len(o, findings(o, "DSR"), len(letters)-1)
+		require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", together[1]))
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		require.Len(o, found(o, "letter-*", bucketSource), len(letters)-1)
+		require.Len(o, findings(o, "DSR"), len(letters)-2)
+	})
+}
+
+func TestJ5_ACaseOnKeysHasLookalikesButNoNeighbours(t *testing.T) {
+	for _, path := range []string{"patients/4471", "patients/4471/note"} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			newBucket(o).putTogether(map[string]string{"patients/4471/note": "a", "patients/4472/note": "b", "2026/patients/4471/note": "c"})
+			o.Opened("DSR", path)
+			require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+			finding := undecided(o, "DSR")
+			require.Equal(o, []string{"2026/" + path}, finding.Lookalikes)
+			require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", finding))
+			require.NoError(o, answer(o, "DSR"))
+			require.Equal(o, []string{"patients/4472/note"}, found(o, "note", bucketSource))
+		})
+	}
+}
+
+func TestJ5_ASmallPutThatAClosingMissedFails(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		b := newBucket(o)
+		b.putTogether(map[string]string{"patients/4471/note": "a"})
+		o.Opened("DSR", "patients/4471")
+		slowPut := func(key string, meanwhile func()) error {
+			body, sender := io.Pipe()
+			ended := make(chan error, 1)
+			go func() { ended <- b.put(key, body) }()
+			_, err := sender.Write([]byte("scan"))
+			require.NoError(o, err)
+			time.Sleep(3 * time.Second)
+			meanwhile()
+			require.NoError(o, sender.Close())
+			return <-ended
+		}
+		require.NoError(o, slowPut("patients/4472/mri", func() {}))
+		require.ErrorIs(o, slowPut("patients/4471/mri", func() { require.NoError(o, answer(o, "DSR")) }), client.Unavailable)
+		require.Equal(o, []string{"patients/4472/mri"}, found(o, "mri", bucketSource))
+	})
+}
