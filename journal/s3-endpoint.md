@@ -68,7 +68,6 @@ The first run of all 772 timed out after ten minutes on three cores: the races a
 - A get costs four times a put, in about a dozen calls. One call could find the version, take the lease and bring a small body.
 - Deletes are not grouped. Each also makes a receipt that nobody reads.
 - Small streams under `--once`, and puts under a condition, still take an upload of their own. A group would have to reserve its members' names.
-- A legal hold that comes with a put is placed just after the commit. If that fails, the put gets 500 and the version has no hold.
 - A completion sends nothing while it works, so a client may time out on an object of terabytes. That was not tried.
 - There are no lifecycle rules, so nothing removes old versions from a locked bucket.
 - An endpoint does not renew its credential, reload its certificate, or export metrics. Its unit has not been run under systemd.

@@ -9,12 +9,14 @@ import (
 	"net/url"
 	"os/exec"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -40,6 +42,11 @@ func TestEndpoints(t *testing.T) {
 	run("a part that is sent again replaces the first", resentPartReplacesTheFirst)
 	run("metadata reads as it was written", metadataReadsAsWritten)
 	run("N89 an unknown call is not taken for another", unknownCallsAreRefused)
+	run("G5 a listing names no other key", listingNamesNoOtherKey)
+	run("G6 what is not obeyed is refused", unobeyedIsRefused)
+	run("G6 a URL's arguments count as headers", argumentsCountAsHeaders)
+	run("G6 conditions are read as in HTTP", conditionsAreHTTPs)
+	run("G7 signed chunks must reach their end", signedChunksMustEnd)
 	run("the cluster judges locks and holds", clusterJudgesLocks)
 	run("a delete cuts a download off", deleteCutsDownloadOff)
 	run("cases and quotas cover objects", casesAndQuotasCoverObjects)
@@ -279,7 +286,15 @@ func wrongUsage(t *testing.T, s *e2e.S3, _, _ user) {
 func siteIsAway(t *testing.T, s *e2e.S3, east, west user) {
 	version, err := east.put("last", []byte("saved"))
 	require.NoError(t, err)
+	create := &s3.CreateBucketInput{Bucket: bucket}
+	lift := &s3.PutObjectLegalHoldInput{Bucket: bucket, Key: new("last"), LegalHold: &types.ObjectLockLegalHold{Status: "OFF"}}
+	require.Empty(t, codeOf(west.CreateBucket(t.Context(), create)))
+	require.Empty(t, codeOf(west.PutObjectLegalHold(t.Context(), lift)))
 	s.Dev("kill", "east")
+	var repeats sync.WaitGroup // what is so already needs both sites too (G4)
+	defer repeats.Wait()
+	repeats.Go(func() { assert.Equal(t, "ServiceUnavailable", codeOf(west.CreateBucket(t.Context(), create))) })
+	repeats.Go(func() { assert.Equal(t, "ServiceUnavailable", codeOf(west.PutObjectLegalHold(t.Context(), lift))) })
 	require.Equal(t, "ServiceUnavailable", codeOf(west.put("last", []byte("refused"))))
 	require.Equal(t, "ServiceUnavailable", codeOf(west.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: new("last"), VersionId: version})))
 	fresh := userOf(t, s.Start(), s.Key)

@@ -299,12 +299,14 @@ func (n *node) openCatalog() (err error) {
 		ReopenCases: cases.Reopener(n.gated),
 		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },
 		LockOwed:    func(ctx context.Context, source string) error { return keeper.LockOwed(ctx, source) },
-		HideOlder:   func(ctx context.Context, b *catalog.Backup) error { return n.objects.HideOlder(ctx, b) },
 		QuotaOf:     n.quotas().Of,
 		Admit:       n.revocations().Admit,
 		Guard:       n.guard,
 		ConfirmWhole: func(ctx context.Context, b *catalog.Backup, refs refset.Set) error {
 			return n.gateway.Load().ConfirmWhole(ctx, b, refs)
+		},
+		PrepareObject: func(ctx context.Context, b *catalog.Backup, change *twin.Change, in *catalog.Intent) error {
+			return n.objects.PrepareErasure(ctx, b, change, in)
 		},
 	}); err != nil {
 		return err
@@ -377,12 +379,14 @@ func (n *node) openGateway() error {
 	n.reporters = append(n.reporters, quotas.Report)
 	n.objects = objects.New(objects.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, Keys: n.keys, Compared: n.rebuild.Compared,
+		Buckets:      buckets.NewReader(n.gated, n.cell),
+		ConfirmWhole: func(ctx context.Context, id vault.BackupID) error { return n.gateway.Load().ConfirmRepeat(ctx, id) },
 	})
 	n.start(n.objects.Run)
 	jobs.Register(jobs.Config{Peers: n.peers, Server: twinChecked{n}, Store: n.records, Guard: n.guard, CheckLock: n.twin.CheckLockOf})
 	buckets.Register(buckets.Config{
-		Server: twinChecked{n}, Store: n.records, Map: n.peers.Map, Date: n.twin.OwnDate, CheckLock: n.twin.CheckLockOf,
-		Secret: n.config.Derive(s3Keys), Guard: n.guard,
+		Server: twinChecked{n}, Store: n.records, Peers: n.gated, Log: n.cell, Date: n.twin.OwnDate, CheckLock: n.twin.CheckLockOf,
+		Secret: n.config.Derive(s3Keys), Guard: n.guard, Compared: n.rebuild.Compared,
 	})
 	door, err := gateway.New(gateway.Config{
 		Objects: n.objects,

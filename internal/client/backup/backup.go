@@ -87,6 +87,8 @@ type Result struct {
 	AlreadySaved bool
 	// Listing is the cluster's answer to the commit.
 	Listing *api.Backup
+	// Versioned is as in api.CommitReply.
+	Versioned *bool
 	// NewBytes is the plain size of the chunks that the cluster lacked, the tree's
 	// included, and SentBytes the sealed size of all that were sent.
 	NewBytes, SentBytes uint64
@@ -251,6 +253,9 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	result.Counts, result.Retries, result.Listing = r.counts, r.upload.retries.Load(), reply.GetBackup()
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
 	result.ReadBytes = r.readBytes.Load()
+	if reply != nil {
+		result.Versioned = reply.Versioned
+	}
 	// A first backup says nothing of the size of the next.
 	if how.small { // only a Hello tells of the load
 		job.Cluster.NoteLoad(job.Source, begun.Load, time.Now())

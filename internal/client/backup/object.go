@@ -27,7 +27,7 @@ type Object struct {
 	// InMemory says that the job's Stream may be called again, and gives Size bytes each time.
 	InMemory bool
 	Size     int
-	// Conditional says that the object will have a condition, which needs an upload of its own.
+	// Conditional says that the object has rivals, and so needs an upload of its own.
 	Conditional bool
 	// Stretches, if there are any, give the bytes in place of the Stream. They are started in order, several at once.
 	Stretches []func(context.Context, *chunk.Cutter) (*Stretch, error)

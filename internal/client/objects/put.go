@@ -29,15 +29,21 @@ type Put struct {
 	Finish func() error
 }
 
-// Put returns once the object is durable at both sites. It fails with ErrCondition or ErrNoBucket, among others.
+// Put returns once the object is durable at both sites. A version then has the hold that it asks for, and its own lock or
+// else its bucket's. It fails with ErrCondition, ErrNoBucket or ErrNoUpload, among others.
 func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	o, config := put.Object, b.session.config
 	o.Versioned = o.Kind == api.Object_UPLOAD || o.Kind == api.Object_VERSION && b.Versioning == api.Bucket_ENABLED
 	body := &body{reader: cmp.Or[io.Reader](put.Body, new(bytes.Reader)), finish: put.Finish}
+	if !b.guarded() {
+		body.finish = b.unlessChanged(ctx, put.Finish)
+	} else if o.LegalHold {
+		o.KeyName = b.session.Key.Name
+	}
 	job := &backup.Job{
 		Cluster: config.Cluster, Codec: config.Codec, Cache: config.Cache, Source: b.Source(), Keep: put.Keep, Lock: put.Lock,
 		StreamName: PathOf(o.Key), Paths: []string{PathOf(o.Key)}, Began: time.Now(),
-		Object: &backup.Object{Cell: vault.CellID(b.Cell), Conditional: o.Condition != nil, Stretches: b.stretches(put.Joined)},
+		Object: &backup.Object{Cell: vault.CellID(b.Cell), Conditional: o.HasRivals(), Stretches: b.stretches(put.Joined)},
 	}
 	job.Object.Describe = func() (*api.Object, error) { return o, body.end() }
 	if len(put.Joined) == 0 {
@@ -50,12 +56,21 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	switch kind := vault.KindOf(err); {
 	case body.failure != nil:
 		return nil, body.failure
+	case api.RefusedWith(err, api.ErrBucketGone):
+		return nil, ErrNoBucket
+	case api.RefusedWith(err, api.ErrUploadEnded):
+		return nil, ErrNoUpload
 	case kind == vault.Locked && o.Condition != nil:
 		return nil, ErrCondition
 	case err != nil:
 		return nil, err
 	}
-	return &api.StoredObject{Backup: made.Listing, Object: o}, b.keepOpen(ctx, made.ID[:])
+	stored := &api.StoredObject{Backup: made.Listing, Object: o}
+	if made.Versioned == nil {
+		return stored, b.finishUnguarded(ctx, stored)
+	}
+	o.Versioned = *made.Versioned
+	return stored, nil
 }
 
 // body keeps the caller's own error, which a backup would only quote.

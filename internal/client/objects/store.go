@@ -6,7 +6,6 @@ package objects
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -21,6 +20,7 @@ import (
 // The refusals that callers must tell from others of their kinds.
 var (
 	ErrNoBucket  = vault.Errorf(vault.NotFound, "there is no such bucket")
+	ErrNoUpload  = vault.Errorf(vault.NotFound, "there is no such multipart upload")
 	ErrNotEmpty  = vault.Errorf(vault.Locked, "the bucket is not empty")
 	ErrCondition = vault.Errorf(vault.Locked, "the condition on the object's present version does not hold")
 )
@@ -78,7 +78,7 @@ func (s *Store) read(ctx context.Context, request *api.BucketsRequest) (*api.Buc
 type Session struct {
 	*Store
 	Key   *api.S3Key
-	known []*api.Bucket
+	known *api.BucketsReply
 }
 
 // Open returns nil if there is no such key. It looks a bucket up in the same call, if one is named.
@@ -86,7 +86,7 @@ func (s *Store) Open(ctx context.Context, accessKey, bucket string) (*Session, e
 	reply, err := s.lookups.Do(ctx, &api.BucketsRequest{AccessKeys: []string{accessKey}, Buckets: []string{bucket}}, 1)
 	for _, key := range reply.GetKeys() {
 		if key.AccessKey == accessKey {
-			return &Session{Store: s, Key: key, known: reply.Buckets}, nil
+			return &Session{Store: s, Key: key, known: reply}, nil
 		}
 	}
 	return nil, vault.NoEffect(err)
@@ -110,7 +110,7 @@ func (s *Session) Bucket(ctx context.Context, name string) (*Bucket, error) {
 	if err := s.mayUse(name); err != nil {
 		return nil, err
 	}
-	if b := named(s.known, name); b != nil {
+	if b := s.known.Named(name); b != nil {
 		return &Bucket{b, s}, nil
 	}
 	return s.fetchBucket(ctx, name)
@@ -121,20 +121,14 @@ func (s *Session) fetchBucket(ctx context.Context, name string) (*Bucket, error)
 	if err != nil {
 		return nil, vault.NoEffect(err)
 	}
-	if b := named(reply.Buckets, name); b != nil {
+	if b := reply.Named(name); b != nil {
 		return &Bucket{b, s}, nil
 	}
 	return nil, ErrNoBucket
 }
 
-func named(buckets []*api.Bucket, name string) *api.Bucket {
-	for _, b := range buckets {
-		if b.Name == name {
-			return b
-		}
-	}
-	return nil
-}
+// guarded reports whether the cluster's logs judge objects by their buckets and their multipart uploads.
+func (b *Bucket) guarded() bool { return b.session.config.Cluster.Map().Level() >= vault.GuardLevel }
 
 // Buckets returns all that the key may use, in the order of their names.
 func (s *Session) Buckets(ctx context.Context) ([]*api.Bucket, error) {
@@ -155,8 +149,9 @@ func (s *Session) ChangeBucket(ctx context.Context, action api.BucketChange_Acti
 }
 
 // A bucket's record and its objects may be in different cells, so its deletion and a put must find each other. The deletion
-// marks the bucket as closing, looks for objects, and removes the record if the mark is still there. A put commits, looks
-// at the record, and takes the mark off. So either the deletion sees the object, or the put sees the mark.
+// marks the bucket as closing, looks for objects, and removes the record if the mark is still there. A put's gateway
+// takes the mark off before it commits, and the log refuses a commit that was judged before the mark was set.
+// So either the deletion sees the object, or the put sees the mark.
 
 // Remove deletes the bucket, or fails with ErrNotEmpty. It gives up the multipart uploads that are open.
 func (b *Bucket) Remove(ctx context.Context) error {
@@ -190,19 +185,4 @@ func (b *Bucket) checkEmpty(ctx context.Context) error {
 		return ErrNotEmpty
 	}
 	return err
-}
-
-// keepOpen follows a put's commit, and takes that back if the bucket has been deleted.
-func (b *Bucket) keepOpen(ctx context.Context, put []byte) error {
-	now, err := b.session.fetchBucket(ctx, b.Name)
-	if err == nil && now.Created != b.Created {
-		err = ErrNoBucket
-	}
-	if err == nil && now.Closing != 0 {
-		err = b.session.ChangeBucket(ctx, api.BucketChange_SET_CLOSING, &api.Bucket{Name: b.Name})
-	}
-	if err == nil || errors.Is(err, ErrNoBucket) && b.erase(ctx, put) == nil {
-		return err
-	}
-	return vault.Errorf(vault.Unknown, "the object is saved, but its bucket may have been deleted: %v", err.Error())
 }

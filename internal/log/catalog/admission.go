@@ -44,8 +44,13 @@ type guard struct {
 const (
 	judgedWhenParked = "it was judged when it was parked, and that has been acknowledged"
 	takesAPlace      = "the copy takes the place of its original, which was judged"
+	neverParked      = "the gateway parks no object"
 	addsNoBackup     = "it adds no backup"
 )
+
+var notForObjects = map[wayIn]string{
+	byParking: neverParked, byUnparking: neverParked, byRedaction: takesAPlace, byRepeat: addsNoBackup,
+}
 
 // guards run in this order. The quota comes last, since it completes the record's charge.
 var guards = []guard{
@@ -58,6 +63,8 @@ var guards = []guard{
 	{"lost chunks", (*machine).checkNoLoss, map[wayIn]string{
 		byRedaction: "the twin asks about every chunk before it decides (R19)", byRepeat: "its gateway asks about every chunk (R19)",
 	}},
+	{"bucket", (*machine).checkBucket, notForObjects},
+	{"multipart upload", (*machine).checkWithin, notForObjects},
 	{"name", (*machine).checkName, map[wayIn]string{byRedaction: takesAPlace, byRepeat: addsNoBackup}},
 	{"quota", (*machine).checkQuota, map[wayIn]string{
 		byUnparking: judgedWhenParked, byRedaction: takesAPlace, byRepeat: addsNoBackup,

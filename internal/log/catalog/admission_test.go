@@ -64,11 +64,13 @@ func (w *world) groupOfOne(alone bool) *Command {
 func TestEveryWayInMeetsEveryGuardThatIsNotWaivedByName(t *testing.T) {
 	// The columns are: upload, group, parking, unparking, redaction, repeat.
 	applies := map[string]string{
-		"emptiness":   "yyy---",
-		"key holders": "yyy-y-",
-		"lost chunks": "yyyy--",
-		"name":        "yyyy--",
-		"quota":       "yyy---",
+		"emptiness":        "yyy---",
+		"key holders":      "yyy-y-",
+		"lost chunks":      "yyyy--",
+		"bucket":           "yy----",
+		"multipart upload": "yy----",
+		"name":             "yyyy--",
+		"quota":            "yyy---",
 	}
 	require.Len(t, applies, len(guards), "each guard has a row")
 	require.Len(t, waysThroughTheLog, int(waysIn), "each way has a column")

@@ -66,6 +66,7 @@ type Command struct {
 	//	*Command_SourceHolds
 	//	*Command_Count
 	//	*Command_Measured
+	//	*Command_BucketChanged
 	//	*Command_Adopt
 	//	*Command_AdoptPart
 	//	*Command_RecoverTrail
@@ -410,6 +411,15 @@ func (x *Command) GetMeasured() *Measured {
 	return nil
 }
 
+func (x *Command) GetBucketChanged() *BucketChanged {
+	if x != nil {
+		if x, ok := x.Op.(*Command_BucketChanged); ok {
+			return x.BucketChanged
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAdopt() *Adopt {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Adopt); ok {
@@ -654,6 +664,11 @@ type Command_Measured struct {
 	Measured *Measured `protobuf:"bytes,212,opt,name=measured,proto3,oneof"`
 }
 
+type Command_BucketChanged struct {
+	// Level 3.
+	BucketChanged *BucketChanged `protobuf:"bytes,860,opt,name=bucket_changed,json=bucketChanged,proto3,oneof"`
+}
+
 type Command_Adopt struct {
 	// At a cell that may be behind its twin (R8, R16).
 	Adopt *Adopt `protobuf:"bytes,30,opt,name=adopt,proto3,oneof"`
@@ -770,6 +785,8 @@ func (*Command_SourceHolds) isCommand_Op() {}
 func (*Command_Count) isCommand_Op() {}
 
 func (*Command_Measured) isCommand_Op() {}
+
+func (*Command_BucketChanged) isCommand_Op() {}
 
 func (*Command_Adopt) isCommand_Op() {}
 
@@ -1284,7 +1301,11 @@ type Commit struct {
 	// An upload that is still open commits only if this, when given, is valid (R18).
 	Ticket *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Set if the backup must be the only one of its name.
-	Once          *Once `protobuf:"bytes,210,opt,name=once,proto3" json:"once,omitempty"`
+	Once *Once `protobuf:"bytes,210,opt,name=once,proto3" json:"once,omitempty"`
+	// Level 3, for an object: its source's bucket fence, from before the gateway read the bucket's settings.
+	BucketFence *uint64 `protobuf:"fixed64,860,opt,name=bucket_fence,json=bucketFence,proto3,oneof" json:"bucket_fence,omitempty"`
+	// Level 3, for a part or a completion: the multipart upload, which must be open.
+	Within        []byte `protobuf:"bytes,861,opt,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1382,74 @@ func (x *Commit) GetOnce() *Once {
 	return nil
 }
 
+func (x *Commit) GetBucketFence() uint64 {
+	if x != nil && x.BucketFence != nil {
+		return *x.BucketFence
+	}
+	return 0
+}
+
+func (x *Commit) GetWithin() []byte {
+	if x != nil {
+		return x.Within
+	}
+	return nil
+}
+
+// BucketChanged moves the fence of an S3 bucket, whose settings have changed.
+type BucketChanged struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// Random, as in CutOff.
+	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketChanged) Reset() {
+	*x = BucketChanged{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketChanged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketChanged) ProtoMessage() {}
+
+func (x *BucketChanged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketChanged.ProtoReflect.Descriptor instead.
+func (*BucketChanged) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BucketChanged) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *BucketChanged) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 // Measured is what a gateway has found out about some of a source's shares.
 type Measured struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1372,7 +1461,7 @@ type Measured struct {
 
 func (x *Measured) Reset() {
 	*x = Measured{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1473,7 @@ func (x *Measured) String() string {
 func (*Measured) ProtoMessage() {}
 
 func (x *Measured) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1486,7 @@ func (x *Measured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measured.ProtoReflect.Descriptor instead.
 func (*Measured) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Measured) GetSource() string {
@@ -1426,7 +1515,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1527,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1540,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Measurement) GetPosition() []byte {
@@ -1490,7 +1579,7 @@ type Once struct {
 
 func (x *Once) Reset() {
 	*x = Once{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1591,7 @@ func (x *Once) String() string {
 func (*Once) ProtoMessage() {}
 
 func (x *Once) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1604,7 @@ func (x *Once) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Once.ProtoReflect.Descriptor instead.
 func (*Once) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Once) GetMembers() []byte {
@@ -1553,7 +1642,7 @@ type OpenGroup struct {
 
 func (x *OpenGroup) Reset() {
 	*x = OpenGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1654,7 @@ func (x *OpenGroup) String() string {
 func (*OpenGroup) ProtoMessage() {}
 
 func (x *OpenGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1667,7 @@ func (x *OpenGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenGroup.ProtoReflect.Descriptor instead.
 func (*OpenGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenGroup) GetNode() uint32 {
@@ -1613,7 +1702,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1714,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1727,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CutOff) GetToken() uint64 {
@@ -1661,7 +1750,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1762,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1775,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupMember) GetId() []byte {
@@ -1727,7 +1816,7 @@ type CommitGroup struct {
 
 func (x *CommitGroup) Reset() {
 	*x = CommitGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1828,7 @@ func (x *CommitGroup) String() string {
 func (*CommitGroup) ProtoMessage() {}
 
 func (x *CommitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1841,7 @@ func (x *CommitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitGroup.ProtoReflect.Descriptor instead.
 func (*CommitGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitGroup) GetMembers() []*GroupCommit {
@@ -1773,7 +1862,7 @@ type GroupCommit struct {
 
 func (x *GroupCommit) Reset() {
 	*x = GroupCommit{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1874,7 @@ func (x *GroupCommit) String() string {
 func (*GroupCommit) ProtoMessage() {}
 
 func (x *GroupCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1887,7 @@ func (x *GroupCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommit.ProtoReflect.Descriptor instead.
 func (*GroupCommit) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupCommit) GetPlace() uint32 {
@@ -1826,7 +1915,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1927,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1940,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refusals) GetMembers() []uint32 {
@@ -1881,7 +1970,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1982,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1995,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Refuse) GetIntent() *Intent {
@@ -1953,7 +2042,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2054,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2067,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Decide) GetIntent() *Intent {
@@ -2048,7 +2137,7 @@ type GroupDecide struct {
 
 func (x *GroupDecide) Reset() {
 	*x = GroupDecide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2149,7 @@ func (x *GroupDecide) String() string {
 func (*GroupDecide) ProtoMessage() {}
 
 func (x *GroupDecide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2162,7 @@ func (x *GroupDecide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDecide.ProtoReflect.Descriptor instead.
 func (*GroupDecide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupDecide) GetId() []byte {
@@ -2119,7 +2208,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2220,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2233,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Decision) GetSequence() uint64 {
@@ -2212,7 +2301,7 @@ type Shredded struct {
 
 func (x *Shredded) Reset() {
 	*x = Shredded{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2313,7 @@ func (x *Shredded) String() string {
 func (*Shredded) ProtoMessage() {}
 
 func (x *Shredded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2326,7 @@ func (x *Shredded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shredded.ProtoReflect.Descriptor instead.
 func (*Shredded) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 // Finish records that both sites have.
@@ -2249,7 +2338,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2350,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2363,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 // Revise changes what only this site knows of a backup, if its revision is still the one named.
@@ -2294,7 +2383,7 @@ type Revise struct {
 
 func (x *Revise) Reset() {
 	*x = Revise{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2395,7 @@ func (x *Revise) String() string {
 func (*Revise) ProtoMessage() {}
 
 func (x *Revise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2408,7 @@ func (x *Revise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revise.ProtoReflect.Descriptor instead.
 func (*Revise) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Revise) GetRevision() uint64 {
@@ -2425,7 +2514,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2526,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2539,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -2531,7 +2620,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2632,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2645,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Note) GetNonce() uint64 {
@@ -2598,7 +2687,7 @@ type Ration struct {
 
 func (x *Ration) Reset() {
 	*x = Ration{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2699,7 @@ func (x *Ration) String() string {
 func (*Ration) ProtoMessage() {}
 
 func (x *Ration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2712,7 @@ func (x *Ration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ration.ProtoReflect.Descriptor instead.
 func (*Ration) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ration) GetSource() string {
@@ -2656,7 +2745,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2757,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2770,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Mirror) GetEntries() [][]byte {
@@ -2723,7 +2812,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2824,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2837,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Copied) GetEntries() uint64 {
@@ -2798,7 +2887,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2899,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2912,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -2928,7 +3017,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3029,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3042,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Settled) GetCommitted() []byte {
@@ -2983,7 +3072,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3084,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3097,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Release) GetCounts() bool {
@@ -3041,7 +3130,7 @@ type GoAlone struct {
 
 func (x *GoAlone) Reset() {
 	*x = GoAlone{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3142,7 @@ func (x *GoAlone) String() string {
 func (*GoAlone) ProtoMessage() {}
 
 func (x *GoAlone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3155,7 @@ func (x *GoAlone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoAlone.ProtoReflect.Descriptor instead.
 func (*GoAlone) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 // Expect opens an upload for a parked backup, and makes all of its refs roots. Its result is the Upload.
@@ -3080,7 +3169,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3181,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3194,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Expect) GetSource() string {
@@ -3135,7 +3224,7 @@ type Unpark struct {
 
 func (x *Unpark) Reset() {
 	*x = Unpark{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3236,7 @@ func (x *Unpark) String() string {
 func (*Unpark) ProtoMessage() {}
 
 func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3249,7 @@ func (x *Unpark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
 func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Unpark) GetDate() int64 {
@@ -3202,7 +3291,7 @@ type DropParked struct {
 
 func (x *DropParked) Reset() {
 	*x = DropParked{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3303,7 @@ func (x *DropParked) String() string {
 func (*DropParked) ProtoMessage() {}
 
 func (x *DropParked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3316,7 @@ func (x *DropParked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropParked.ProtoReflect.Descriptor instead.
 func (*DropParked) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DropParked) GetAborted() *audit.Event {
@@ -3241,7 +3330,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xd9\x12\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xa5\x13\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12\x1a\n" +
@@ -3280,7 +3369,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\ftrail_copied\x18\x97\x01 \x01(\v2\x19.lockvault.catalog.CopiedH\x00R\vtrailCopied\x12C\n" +
 	"\fsource_holds\x18< \x01(\v2\x1e.lockvault.catalog.SourceHoldsH\x00R\vsourceHolds\x12\x17\n" +
 	"\x05count\x18\xd3\x01 \x01(\tH\x00R\x05count\x12:\n" +
-	"\bmeasured\x18\xd4\x01 \x01(\v2\x1b.lockvault.catalog.MeasuredH\x00R\bmeasured\x120\n" +
+	"\bmeasured\x18\xd4\x01 \x01(\v2\x1b.lockvault.catalog.MeasuredH\x00R\bmeasured\x12J\n" +
+	"\x0ebucket_changed\x18\xdc\x06 \x01(\v2 .lockvault.catalog.BucketChangedH\x00R\rbucketChanged\x120\n" +
 	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
 	"\n" +
 	"adopt_part\x18\x1f \x01(\v2\x18.lockvault.catalog.StageH\x00R\tadoptPart\x12@\n" +
@@ -3329,7 +3419,7 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
-	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\x8a\x02\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xdd\x02\n" +
 	"\x06Commit\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12 \n" +
@@ -3337,7 +3427,13 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
 	"allowEmpty\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12,\n" +
-	"\x04once\x18\xd2\x01 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\"Z\n" +
+	"\x04once\x18\xd2\x01 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\x12'\n" +
+	"\fbucket_fence\x18\xdc\x06 \x01(\x06H\x00R\vbucketFence\x88\x01\x01\x12\x17\n" +
+	"\x06within\x18\xdd\x06 \x01(\fR\x06withinB\x0f\n" +
+	"\r_bucket_fence\"=\n" +
+	"\rBucketChanged\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"Z\n" +
 	"\bMeasured\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x126\n" +
 	"\x06shares\x18\x02 \x03(\v2\x1e.lockvault.catalog.MeasurementR\x06shares\"l\n" +
@@ -3480,145 +3576,147 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
-	(*Command)(nil),     // 0: lockvault.catalog.Command
-	(*Batch)(nil),       // 1: lockvault.catalog.Batch
-	(*Results)(nil),     // 2: lockvault.catalog.Results
-	(*Result)(nil),      // 3: lockvault.catalog.Result
-	(*Begin)(nil),       // 4: lockvault.catalog.Begin
-	(*Touch)(nil),       // 5: lockvault.catalog.Touch
-	(*Abort)(nil),       // 6: lockvault.catalog.Abort
-	(*Parts)(nil),       // 7: lockvault.catalog.Parts
-	(*Stage)(nil),       // 8: lockvault.catalog.Stage
-	(*Checkpoint)(nil),  // 9: lockvault.catalog.Checkpoint
-	(*Commit)(nil),      // 10: lockvault.catalog.Commit
-	(*Measured)(nil),    // 11: lockvault.catalog.Measured
-	(*Measurement)(nil), // 12: lockvault.catalog.Measurement
-	(*Once)(nil),        // 13: lockvault.catalog.Once
-	(*OpenGroup)(nil),   // 14: lockvault.catalog.OpenGroup
-	(*CutOff)(nil),      // 15: lockvault.catalog.CutOff
-	(*GroupMember)(nil), // 16: lockvault.catalog.GroupMember
-	(*CommitGroup)(nil), // 17: lockvault.catalog.CommitGroup
-	(*GroupCommit)(nil), // 18: lockvault.catalog.GroupCommit
-	(*Refusals)(nil),    // 19: lockvault.catalog.Refusals
-	(*Refuse)(nil),      // 20: lockvault.catalog.Refuse
-	(*Decide)(nil),      // 21: lockvault.catalog.Decide
-	(*GroupDecide)(nil), // 22: lockvault.catalog.GroupDecide
-	(*Decision)(nil),    // 23: lockvault.catalog.Decision
-	(*Shredded)(nil),    // 24: lockvault.catalog.Shredded
-	(*Finish)(nil),      // 25: lockvault.catalog.Finish
-	(*Revise)(nil),      // 26: lockvault.catalog.Revise
-	(*Tick)(nil),        // 27: lockvault.catalog.Tick
-	(*Note)(nil),        // 28: lockvault.catalog.Note
-	(*Ration)(nil),      // 29: lockvault.catalog.Ration
-	(*Mirror)(nil),      // 30: lockvault.catalog.Mirror
-	(*Copied)(nil),      // 31: lockvault.catalog.Copied
-	(*Adopt)(nil),       // 32: lockvault.catalog.Adopt
-	(*Settled)(nil),     // 33: lockvault.catalog.Settled
-	(*Release)(nil),     // 34: lockvault.catalog.Release
-	(*GoAlone)(nil),     // 35: lockvault.catalog.GoAlone
-	(*Expect)(nil),      // 36: lockvault.catalog.Expect
-	(*Unpark)(nil),      // 37: lockvault.catalog.Unpark
-	(*DropParked)(nil),  // 38: lockvault.catalog.DropParked
-	(*api.Ticket)(nil),  // 39: lockvault.api.Ticket
-	(*Intent)(nil),      // 40: lockvault.catalog.Intent
-	(*Upload)(nil),      // 41: lockvault.catalog.Upload
-	(*Bucket)(nil),      // 42: lockvault.catalog.Bucket
-	(*SourceHolds)(nil), // 43: lockvault.catalog.SourceHolds
-	(*audit.Event)(nil), // 44: lockvault.audit.Event
-	(*LoneHold)(nil),    // 45: lockvault.catalog.LoneHold
-	(*LoneHolds)(nil),   // 46: lockvault.catalog.LoneHolds
-	(*Backup)(nil),      // 47: lockvault.catalog.Backup
-	(*Size)(nil),        // 48: lockvault.catalog.Size
-	(*Refusal)(nil),     // 49: lockvault.catalog.Refusal
-	(*History)(nil),     // 50: lockvault.catalog.History
-	(*Wrap)(nil),        // 51: lockvault.catalog.Wrap
-	(*audit.Seal)(nil),  // 52: lockvault.audit.Seal
+	(*Command)(nil),       // 0: lockvault.catalog.Command
+	(*Batch)(nil),         // 1: lockvault.catalog.Batch
+	(*Results)(nil),       // 2: lockvault.catalog.Results
+	(*Result)(nil),        // 3: lockvault.catalog.Result
+	(*Begin)(nil),         // 4: lockvault.catalog.Begin
+	(*Touch)(nil),         // 5: lockvault.catalog.Touch
+	(*Abort)(nil),         // 6: lockvault.catalog.Abort
+	(*Parts)(nil),         // 7: lockvault.catalog.Parts
+	(*Stage)(nil),         // 8: lockvault.catalog.Stage
+	(*Checkpoint)(nil),    // 9: lockvault.catalog.Checkpoint
+	(*Commit)(nil),        // 10: lockvault.catalog.Commit
+	(*BucketChanged)(nil), // 11: lockvault.catalog.BucketChanged
+	(*Measured)(nil),      // 12: lockvault.catalog.Measured
+	(*Measurement)(nil),   // 13: lockvault.catalog.Measurement
+	(*Once)(nil),          // 14: lockvault.catalog.Once
+	(*OpenGroup)(nil),     // 15: lockvault.catalog.OpenGroup
+	(*CutOff)(nil),        // 16: lockvault.catalog.CutOff
+	(*GroupMember)(nil),   // 17: lockvault.catalog.GroupMember
+	(*CommitGroup)(nil),   // 18: lockvault.catalog.CommitGroup
+	(*GroupCommit)(nil),   // 19: lockvault.catalog.GroupCommit
+	(*Refusals)(nil),      // 20: lockvault.catalog.Refusals
+	(*Refuse)(nil),        // 21: lockvault.catalog.Refuse
+	(*Decide)(nil),        // 22: lockvault.catalog.Decide
+	(*GroupDecide)(nil),   // 23: lockvault.catalog.GroupDecide
+	(*Decision)(nil),      // 24: lockvault.catalog.Decision
+	(*Shredded)(nil),      // 25: lockvault.catalog.Shredded
+	(*Finish)(nil),        // 26: lockvault.catalog.Finish
+	(*Revise)(nil),        // 27: lockvault.catalog.Revise
+	(*Tick)(nil),          // 28: lockvault.catalog.Tick
+	(*Note)(nil),          // 29: lockvault.catalog.Note
+	(*Ration)(nil),        // 30: lockvault.catalog.Ration
+	(*Mirror)(nil),        // 31: lockvault.catalog.Mirror
+	(*Copied)(nil),        // 32: lockvault.catalog.Copied
+	(*Adopt)(nil),         // 33: lockvault.catalog.Adopt
+	(*Settled)(nil),       // 34: lockvault.catalog.Settled
+	(*Release)(nil),       // 35: lockvault.catalog.Release
+	(*GoAlone)(nil),       // 36: lockvault.catalog.GoAlone
+	(*Expect)(nil),        // 37: lockvault.catalog.Expect
+	(*Unpark)(nil),        // 38: lockvault.catalog.Unpark
+	(*DropParked)(nil),    // 39: lockvault.catalog.DropParked
+	(*api.Ticket)(nil),    // 40: lockvault.api.Ticket
+	(*Intent)(nil),        // 41: lockvault.catalog.Intent
+	(*Upload)(nil),        // 42: lockvault.catalog.Upload
+	(*Bucket)(nil),        // 43: lockvault.catalog.Bucket
+	(*SourceHolds)(nil),   // 44: lockvault.catalog.SourceHolds
+	(*audit.Event)(nil),   // 45: lockvault.audit.Event
+	(*LoneHold)(nil),      // 46: lockvault.catalog.LoneHold
+	(*LoneHolds)(nil),     // 47: lockvault.catalog.LoneHolds
+	(*Backup)(nil),        // 48: lockvault.catalog.Backup
+	(*Size)(nil),          // 49: lockvault.catalog.Size
+	(*Refusal)(nil),       // 50: lockvault.catalog.Refusal
+	(*History)(nil),       // 51: lockvault.catalog.History
+	(*Wrap)(nil),          // 52: lockvault.catalog.Wrap
+	(*audit.Seal)(nil),    // 53: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	39, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	40, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	40, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
-	20, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
-	23, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
-	25, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	17, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	41, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	42, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
-	21, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
+	41, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	21, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
+	24, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
+	26, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
+	18, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
+	42, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	43, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
+	22, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 14: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 15: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
-	24, // 16: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
-	26, // 17: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
-	27, // 18: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
-	28, // 19: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	30, // 20: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	14, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
-	15, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	31, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	43, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	11, // 25: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
-	32, // 26: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	8,  // 27: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	30, // 28: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	35, // 29: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
-	10, // 30: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
-	37, // 31: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
-	44, // 32: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
-	38, // 33: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
-	36, // 34: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
-	45, // 35: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
-	46, // 36: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
-	34, // 37: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	0,  // 38: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 39: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	41, // 40: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 41: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	47, // 42: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 43: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	39, // 44: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	13, // 45: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
-	12, // 46: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
-	48, // 47: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
-	16, // 48: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	18, // 49: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 50: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	49, // 51: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	40, // 52: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	49, // 53: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	40, // 54: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	47, // 55: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 56: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	22, // 57: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	47, // 58: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	47, // 59: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	49, // 60: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	50, // 61: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	47, // 62: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	51, // 63: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	44, // 64: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	29, // 65: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	52, // 66: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	47, // 67: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 68: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	44, // 69: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	40, // 70: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	44, // 71: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	33, // 72: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	7,  // 73: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
-	51, // 74: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
-	13, // 75: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
-	44, // 76: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	25, // 16: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
+	27, // 17: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
+	28, // 18: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
+	29, // 19: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
+	31, // 20: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	15, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
+	16, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
+	32, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
+	44, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	12, // 25: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
+	11, // 26: lockvault.catalog.Command.bucket_changed:type_name -> lockvault.catalog.BucketChanged
+	33, // 27: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	8,  // 28: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	31, // 29: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	36, // 30: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
+	10, // 31: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
+	38, // 32: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
+	45, // 33: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
+	39, // 34: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
+	37, // 35: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
+	46, // 36: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
+	47, // 37: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
+	35, // 38: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	0,  // 39: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 40: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	42, // 41: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 42: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	48, // 43: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 44: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	40, // 45: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	14, // 46: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	13, // 47: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
+	49, // 48: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	17, // 49: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	19, // 50: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 51: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	50, // 52: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	41, // 53: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	50, // 54: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	41, // 55: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	48, // 56: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 57: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	23, // 58: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	48, // 59: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	48, // 60: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	50, // 61: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	51, // 62: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	48, // 63: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	52, // 64: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	45, // 65: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	30, // 66: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	53, // 67: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	48, // 68: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 69: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	45, // 70: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	41, // 71: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	45, // 72: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	34, // 73: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	7,  // 74: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
+	52, // 75: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
+	14, // 76: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
+	45, // 77: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -3657,6 +3755,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_SourceHolds)(nil),
 		(*Command_Count)(nil),
 		(*Command_Measured)(nil),
+		(*Command_BucketChanged)(nil),
 		(*Command_Adopt)(nil),
 		(*Command_AdoptPart)(nil),
 		(*Command_RecoverTrail)(nil),
@@ -3671,7 +3770,8 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_MergeHolds)(nil),
 		(*Command_Release)(nil),
 	}
-	file_internal_log_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{
+	file_internal_log_catalog_commands_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_log_catalog_commands_proto_msgTypes[27].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
 		(*Revise_OpenSecret)(nil),
 		(*Revise_SwitchSecret)(nil),
@@ -3683,7 +3783,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

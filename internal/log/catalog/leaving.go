@@ -19,6 +19,10 @@ func (m *machine) doubtRemoval(b *Backup, in *Intent) {
 	}
 	row := b.shared()
 	row.Id, row.Damaged, row.SealedManifest, row.Wraps, row.Charge = b.Id, b.Damaged, nil, nil, nil
+	if len(in.OtherNames) > 0 && row.Object != nil {
+		row.Object = row.Object.CloneVT()
+		row.Object.OtherNames = in.OtherNames
+	}
 	m.doubt(b.ID(), encodeAfter(removalInDoubt, row))
 	if in.Copy == nil {
 		m.Set(row.leavingKey(), present)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"hash/crc32"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -73,6 +74,30 @@ func (b *Backup) adoptAmendments(theirs *Backup) {
 	}
 }
 
+// firstHolds returns the holds that a new backup is committed with. Only an object can have any.
+func (b *Backup) firstHolds() []*api.Hold {
+	if b.Object == nil {
+		return nil
+	}
+	return b.Holds
+}
+
+func (m *machine) auditFirstHolds(b *Backup) {
+	for _, hold := range b.firstHolds() {
+		placing := &Intent{Action: Action_HOLD, Sequence: FirstSequence, By: hold.PlacedBy, Date: hold.Placed, Hold: hold, EventAtTwin: true}
+		m.auditDone(b.ID(), changeEvent(b, placing, nil))
+	}
+}
+
+// isSoAlready reports whether the intent asks for an object's hold to be as it is. Both sites then log it, and nothing changes.
+func (in *Intent) isSoAlready(b *Backup) bool {
+	if !in.OrAlready {
+		return false
+	}
+	held := b.holdNamed(in.Hold.GetName()) >= 0
+	return in.Action == Action_HOLD && held || in.Action == Action_RELEASE && !held
+}
+
 // GuardBytes is the length of a guard.
 const GuardBytes = sha256.Size
 
@@ -97,6 +122,37 @@ func RemovalsInDoubt(r rsm.Reader, source string) (ids []byte) {
 		ids = append(ids, position[positionSize-idSize:]...)
 	}
 	return ids
+}
+
+// OlderLookalikes returns the backups before b that the name index cannot tell from it, newest first, and up to a
+// number of them for each hash.
+func OlderLookalikes(r rsm.Reader, b *Backup, perHash int) (ids []vault.BackupID) {
+	if len(b.NameHash) < bucketBytes {
+		return nil
+	}
+	type row struct {
+		id   vault.BackupID
+		hash string
+	}
+	var rows []row
+	for k, hash := range r.Scan(bucketKey(b.Source, b.NameHash), b.positionAfter(bucketKey(b.Source, b.NameHash))) {
+		if bytes.HasPrefix(hash, b.NameHash) || bytes.HasPrefix(b.NameHash, hash) {
+			rows = append(rows, row{idAtEnd(k), string(hash)})
+		}
+	}
+	taken := map[string]int{}
+	for _, one := range slices.Backward(rows) {
+		if taken[one.hash] < perHash {
+			taken[one.hash]++
+			ids = append(ids, one.id)
+		}
+	}
+	return ids
+}
+
+// HadOtherName reports whether the row of an object's removal says that its name was not that of a backup.
+func (b *Backup) HadOtherName(than vault.BackupID) bool {
+	return slices.Contains(slices.Collect(idsIn(b.Object.GetOtherNames())), than)
 }
 
 // UnfinishedIn returns this home's objects of a bucket of names whose removals are decided, and not yet complete.

@@ -31,11 +31,14 @@ const bucketName = `^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`
 type Config struct {
 	Server wire.Registrar
 	Store  *recordstore.Store
-	Map    func() *site.Map
+	Peers  site.Peers
+	Log    rsm.Log
 	Date   func() int64
 	Guard  api.Guard
 	// CheckLock refuses a lock that a credential may not set.
 	CheckLock func(*vault.Identity, *api.Span) error
+	// Compared reports whether the cell has caught up with its twin.
+	Compared func() bool
 	// Secret seals the S3 keys.
 	Secret vault.BackupKey
 }
@@ -49,6 +52,9 @@ func Register(config Config) {
 	api.ChangeBucket.Handle(s.Server, s.change)
 	api.ChangeS3Key.Handle(s.Server, s.changeKey)
 	api.ListS3Keys.Handle(s.Server, s.listKeys)
+	currentCall.Handle(s.Server, s.serveCurrent)
+	keepOpenCall.Handle(s.Server, s.serveKeepOpen)
+	fenceCall.Handle(s.Server, s.serveFence)
 }
 
 // bucketIn returns nil if there is no such bucket. Of several values, it takes what protects most from each.
@@ -122,11 +128,11 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 		return nil, err
 	}
 	if change.Action == api.BucketChange_CREATE {
-		if err := s.checkRoom(ctx, record.Bucket, "buckets"); err != nil {
+		if err := s.checkRoomFor(ctx, asked.Name); err != nil {
 			return nil, err
 		}
 	}
-	return new(api.Empty), s.Store.Change(ctx, request, func(tx *records.Tx) error {
+	err = s.Store.Change(ctx, request, func(tx *records.Tx) error {
 		b, what, err := s.changed(bucketIn(tx.Get(record.Bucket, []byte(asked.Name))), change)
 		if err != nil {
 			return err
@@ -136,6 +142,26 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 		request.Events = []*catalog.Event{{Action: "bucket", By: api.ForKey(from, change.KeyName), Source: asked.Source(), Detail: what}}
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return new(api.Empty), s.enforce(ctx, asked.Name)
+}
+
+// bucket returns nil if there is none of that name.
+func (s *service) bucket(ctx context.Context, name string) (b *api.Bucket, _ error) {
+	err := s.Store.Read(ctx, func(state rsm.Reader) error {
+		b = bucketIn(records.Get(state, record.Bucket, []byte(name)))
+		return nil
+	})
+	return b, err
+}
+
+func (s *service) checkRoomFor(ctx context.Context, name string) error {
+	if b, err := s.bucket(ctx, name); b != nil || err != nil {
+		return err
+	}
+	return s.checkRoom(ctx, record.Bucket, "buckets")
 }
 
 // checkRoom is outside the change, which would otherwise give way to every other. So a few that race may pass the limit.
@@ -163,10 +189,13 @@ func (s *service) changed(b *api.Bucket, change *api.BucketChange) (_ *api.Bucke
 	}
 	switch change.Action {
 	case api.BucketChange_CREATE:
-		if b != nil {
-			return refuse("exists already")
+		if b != nil && asked.ObjectLock && !b.ObjectLock {
+			return refuse("exists already, without Object Lock")
 		}
-		b = &api.Bucket{Name: asked.Name, Created: s.Date(), Cell: uint32(s.Map().CellFor(asked.Source()))}
+		if b != nil { // it is written again, since an earlier try may have reached only one site
+			return b, "created again, which changes nothing", nil
+		}
+		b = &api.Bucket{Name: asked.Name, Created: s.Date(), Cell: uint32(s.Peers.Map().CellFor(asked.Source()))}
 		if !asked.ObjectLock {
 			return b, "created", nil
 		}

@@ -57,6 +57,10 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	working, done := context.WithCancel(ctx)
 	defer done()
 	ticket := g.Twin.KeepFresh(working, request.Ticket)
+	terms, err := g.Objects.Terms(ctx, from, u.Upload, request.Manifest.GetObject())
+	if err != nil {
+		return nil, err
+	}
 	commit, parentRefs, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied {
 		err = g.Twin.UnlessBehind(ctx, u.Upload, err)
@@ -69,7 +73,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		commit.Ticket = ticket()
 		return g.park(ctx, from, request, commit, charged)
 	}
-	if commit.Object.GetCondition() != nil {
+	if commit.Object.HasRivals() {
 		if commit.Once, err = g.Objects.Judge(ctx, u.Upload, commit.Object); err != nil {
 			return nil, err
 		}
@@ -89,7 +93,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if commit.Charge, err = g.Quotas.Charge(ctx, charged); err != nil {
 		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
-	commit.Ticket, commit.Caller = ticket(), from
+	commit.Ticket, commit.Caller, commit.Terms = ticket(), from, terms
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -18,8 +19,14 @@ func overwriting[Request interface{ GetManifest() *api.Manifest }](
 		}
 		reply, err := commit(ctx, from, request)
 		if err == nil && object != nil {
+			reply.Versioned = g.Objects.Versioned(vault.BackupID(reply.Backup.Id), object)
 			g.Objects.Overwrite(ctx, vault.BackupID(reply.Backup.Id), object.Name())
 		}
 		return reply, err
 	}
+}
+
+// ConfirmRepeat is the last step of a repeated commit, for a version that an earlier request has made.
+func (g *Gateway) ConfirmRepeat(ctx context.Context, id vault.BackupID) error {
+	return g.confirmAgain(ctx, id, time.Time{})
 }

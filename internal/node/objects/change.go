@@ -19,6 +19,9 @@ func (s *Service) change(ctx context.Context, from *vault.Identity, request *api
 	if err := catalog.CheckName("S3 key", request.KeyName); err != nil {
 		return nil, err
 	}
+	if (request.Aborts || request.UnlessVersioned) && !s.guarded() {
+		return nil, errLevelLags
+	}
 	id := vault.BackupID(request.Backup)
 	change := &twin.Change{
 		Id: request.Backup, Ticket: request.Ticket, Caller: api.CallerOf(from),
@@ -60,11 +63,12 @@ func (s *Service) complete(ctx context.Context, from *vault.Identity, request *a
 	switch request.Action {
 	case api.ObjectChange_ERASE:
 		in.Guard = request.Guard[:min(len(request.Guard), catalog.GuardBytes)]
+		in.Aborts, change.UnlessVersioned = request.Aborts, request.UnlessVersioned
 	case api.ObjectChange_HIDE:
 		if !b.Object.Unfinished { // or a locked version could be put out of its owner's reach
 			return vault.Errorf(vault.Invalid, "only a multipart upload can be hidden")
 		}
-		in.Amendment = &catalog.ObjectState{Hidden: true}
+		in.Amendment, in.Aborts = &catalog.ObjectState{Hidden: true}, request.Aborts
 	case api.ObjectChange_LOCK:
 		change.Lock = &api.Span{Until: max(request.Lock.GetUntil(), 1), Nanos: request.Lock.GetNanos()}
 		return s.Twin.CheckLockOf(from, change.Lock)
@@ -73,7 +77,7 @@ func (s *Service) complete(ctx context.Context, from *vault.Identity, request *a
 		in.Amendment = &catalog.ObjectState{SealedTags: sealed}
 		return err
 	default:
-		in.Hold = &api.Hold{Name: api.ObjectHold, Reason: "asked for over S3", PlacedBy: in.By}
+		in.Hold, in.OrAlready = holdBy(in.By), s.guarded()
 	}
 	return nil
 }
@@ -97,5 +101,25 @@ func (s *Service) finishErasures(ctx context.Context, from *vault.Identity, requ
 	if err := checkReader(from, request.Source); err != nil {
 		return nil, err
 	}
+	if version, none := vault.ID16[vault.BackupID](request.Version); none == nil {
+		if err := s.confirm(ctx, request.Source, version); err != nil {
+			return nil, err
+		}
+	}
 	return new(api.Empty), s.Twin.FinishRemovals(ctx, request.Source, s.Keys.NameHash(request.Source, request.Name))
+}
+
+// confirm does all that comes before the commit of a version is acknowledged.
+func (s *Service) confirm(ctx context.Context, source string, version vault.BackupID) error {
+	b, err := s.Twin.Backup(ctx, version)
+	if err != nil {
+		return vault.NoEffect(err)
+	}
+	if b.Source != source {
+		return catalog.NoSuchBackup(version)
+	}
+	if err := s.Twin.AwaitSettled(ctx, version); err != nil {
+		return err
+	}
+	return vault.NoEffect(s.ConfirmWhole(ctx, version))
 }

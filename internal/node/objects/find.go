@@ -3,16 +3,15 @@ package objects
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/names"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
 
@@ -21,19 +20,30 @@ import (
 func (s *Service) versions(
 	ctx context.Context, state rsm.Reader, source string, name []byte, admits func(*catalog.Backup) bool,
 ) iter.Seq2[names.Stream, error] {
-	var failure error
-	query := names.Query{Source: source, Name: name, Admits: func(b *catalog.Backup) bool {
-		if b.Object == nil || !admits(b) {
-			return false
-		}
-		gone := false
-		if b.Leaving() && failure == nil {
-			gone, failure = s.Twin.AwaitHome(ctx, nil, b.Id)
-		}
-		return !gone // the search fails if it comes to one that is leaving
-	}}
 	return func(yield func(names.Stream, error) bool) {
+		var removals doubts
+		var failure error
+		query := names.Query{Source: source, Name: name, Admits: func(b *catalog.Backup) bool {
+			if b.Object == nil || b.Object.Unfinished == isVersions(name) || !admits(b) {
+				return false
+			}
+			if !b.Leaving() {
+				return true
+			}
+			gone := b.Object.Hidden // it would not show if it stayed
+			if !gone && failure == nil {
+				gone, failure = s.Twin.AwaitHome(ctx, nil, b.Id)
+			}
+			if !gone {
+				removals = append(removals, b)
+			}
+			return false
+		}}
 		for v, err := range s.names.Find(ctx, state, query) {
+			if err == nil {
+				removals.clearBy(v.Backup)
+				err = removals.after(v.Position())
+			}
 			if err == nil && catalog.InDoubt(state, v.ID()) {
 				_, err = s.Twin.AwaitHome(ctx, v.Id, nil)
 			}
@@ -41,8 +51,14 @@ func (s *Service) versions(
 				return
 			}
 		}
+		if err := removals.after(nil); err != nil {
+			yield(names.Stream{}, err)
+		}
 	}
 }
+
+// isVersions reports whether a name, or the start of some, is that of versions, and not of multipart uploads or their parts.
+func isVersions(name []byte) bool { return bytes.HasPrefix(name, new(api.Object).Name()) }
 
 // first returns the first of some versions. Its Backup is nil if there is none.
 func first(versions iter.Seq2[names.Stream, error]) (names.Stream, error) {
@@ -87,7 +103,8 @@ func (s *Service) find(ctx context.Context, from *vault.Identity, request *api.F
 			clear(reply.Guard)
 			continue
 		}
-		hidden := v.Object.Hidden || overwritten && !v.Object.Versioned
+		completed := v.Manifest.Object.Kind == api.Object_UPLOAD && errors.Is(catalog.CheckOpen(state, v.Source, v.ID()), api.ErrUploadEnded)
+		hidden := v.Object.Hidden || overwritten && !v.Object.Versioned || completed
 		overwritten = overwritten || !v.Object.Versioned
 		if hidden && !request.All {
 			continue
@@ -134,36 +151,4 @@ func (s *Service) readTags(ctx context.Context, v names.Stream) error {
 	}
 	v.Manifest.Object.Tags = nil
 	return v.Manifest.Object.UnmarshalVT(plain)
-}
-
-// Judge returns the condition under which the log may commit an upload as an object. It fails as Locked if the object's
-// own condition does not hold. It waits a little for a rival or a change that is under way.
-func (s *Service) Judge(ctx context.Context, u *catalog.Upload, object *api.Object) (once *catalog.Once, err error) {
-	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
-		once, err = s.tryJudge(ctx, u, object)
-		return vault.NoEffect(err)
-	})
-	return once, err
-}
-
-func (s *Service) tryJudge(ctx context.Context, u *catalog.Upload, object *api.Object) (*catalog.Once, error) {
-	hash := s.Keys.NameHash(u.Source, object.Name())
-	if err := s.Twin.ReserveName(ctx, u, hash); err != nil {
-		return nil, err
-	}
-	state, release := s.Log.Snapshot()
-	defer release()
-	if catalog.GetUpload(state, u.ID()) == nil { // an earlier try may have committed it
-		return nil, catalog.NoSuchUpload(u.ID())
-	}
-	current, err := first(s.versions(ctx, state, u.Source, object.Name(), func(b *catalog.Backup) bool { return !b.Object.Hidden }))
-	switch {
-	case err != nil:
-		return nil, err
-	case current.GetUnconfirmed():
-		return nil, vault.Errorf(vault.Busy, "backup %s has that name, and is being committed or removed", current.ID())
-	case !object.Condition.Holds(current.Manifest.GetObject()):
-		return nil, vault.Errorf(vault.Locked, "no backup was made: the condition on the object's present version does not hold")
-	}
-	return catalog.OnceIn(state, u.Source, hash, u.Round), nil
 }

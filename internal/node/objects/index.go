@@ -54,6 +54,28 @@ type view struct {
 	entries *btree.BTreeG[*entry]
 	// The IDs, end to end, of the changes that the other site had yet to settle.
 	commits, removals []byte
+	// nameless are the objects that it lacks, since their keys are lost.
+	nameless map[vault.BackupID]lostName
+}
+
+type lostName struct {
+	order      uint64
+	unfinished bool
+	failure    error
+}
+
+// checkWhole fails if a listing might have to include an object whose name is lost.
+func (v *view) checkWhole(state rsm.Reader, prefix []byte) error {
+	var since uint64
+	if upload, ofParts := bytes.CutPrefix(prefix, api.PartsOf(nil)); ofParts && len(upload) == len(vault.BackupID{}) {
+		since = catalog.GetBackup(state, vault.BackupID(upload)).GetOrder() // its parts came after it
+	}
+	for _, lost := range v.nameless {
+		if lost.unfinished != isVersions(prefix) && lost.order >= since {
+			return lost.failure
+		}
+	}
+	return nil
 }
 
 // index keeps a view of one bucket up to date. It reads only the records that the log's events have named.
@@ -65,8 +87,9 @@ type index struct {
 	listed    atomic.Int64 // when it last gave a page, in Unix nanoseconds
 
 	// These belong to the refresh that is running.
-	entries *btree.BTreeG[*entry]
-	byID    map[vault.BackupID]*entry
+	entries  *btree.BTreeG[*entry]
+	byID     map[vault.BackupID]*entry
+	nameless map[vault.BackupID]lostName
 
 	// suspects are the leftovers that the last sweep found. They belong to the survey.
 	suspects map[vault.BackupID]bool
@@ -83,6 +106,7 @@ func (s *Service) newIndex(source string) *index {
 	x := &index{
 		Service: s, source: source, entries: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true}),
 		byID: map[vault.BackupID]*entry{}, changed: map[vault.BackupID]uint64{}, missed: true, untidy: true,
+		nameless: map[vault.BackupID]lostName{},
 	}
 	x.refreshes = batch.New(refreshLimits, func(callers []struct{}) ([]*view, error) {
 		if err := s.begin(); err != nil {
@@ -189,7 +213,7 @@ func (x *index) catchUp(ctx context.Context) (*view, error) {
 	if !whole {
 		return nil, nil
 	}
-	v.entries = x.entries.Copy()
+	v.entries, v.nameless = x.entries.Copy(), maps.Clone(x.nameless)
 	return v, nil
 }
 
@@ -200,6 +224,7 @@ func (x *index) read(ctx context.Context, state rsm.Reader, ids []vault.BackupID
 	var fresh []*catalog.Backup
 	for _, id := range ids {
 		b, known := catalog.GetBackup(state, id), x.byID[id]
+		delete(x.nameless, id)
 		if b.GetObject() == nil || b.Object.Hidden {
 			x.drop(known)
 			continue
@@ -234,12 +259,11 @@ func (x *index) add(ctx context.Context, backups []*catalog.Backup) (whole bool,
 	for i, b := range backups {
 		readings[i] = x.Keys.StartRead(b)
 	}
-	var unread []*catalog.Backup
-	var failure error
+	unread := map[*catalog.Backup]error{}
 	for i, b := range backups {
 		manifest, err := readings[i].Manifest(ctx)
 		if err != nil {
-			unread, failure = append(unread, b), err
+			unread[b] = err
 			continue
 		}
 		e := entryOf(b, manifest.Object)
@@ -254,12 +278,20 @@ func (x *index) add(ctx context.Context, backups []*catalog.Backup) (whole bool,
 	}
 	state, release := x.Log.Snapshot()
 	defer release()
-	for _, b := range unread {
-		if catalog.GetBackup(state, b.ID()) != nil {
-			return false, vault.Errorf(vault.KindOf(failure), "source %q cannot be listed without the name of backup %s: %v", x.source, b.ID(), failure)
+	whole = true
+	for b, err := range unread {
+		if catalog.GetBackup(state, b.ID()) == nil {
+			whole = false
+			continue
 		}
+		err = vault.Errorf(vault.KindOf(err), "source %q cannot be listed without the name of backup %s: %v", x.source, b.ID(), err)
+		if vault.KindOf(err) != vault.Damaged {
+			return false, err
+		}
+		x.nameless[b.ID()] = lostName{order: b.Order, unfinished: b.Object.Unfinished, failure: err}
+		x.note(0, b.ID()) // its key may come back with a disk
 	}
-	return false, nil
+	return whole, nil
 }
 
 func entryOf(b *catalog.Backup, o *api.Object) *entry {

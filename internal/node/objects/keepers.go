@@ -93,7 +93,10 @@ func (s *Service) servePage(ctx context.Context, _ *vault.Identity, request *api
 		return nil, err
 	}
 	var resumeAt *entry
-	s.Log.View(func(state rsm.Reader) { resumeAt, err = v.versionAt(state, request) })
+	s.Log.View(func(state rsm.Reader) {
+		resumeAt, err = v.versionAt(state, request)
+		err = cmp.Or(v.checkWhole(state, request.Prefix), err)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/buckets"
 	"github.com/lockvault/lockvault/internal/node/names"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -41,9 +42,12 @@ type Config struct {
 		// Announced returns the index of the last entry whose events the watchers have had.
 		Announced() uint64
 	}
-	Logger *slog.Logger
-	Twin   *twin.Service
-	Keys   *keys.Service
+	Logger  *slog.Logger
+	Twin    *twin.Service
+	Keys    *keys.Service
+	Buckets *buckets.Reader
+	// ConfirmWhole returns once both sites have said that they can read a committed backup (R19).
+	ConfirmWhole func(context.Context, vault.BackupID) error
 	// Compared reports whether the cell has caught up with its twin.
 	Compared func() bool
 }
@@ -86,6 +90,9 @@ func (s *Service) begin() error {
 	s.working.Add(1)
 	return nil
 }
+
+// guarded reports whether the logs judge objects by their buckets and their multipart uploads.
+func (s *Service) guarded() bool { return s.Peers.Map().Level() >= vault.GuardLevel }
 
 func checkReader(from *vault.Identity, source string) error {
 	if !from.MayRead(source) {

@@ -68,8 +68,8 @@ func unversionedOn(side int, of *catalog.Backup, state rsm.Reader) func(*catalog
 	}
 }
 
-// HideOlder returns once all that an object has overwritten is erased or marked as hidden, so that the object may go.
-func (s *Service) HideOlder(ctx context.Context, b *catalog.Backup) error {
+// hideOlder returns once all that an object has overwritten is erased or marked as hidden, so that the object may go.
+func (s *Service) hideOlder(ctx context.Context, b *catalog.Backup) error {
 	if b.Object.Versioned {
 		return nil
 	}
@@ -96,12 +96,19 @@ func (s *Service) HideOlder(ctx context.Context, b *catalog.Backup) error {
 func (s *Service) discard(ctx context.Context, id vault.BackupID) error {
 	err := s.ask(ctx, id, &catalog.Intent{Action: catalog.Action_ERASE})
 	if vault.KindOf(err) == vault.Locked {
-		err = s.ask(ctx, id, &catalog.Intent{Action: catalog.Action_AMEND, Amendment: &catalog.ObjectState{Hidden: true}})
+		err = s.hide(ctx, id)
 	}
 	if vault.KindOf(err) == vault.NotFound {
 		return nil
 	}
 	return err
+}
+
+func (s *Service) hide(ctx context.Context, id vault.BackupID) error {
+	if err := s.endUploadOf(ctx, id); err != nil { // a hidden object expires with no further step
+		return err
+	}
+	return s.ask(ctx, id, &catalog.Intent{Action: catalog.Action_AMEND, Amendment: &catalog.ObjectState{Hidden: true}})
 }
 
 // discardedBy stands for the requester in the audit trail.

@@ -49,6 +49,9 @@ func (v *view) page(request *api.ListObjectsRequest, resumeAt *entry) *api.Objec
 		v.names(prefix, from, func(versions []*entry) bool {
 			newest := versions[0]
 			wanted := p.wanted(versions)
+			if newest.kind() == api.Object_UPLOAD {
+				wanted = slices.DeleteFunc(wanted, v.completes)
+			}
 			if len(wanted) == 0 {
 				return true
 			}

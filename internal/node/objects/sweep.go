@@ -63,6 +63,9 @@ func (x *index) discardLeftovers(ctx context.Context) error {
 // leftovers returns the objects that are overwritten, the uploads that are complete, and the parts of uploads that have ended.
 func (v *view) leftovers() (ids []vault.BackupID) {
 	open := map[vault.BackupID]bool{}
+	for id := range v.nameless { // it may be an upload, whose key comes back
+		open[id] = true
+	}
 	v.names(string((&api.Object{Kind: api.Object_UPLOAD}).Name()), "", func(uploads []*entry) bool {
 		for _, upload := range uploads {
 			open[upload.id] = !v.completes(upload)

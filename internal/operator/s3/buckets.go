@@ -64,9 +64,6 @@ func (e *endpoint) CreateBucket(ctx context.Context, in *s3.CreateBucketInput, _
 		}
 		asked := &api.Bucket{Name: *in.Bucket, ObjectLock: *in.ObjectLockEnabledForBucket}
 		// As in Amazon's us-east-1, to create a bucket again is no error. But nobody may be left to think that it has Object Lock.
-		if b, _ := r.session.Bucket(r.life, asked.Name); b != nil && (b.ObjectLock || !asked.ObjectLock) {
-			return none, nil
-		}
 		return none, r.changeBucket(api.BucketChange_CREATE, asked, s3err.ErrBucketAlreadyOwnedByYou)
 	})
 	return err

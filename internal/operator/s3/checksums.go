@@ -81,7 +81,7 @@ func newContent(reader io.Reader, size int64) *content {
 
 // body returns the content that a client sends. in points to the library's request, which may name an algorithm.
 func (r *request) body(in any, body io.Reader, size int64, algorithm types.ChecksumAlgorithm) *content {
-	c := newContent(clientBody{body}, size)
+	c := newContent(io.MultiReader(clientBody{r.checkPayloadHash(body)}), size) // which reads nothing after the first EOF
 	if r.http.UserValue(unsizedKey{}) != nil {
 		c.size = unknownSize
 	}
@@ -167,7 +167,7 @@ func (c *content) sum(algorithm string) *api.Checksum {
 // finish checks all that was read, and gives an object its ETag and the checksum that compute was asked for.
 func (c *content) finish(o *api.Object, algorithm string) error {
 	if c.size != unknownSize && c.read != c.size {
-		return apiError(s3err.ErrIncompleteBody)
+		return apiError(s3err.ErrContentLengthMismatch)
 	}
 	if c.stated.GetValue() != "" && c.stated.Value != c.sum(c.stated.Algorithm).Value {
 		return s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithm(c.stated.Algorithm))

@@ -49,16 +49,47 @@ func (e *endpoint) CompleteMultipartUpload(
 
 // complete returns the version that an upload becomes, or has become.
 func (r *request) complete(in *s3.CompleteMultipartUploadInput) (*api.StoredObject, error) {
-	upload, notOpen := r.upload(*in.Key, *in.UploadId)
-	current, err := r.bucket.Find(r.life, nameOf(api.Object_VERSION, *in.Key), nil)
-	named := withoutReplaced(in.MultipartUpload.Parts)
-	made, etag := current.GetObject().GetUpload(), etagOfParts(named)
-	if len(made) > 0 && vault.BackupID(made).String() == *in.UploadId && current.Object.Etag == etag {
-		return current, nil // the client has missed the answer to its first try
+	version, err := r.join(in)
+	if err != nil && vault.KindOf(err) != vault.Unknown {
+		version, err = r.joinedBefore(in, err)
 	}
-	if err := cmp.Or(err, notOpen); err != nil {
+	if err != nil {
 		return nil, err
 	}
+	if r.bucket.EndUpload(r.life, version.Object.Upload) == nil { // if not, the cluster does it
+		r.dropParts(version.Object.Upload)
+	}
+	return version, nil
+}
+
+// joinedBefore returns the version that another try of the same completion has made, or else this try's failure.
+func (r *request) joinedBefore(in *s3.CompleteMultipartUploadInput, failure error) (*api.StoredObject, error) {
+	current, err := r.bucket.Find(r.life, nameOf(api.Object_VERSION, *in.Key), nil)
+	if err != nil {
+		return nil, err
+	}
+	if !madeOf(current, *in.UploadId) || current.Object.Etag != etagOfParts(withoutReplaced(in.MultipartUpload.Parts)) {
+		return nil, failure
+	}
+	return current, r.bucket.Confirm(r.life, current)
+}
+
+// madeOf reports whether a version, which may be nil, has completed an upload.
+func madeOf(version *api.StoredObject, uploadID string) bool {
+	upload := version.GetObject().GetUpload()
+	return len(upload) > 0 && vault.BackupID(upload).String() == uploadID
+}
+
+// join commits a version that is made of an open upload's parts.
+func (r *request) join(in *s3.CompleteMultipartUploadInput) (*api.StoredObject, error) {
+	upload, err := r.upload(*in.Key, *in.UploadId)
+	if err == nil {
+		err = r.bucket.CheckUncompleted(r.life, upload)
+	}
+	if err != nil {
+		return nil, err
+	}
+	named := withoutReplaced(in.MultipartUpload.Parts)
 	parts, err := r.bucket.Parts(r.life, upload.Backup.Id)
 	if err == nil {
 		parts, err = chooseParts(upload, parts, named)
@@ -66,7 +97,7 @@ func (r *request) complete(in *s3.CompleteMultipartUploadInput) (*api.StoredObje
 	if err != nil {
 		return nil, err
 	}
-	o, err := joined(upload, parts, etag)
+	o, err := joined(upload, parts, etagOfParts(named))
 	if err == nil {
 		err = checkWhole(in, upload, o)
 	}
@@ -76,11 +107,7 @@ func (r *request) complete(in *s3.CompleteMultipartUploadInput) (*api.StoredObje
 	if o.Condition, err = r.condition(*in.Key); err != nil {
 		return nil, err
 	}
-	version, err := r.put(&objects.Put{Object: o, Joined: parts})
-	if err == nil {
-		_ = r.endUpload(upload) // if not, the cluster does it
-	}
-	return version, err
+	return r.put(&objects.Put{Object: o, Joined: parts})
 }
 
 // withoutReplaced is for a client that has sent a part again with other bytes, and names it once for each answer that

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -24,7 +25,7 @@ type original struct {
 	newest bool
 }
 
-func (r *request) original(address string, conditions backend.PreConditions) (*original, error) {
+func (r *request) original(address string, modifiedSince, unmodifiedSince *time.Time) (*original, error) {
 	bucket, key, version, err := backend.ParseCopySource(address)
 	if err != nil {
 		return nil, err
@@ -43,7 +44,10 @@ func (r *request) original(address string, conditions backend.PreConditions) (*o
 	if err != nil {
 		return nil, err
 	}
-	return &original{o, b, version == ""}, backend.EvaluateCopySourcePreconditions(etagOf(o), dateOf(o), conditions)
+	return &original{o, b, version == ""}, backend.EvaluateCopySourcePreconditions(etagOf(o), dateOf(o), backend.PreConditions{
+		IfMatch: r.entityTags("X-Amz-Copy-Source-If-Match").against(o), IfModSince: modifiedSince,
+		IfNoneMatch: r.entityTags("X-Amz-Copy-Source-If-None-Match").against(o), IfUnmodeSince: unmodifiedSince,
+	})
 }
 
 // sendRange reads a range of the original, and stores it as an object. The cluster has most of its chunks, so few are sent.
@@ -63,10 +67,7 @@ func (e *endpoint) CopyObject(ctx context.Context, in s3response.CopyObjectInput
 }
 
 func (r *request) copyObject(in *s3response.CopyObjectInput) (out s3response.CopyObjectOutput, _ error) {
-	from, err := r.original(*in.CopySource, backend.PreConditions{
-		IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch,
-		IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
-	})
+	from, err := r.original(*in.CopySource, in.CopySourceIfModifiedSince, in.CopySourceIfUnmodifiedSince)
 	if err != nil {
 		return out, err
 	}
@@ -104,6 +105,9 @@ func (r *request) describeCopy(in *s3response.CopyObjectInput, from *original) (
 		o.Metadata, o.Headers = in.Metadata, headersOf([...]*string{
 			in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.WebsiteRedirectLocation,
 		})
+		if err := r.addMetadataFromURL(o.Metadata); err != nil {
+			return nil, err
+		}
 	} else if ontoItself {
 		return nil, apiError(s3err.ErrInvalidCopyDest)
 	} else if o.Headers != nil { // it always has a Content-Type
@@ -131,10 +135,7 @@ func (r *request) copyPart(in *s3.UploadPartCopyInput) (out s3response.CopyPartR
 	if err != nil {
 		return out, err
 	}
-	from, err := r.original(*in.CopySource, backend.PreConditions{
-		IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch,
-		IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
-	})
+	from, err := r.original(*in.CopySource, in.CopySourceIfModifiedSince, in.CopySourceIfUnmodifiedSince)
 	if err != nil {
 		return out, err
 	}
@@ -145,6 +146,7 @@ func (r *request) copyPart(in *s3.UploadPartCopyInput) (out s3response.CopyPartR
 	if err != nil {
 		return out, err
 	}
+	length = min(length, sizeOf(from.StoredObject)-offset) // the library counts a byte too many in a range without an end
 	part, err := r.sendRange(partOf(upload, *in.PartNumber), from, offset, length, partAlgorithm(upload))
 	if err != nil {
 		return out, err

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -22,8 +23,8 @@ const deletesAtOnce = 128
 func (e *endpoint) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
 	return inBucket(ctx, e, *in.Bucket, func(r *request) (*s3.DeleteObjectOutput, error) {
 		return r.delete(types.ObjectIdentifier{
-			Key: in.Key, VersionId: in.VersionId, ETag: in.IfMatch, LastModifiedTime: in.IfMatchLastModifiedTime, Size: in.IfMatchSize,
-		})
+			Key: in.Key, VersionId: in.VersionId, LastModifiedTime: in.IfMatchLastModifiedTime, Size: in.IfMatchSize,
+		}, r.ifMatch)
 	})
 }
 
@@ -35,7 +36,11 @@ func (e *endpoint) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput)
 		all.SetLimit(deletesAtOnce)
 		for i, one := range asked {
 			all.Go(func() error {
-				outs[i], errs[i] = r.delete(one)
+				var ifMatch entityTags
+				if one.ETag != nil {
+					ifMatch = entityTags{strings.Trim(*one.ETag, `"`)}
+				}
+				outs[i], errs[i] = r.delete(one, ifMatch)
 				return nil
 			})
 		}
@@ -55,18 +60,19 @@ func (e *endpoint) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput)
 	})
 }
 
-func (r *request) delete(asked types.ObjectIdentifier) (*s3.DeleteObjectOutput, error) {
+func (r *request) delete(asked types.ObjectIdentifier, ifMatch entityTags) (*s3.DeleteObjectOutput, error) {
 	var check objects.Check
-	conditions := backend.ObjectDeletePreconditions{IfMatch: asked.ETag, IfMatchLastModTime: asked.LastModifiedTime, IfMatchSize: asked.Size}
-	if conditions != (backend.ObjectDeletePreconditions{}) {
+	if ifMatch != nil || asked.LastModifiedTime != nil || asked.Size != nil {
 		check = func(o *api.StoredObject) error {
-			if o == nil && asked.ETag != nil {
+			if o == nil && ifMatch != nil {
 				return apiError(s3err.ErrNoSuchKey)
 			}
 			if o == nil {
 				return nil
 			}
-			return backend.EvaluateObjectDeletePreconditions(etagOf(o), dateOf(o), sizeOf(o), conditions)
+			return backend.EvaluateObjectDeletePreconditions(etagOf(o), dateOf(o), sizeOf(o), backend.ObjectDeletePreconditions{
+				IfMatch: ifMatch.against(o), IfMatchLastModTime: asked.LastModifiedTime, IfMatchSize: asked.Size,
+			})
 		}
 	}
 	version, err := parseVersion(aws.ToString(asked.VersionId))

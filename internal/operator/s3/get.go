@@ -34,7 +34,7 @@ func (e *endpoint) HeadObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.
 	return inBucket(ctx, e, *in.Bucket, func(r *request) (*s3.HeadObjectOutput, error) {
 		got, err := r.get(&s3.GetObjectInput{
 			Key: in.Key, VersionId: in.VersionId, Range: in.Range, PartNumber: in.PartNumber, ChecksumMode: in.ChecksumMode,
-			IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
+			IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
 		}, false)
 		if got == nil {
 			return nil, err
@@ -71,11 +71,15 @@ func (r *request) get(in *s3.GetObjectInput, withBody bool) (*s3.GetObjectOutput
 		return out, err
 	}
 	if err := backend.EvaluatePreconditions(etagOf(o), dateOf(o), backend.PreConditions{
-		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModSince: in.IfModifiedSince, IfUnmodeSince: in.IfUnmodifiedSince,
+		IfMatch: r.ifMatch.against(o), IfNoneMatch: r.ifNoneMatch.against(o), IfModSince: in.IfModifiedSince, IfUnmodeSince: in.IfUnmodifiedSince,
 	}); err != nil {
 		return out, err
 	}
-	offset, length, ranged, err := backend.ParseObjectRange(sizeOf(o), aws.ToString(in.Range))
+	asked := aws.ToString(in.Range)
+	if !r.rangeApplies(o) {
+		asked = ""
+	}
+	offset, length, ranged, err := backend.ParseObjectRange(sizeOf(o), asked)
 	if in.PartNumber != nil {
 		offset, length, err = partRange(o, *in.PartNumber)
 		ranged, out.PartsCount = length > 0, countOf(len(o.Object.PartSizes))

@@ -70,7 +70,7 @@ func (r *request) list(l listing) (p page, _ error) {
 // encode returns a key as the request has asked for it. XML alone cannot carry every key.
 func (r *request) encode(key string) string {
 	if r.encoding == "" {
-		return key
+		return r.inXML(key)
 	}
 	return httpbinding.EscapePath(key, false)
 }
@@ -98,8 +98,12 @@ func (r *request) listedOwner() *types.Owner {
 func (e *endpoint) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
 	return inBucket(ctx, e, *in.Bucket, func(r *request) (s3response.ListObjectsResult, error) {
 		p, err := r.list(listing{prefix: *in.Prefix, delimiter: *in.Delimiter, afterKey: *in.Marker, limit: *in.MaxKeys})
+		prefix := *in.Prefix // boto3 decodes all of this answer but its prefix
+		if !fitsXML(prefix) {
+			prefix = r.encode(prefix)
+		}
 		return s3response.ListObjectsResult{
-			Name: in.Bucket, EncodingType: r.encoding, Prefix: in.Prefix, // boto3 decodes all of this answer but its prefix
+			Name: in.Bucket, EncodingType: r.encoding, Prefix: &prefix,
 			Delimiter: r.optional(*in.Delimiter), Marker: new(r.encode(*in.Marker)), MaxKeys: in.MaxKeys,
 			Contents: r.contents(p, r.listedOwner()), CommonPrefixes: p.prefixes, IsTruncated: &p.more, NextMarker: r.optional(p.lastKey),
 		}, err

@@ -117,17 +117,10 @@ func (e *endpoint) GetObjectLegalHold(ctx context.Context, bucket, key, version 
 
 func (e *endpoint) PutObjectLegalHold(ctx context.Context, bucket, key, version string, on bool) error {
 	_, err := onLockable(ctx, e, bucket, key, version, func(r *request, o *api.StoredObject) (none struct{}, _ error) {
-		holds := o.Backup.Holds
-		others := slices.DeleteFunc(slices.Clone(holds), func(h *api.Hold) bool { return h.Name == api.ObjectHold && h.Sources == "" })
-		switch placed := len(others) < len(holds); {
-		case !on && len(others) > 0:
+		if !on && slices.ContainsFunc(o.Backup.Holds, func(h *api.Hold) bool { return !objects.IsOwnHold(h) }) {
 			return none, vault.Errorf(vault.Denied, "the object is under a legal hold that only a compliance officer can lift")
-		case on == placed:
-			return none, nil
-		case on:
-			return none, r.bucket.Change(r.life, o.Backup.Id, &api.ObjectChange{Action: api.ObjectChange_HOLD})
 		}
-		return none, r.bucket.Change(r.life, o.Backup.Id, &api.ObjectChange{Action: api.ObjectChange_RELEASE})
+		return none, r.bucket.SetHold(r.life, o, on)
 	})
 	return err
 }

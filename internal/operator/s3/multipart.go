@@ -31,6 +31,7 @@ func (e *endpoint) CreateMultipartUpload(ctx context.Context, in s3response.Crea
 			o.Checksum = &api.Checksum{Algorithm: string(in.ChecksumAlgorithm), Type: string(in.ChecksumType)}
 		}
 		o.Tags, err = backend.ParseObjectTags(*in.Tagging)
+		err = cmp.Or(err, r.addMetadataFromURL(o.Metadata))
 		if err := cmp.Or(err, askProtection(o, in.ObjectLockMode, in.ObjectLockRetainUntilDate, in.ObjectLockLegalHoldStatus)); err != nil {
 			return out, err
 		}
@@ -84,9 +85,6 @@ func (e *endpoint) UploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.
 			return nil, s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(wanted.Algorithm), types.ChecksumAlgorithm(cmp.Or(stated, "null")))
 		}
 		part, err := r.send(partOf(upload, *in.PartNumber), body, partAlgorithm(upload))
-		if err == nil { // it may have ended while the part was being sent, and then the cluster removes that too
-			_, err = r.upload(*in.Key, *in.UploadId)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -107,18 +105,18 @@ func (e *endpoint) AbortMultipartUpload(ctx context.Context, in *s3.AbortMultipa
 		if in.IfMatchInitiatedTime != nil && !in.IfMatchInitiatedTime.Equal(dateOf(upload)) {
 			return objects.ErrCondition
 		}
-		return r.endUpload(upload)
+		if err := r.bucket.AbortUpload(r.life, upload.Backup.Id); err != nil {
+			return err
+		}
+		r.dropParts(upload.Backup.Id)
+		return nil
 	})
 }
 
-// endUpload returns once the upload is gone. Its parts follow in the background.
-func (r *request) endUpload(upload *api.StoredObject) error {
+// dropParts removes those of an upload that has ended, in the background.
+func (r *request) dropParts(upload []byte) {
 	life, bucket := r.life, r.bucket
-	err := bucket.EndUpload(life, upload.Backup.Id)
-	if err == nil {
-		go func() { _ = bucket.DropParts(life, upload.Backup.Id) }() // if not, the cluster does it
-	}
-	return err
+	go func() { _ = bucket.DropParts(life, upload) }() // if not, the cluster does it
 }
 
 func (e *endpoint) ListParts(ctx context.Context, in *s3.ListPartsInput) (s3response.ListPartsResult, error) {

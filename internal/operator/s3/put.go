@@ -12,7 +12,6 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -51,7 +50,8 @@ func (e *endpoint) PutObject(ctx context.Context, in s3response.PutObjectInput) 
 		o := &api.Object{Key: []byte(*in.Key), Metadata: in.Metadata, Headers: headersOf([...]*string{
 			in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.WebsiteRedirectLocation,
 		})}
-		if o.Tags, err = backend.ParseObjectTags(*in.Tagging); err != nil {
+		o.Tags, err = backend.ParseObjectTags(*in.Tagging)
+		if err := cmp.Or(err, r.addMetadataFromURL(o.Metadata)); err != nil {
 			return out, err
 		}
 		if err := askProtection(o, in.ObjectLockMode, in.ObjectLockRetainUntilDate, in.ObjectLockLegalHoldStatus); err != nil {
@@ -71,25 +71,6 @@ func (e *endpoint) PutObject(ctx context.Context, in s3response.PutObjectInput) 
 		setChecksum(&out, o.Checksum)
 		return out, nil
 	})
-}
-
-// condition returns what a write asks of its key's present version, or nil. It fails if that does not hold now,
-// which saves reading the body. The cluster judges it again at the commit.
-func (r *request) condition(key string) (*api.Condition, error) {
-	if r.ifMatch == "" && r.ifNoneMatch == "" {
-		return nil, nil
-	}
-	condition := &api.Condition{Match: r.ifMatch, NoneMatch: r.ifNoneMatch}
-	current, err := r.bucket.Find(r.life, nameOf(api.Object_VERSION, key), nil)
-	switch {
-	case err != nil || condition.Holds(current.GetObject()):
-		return condition, err
-	case current == nil || current.Object.DeleteMarker:
-		return nil, apiError(s3err.ErrNoSuchKey)
-	case r.ifMatch == "":
-		return nil, s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
-	}
-	return nil, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 }
 
 // send stores some content as a version or a part, with a checksum by an algorithm.
@@ -122,11 +103,5 @@ func (r *request) put(put *objects.Put) (*api.StoredObject, error) {
 		put.Lock = objects.LockUntil(o.LockUntil)
 	}
 	stored, err := r.bucket.Put(r.life, put)
-	if err != nil || !o.LegalHold {
-		return stored, err
-	}
-	if err := r.bucket.Change(r.life, stored.Backup.Id, &api.ObjectChange{Action: api.ObjectChange_HOLD}); err != nil {
-		return nil, vault.Errorf(vault.Unknown, "the object is saved, but may lack its legal hold: %v", err.Error())
-	}
-	return stored, nil
+	return stored, r.unlessConflict(err)
 }

@@ -1,13 +1,10 @@
 package s3
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -59,9 +56,12 @@ type request struct {
 	// bucket is the one in its address, once a call has needed that.
 	bucket *objects.Bucket
 
+	// urlMetadata has the names and values that came as arguments.
+	urlMetadata [][2]string
+
 	// takeOver sets these.
 	encoding             types.EncodingType
-	ifMatch, ifNoneMatch string
+	ifMatch, ifNoneMatch entityTags
 }
 
 type requestKey struct{}
@@ -83,59 +83,13 @@ func (e *endpoint) request(ctx context.Context, bucket string) (*request, error)
 	if r.session == nil {
 		return nil, s3err.GetInvalidAccessKeyIdErr(account.Access)
 	}
-	if err := cmp.Or(r.checkCall(), r.checkHeaders(), r.takeOver()); err != nil {
-		return nil, err
+	for _, step := range []func() error{r.checkCall, r.checkFraming, r.takeOver} {
+		if err := step(); err != nil {
+			return nil, err
+		}
 	}
 	r.http.SetUserValue(requestKey{}, r)
 	return r, nil
-}
-
-// bareArguments are those that a served call's query may have without a value.
-var bareArguments = []string{
-	// These say which call it is.
-	"acl", "attributes", "delete", "legal-hold", "location", "object-lock", "retention", "tagging", "uploads", "versioning", "versions",
-	// These may just be empty.
-	"bucket-region", "continuation-token", "delimiter", "encoding-type", "fetch-owner", "key-marker", "marker",
-	"max-buckets", "max-keys", "max-parts", "max-uploads", "part-number-marker", "partNumber", "prefix", "start-after",
-	"upload-id-marker", "uploadId", "version-id-marker", "versionId",
-	"response-cache-control", "response-content-disposition", "response-content-encoding", "response-content-language",
-	"response-content-type", "response-expires",
-}
-
-// checkCall refuses a call that is not served. S3 names a call by a bare argument, as in "PUT /bucket/key?encryption".
-// The library passes over one that it does not know, and would take that for a put of the object (N89).
-func (r *request) checkCall() error {
-	for name, value := range r.http.QueryArgs().All() {
-		if len(name) > 0 && len(value) == 0 && !slices.Contains(bareArguments, string(name)) && !isHeader(name) {
-			return notImplemented(fmt.Sprintf("Lockvault does not implement the call %.64q.", name))
-		}
-	}
-	return nil
-}
-
-// isHeader reports whether an argument stands for a header, as in a presigned URL.
-func isHeader(argument []byte) bool { return bytes.HasPrefix(bytes.ToLower(argument), []byte("x-")) }
-
-// limitedHeaders ask for what an endpoint cannot do, unless they have one of these values. The library would pass over them.
-var limitedHeaders = map[string][]string{
-	"x-amz-acl":                    {"private", "bucket-owner-full-control"},
-	"x-amz-storage-class":          {"STANDARD"},
-	"x-amz-server-side-encryption": {"AES256"},
-
-	"x-amz-server-side-encryption-customer-algorithm":             nil,
-	"x-amz-copy-source-server-side-encryption-customer-algorithm": nil,
-
-	"x-amz-grant-full-control": nil, "x-amz-grant-read": nil, "x-amz-grant-read-acp": nil, "x-amz-grant-write": nil,
-	"x-amz-grant-write-acp": nil, "x-amz-mfa": nil, "x-amz-write-offset-bytes": nil,
-}
-
-func (r *request) checkHeaders() error {
-	for name, allowed := range limitedHeaders {
-		if value := r.header(name); value != "" && !slices.Contains(allowed, value) {
-			return s3err.GetNotImplementedErr(name, "Lockvault does not implement what this header asks for.")
-		}
-	}
-	return nil
 }
 
 func (r *request) header(name string) string { return string(r.http.Request.Header.Peek(name)) }
@@ -148,6 +102,9 @@ func signed[Out any](ctx context.Context, e *endpoint, bucket string, call func(
 	}
 	if err == nil {
 		return out, nil
+	}
+	if errors.Is(err, objects.ErrNoUpload) {
+		err = s3err.GetNoSuchUploadErr(string(r.http.QueryArgs().Peek("uploadId")))
 	}
 	answer := answerTo(err)
 	if answer.StatusCode() == http.StatusInternalServerError {

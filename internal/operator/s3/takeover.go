@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 )
@@ -19,14 +18,13 @@ func (r *request) takeOver() error {
 		r.encoding = types.EncodingTypeUrl // the library writes a space as "+", which not every client decodes
 		query.Del("encoding-type")
 	}
+	r.ifMatch, r.ifNoneMatch = r.entityTags("If-Match"), r.entityTags("If-None-Match")
 	if !r.http.IsPut() && !r.http.IsPost() {
 		return nil
 	}
 	// The library takes only one of these, and only in its commonest form.
-	for name, into := range map[string]*string{"If-Match": &r.ifMatch, "If-None-Match": &r.ifNoneMatch} {
-		*into = strings.Trim(r.header(name), `"`)
-		r.http.Request.Header.Del(name)
-	}
+	r.http.Request.Header.Del("If-Match")
+	r.http.Request.Header.Del("If-None-Match")
 	for _, algorithm := range types.ChecksumAlgorithm("").Values() {
 		sum, _, _ := strings.Cut(r.header("x-amz-checksum-"+string(algorithm)), "-") // the number of parts may follow
 		if sum != "" && !utils.IsValidChecksum(sum, algorithm) {
@@ -37,20 +35,6 @@ func (r *request) takeOver() error {
 		return checkRetentionPeriod(r.http.PostBody())
 	}
 	return nil
-}
-
-type unsizedKey struct{}
-
-// admitUnsized lets in a put whose body has only HTTP's chunked coding to mark its end. The library demands a length,
-// and does not hold a body to one of 0. The HTTP server has chosen how to read the body by now, and fails one that is cut.
-func admitUnsized(ctx fiber.Ctx) error {
-	const chunked = -1
-	header := &ctx.Request().Header
-	if header.IsPut() && header.ContentLength() == chunked && !utils.IsStreamingPayload(ctx.Get("X-Amz-Content-Sha256")) {
-		header.Set("Content-Length", "0")
-		ctx.RequestCtx().SetUserValue(unsizedKey{}, true)
-	}
-	return ctx.Next()
 }
 
 // checkRetentionPeriod leaves all other faults of a bucket's lock configuration to the library.

@@ -33,3 +33,13 @@ func (b *Bucket) DefaultLock() *Span {
 
 // maxLockDays is past every limit on locks, and still fits in nanoseconds.
 const maxLockDays = 100_000
+
+// Named returns the bucket of a name, or nil. r may be nil.
+func (r *BucketsReply) Named(name string) *Bucket {
+	for _, b := range r.GetBuckets() {
+		if b.Name == name {
+			return b
+		}
+	}
+	return nil
+}

@@ -74,7 +74,7 @@ type BucketChange_Action int32
 
 const (
 	BucketChange_UNSPECIFIED BucketChange_Action = 0
-	// With object_lock. The bucket must not exist.
+	// With object_lock. A bucket that exists stays as it is, and must have Object Lock if that is asked for.
 	BucketChange_CREATE BucketChange_Action = 1
 	// With versioning.
 	BucketChange_SET_VERSIONING BucketChange_Action = 2

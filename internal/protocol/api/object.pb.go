@@ -96,9 +96,11 @@ type Object struct {
 	PartChecksums []string `protobuf:"bytes,16,rep,name=part_checksums,json=partChecksums,proto3" json:"part_checksums,omitempty"`
 	// It was committed only because this held.
 	Condition *Condition `protobuf:"bytes,13,opt,name=condition,proto3" json:"condition,omitempty"`
-	// For an upload: the lock, in Unix milliseconds, and the hold that its version is to get.
-	LockUntil     int64 `protobuf:"varint,14,opt,name=lock_until,json=lockUntil,proto3" json:"lock_until,omitempty"`
-	LegalHold     bool  `protobuf:"varint,15,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	// The lock, in Unix milliseconds, and the hold that a version has asked for, or an upload for its version.
+	LockUntil int64 `protobuf:"varint,14,opt,name=lock_until,json=lockUntil,proto3" json:"lock_until,omitempty"`
+	LegalHold bool  `protobuf:"varint,15,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	// Level 3, with legal_hold: the name of the S3 key that asks, for the audit trail.
+	KeyName       string `protobuf:"bytes,860,opt,name=key_name,json=keyName,proto3" json:"key_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *Object) GetLegalHold() bool {
 	return false
 }
 
+func (x *Object) GetKeyName() string {
+	if x != nil {
+		return x.KeyName
+	}
+	return ""
+}
+
 // Checksum is as S3 gives it: "CRC32", "FULL_OBJECT" or "COMPOSITE", and base64.
 type Checksum struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -364,7 +373,7 @@ var File_internal_protocol_api_object_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_object_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/object.proto\x12\rlockvault.api\"\xcf\x06\n" +
+	"\"internal/protocol/api/object.proto\x12\rlockvault.api\"\xeb\x06\n" +
 	"\x06Object\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.lockvault.api.Object.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
@@ -385,7 +394,8 @@ const file_internal_protocol_api_object_proto_rawDesc = "" +
 	"\n" +
 	"lock_until\x18\x0e \x01(\x03R\tlockUntil\x12\x1d\n" +
 	"\n" +
-	"legal_hold\x18\x0f \x01(\bR\tlegalHold\x1a:\n" +
+	"legal_hold\x18\x0f \x01(\bR\tlegalHold\x12\x1a\n" +
+	"\bkey_name\x18\xdc\x06 \x01(\tR\akeyName\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +

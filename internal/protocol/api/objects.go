@@ -13,6 +13,7 @@ var (
 	FindObject  = wire.NewMethod[FindObjectRequest, ObjectsReply]("objects.find", Readers, wire.Restore|wire.NeedsLeader)
 	ListObjects = wire.NewMethod[ListObjectsRequest, ObjectsReply]("objects.list", Readers, wire.Restore|wire.NeedsLeader)
 	// FinishErasures returns once the erasures of a name's versions that both sites have logged are complete (R15).
+	// If the request names a version, it also waits until both sites have committed that one.
 	FinishErasures = wire.NewMethod[FindObjectRequest, Empty]("objects.finish", vault.RoleSource, wire.NeedsLeader|wire.NeedsTwin)
 	ChangeObject   = wire.NewMethod[ObjectChange, ChangeReply]("objects.change", vault.RoleSource, wire.Ordinary)
 )
@@ -30,6 +31,18 @@ const (
 	// MaxObjectPage bounds a page of a listing.
 	MaxObjectPage = 1000
 )
+
+// These are the refusals that an endpoint must tell from others of their kind.
+var (
+	ErrBucketGone  = vault.Errorf(vault.Locked, "the object's bucket has been deleted")
+	ErrUploadEnded = vault.Errorf(vault.Locked, "the multipart upload has been completed or aborted")
+	ErrVersioned   = vault.Errorf(vault.Locked, "the object's bucket has been given versioning")
+)
+
+// RefusedWith reports whether an error is one of those refusals. Only an error's kind and its text cross the wire.
+func RefusedWith(err, refusal error) bool {
+	return vault.KindOf(err) == vault.KindOf(refusal) && strings.Contains(err.Error(), refusal.Error())
+}
 
 // IsBucket reports whether a source's name is that of a bucket's.
 func IsBucket(source string) bool { return strings.HasPrefix(source, BucketPrefix) }
@@ -50,6 +63,12 @@ func (o *Object) Name() []byte {
 		return binary.BigEndian.AppendUint32(append(name, o.Upload...), o.Part)
 	}
 	return append(name, o.Key...)
+}
+
+// HasRivals reports whether the object's commit depends on the other versions of its key: it has a condition, or it
+// completes a multipart upload. Such a commit reserves its name (R22), and so needs an upload of its own. o may be nil.
+func (o *Object) HasRivals() bool {
+	return o.GetCondition() != nil || o.GetKind() == Object_VERSION && len(o.GetUpload()) > 0
 }
 
 // PartsOf returns how the names of an upload's parts start.
@@ -79,4 +98,12 @@ func (c *Condition) Holds(newest *Object) bool {
 		return newest != nil && !newest.DeleteMarker && (etag == "*" || etag == newest.Etag)
 	}
 	return (c.GetMatch() == "" || matches(c.Match)) && (c.GetNoneMatch() == "" || !matches(c.NoneMatch))
+}
+
+// Unchanged returns the condition that a key's newest version, which may be nil, still has the same ETag.
+func Unchanged(newest *Object) *Condition {
+	if newest == nil || newest.DeleteMarker {
+		return &Condition{NoneMatch: "*"}
+	}
+	return &Condition{Match: newest.Etag}
 }

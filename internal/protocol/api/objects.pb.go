@@ -439,12 +439,16 @@ type ObjectChange struct {
 	// The name of the S3 key that asks, for the audit trail.
 	KeyName string `protobuf:"bytes,3,opt,name=key_name,json=keyName,proto3" json:"key_name,omitempty"`
 	// An erasure that has one is refused as Busy if the versions of its name may have changed since that was given.
-	Guard         []byte            `protobuf:"bytes,4,opt,name=guard,proto3" json:"guard,omitempty"`
-	Lock          *Span             `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
-	Tags          map[string]string `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Ticket        *Ticket           `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Guard []byte            `protobuf:"bytes,4,opt,name=guard,proto3" json:"guard,omitempty"`
+	Lock  *Span             `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
+	Tags  map[string]string `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Level 3, for ERASE and HIDE: it fails as NotFound unless the object is a multipart upload that is still open.
+	Aborts bool `protobuf:"varint,860,opt,name=aborts,proto3" json:"aborts,omitempty"`
+	// Level 3, for ERASE: it fails with ErrVersioned if the bucket has ever had versioning.
+	UnlessVersioned bool    `protobuf:"varint,861,opt,name=unless_versioned,json=unlessVersioned,proto3" json:"unless_versioned,omitempty"`
+	Ticket          *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ObjectChange) Reset() {
@@ -519,6 +523,20 @@ func (x *ObjectChange) GetTags() map[string]string {
 	return nil
 }
 
+func (x *ObjectChange) GetAborts() bool {
+	if x != nil {
+		return x.Aborts
+	}
+	return false
+}
+
+func (x *ObjectChange) GetUnlessVersioned() bool {
+	if x != nil {
+		return x.UnlessVersioned
+	}
+	return false
+}
+
 func (x *ObjectChange) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
@@ -557,14 +575,16 @@ const file_internal_protocol_api_objects_proto_rawDesc = "" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
 	"\x05guard\x18\x04 \x01(\fR\x05guard\x12\x1c\n" +
 	"\tprotected\x18\x05 \x01(\tR\tprotected\x12\x14\n" +
-	"\x05alone\x18\x06 \x01(\bR\x05alone\"\xc0\x03\n" +
+	"\x05alone\x18\x06 \x01(\bR\x05alone\"\x85\x04\n" +
 	"\fObjectChange\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12:\n" +
 	"\x06action\x18\x02 \x01(\x0e2\".lockvault.api.ObjectChange.ActionR\x06action\x12\x19\n" +
 	"\bkey_name\x18\x03 \x01(\tR\akeyName\x12\x14\n" +
 	"\x05guard\x18\x04 \x01(\fR\x05guard\x12'\n" +
 	"\x04lock\x18\a \x01(\v2\x13.lockvault.api.SpanR\x04lock\x129\n" +
-	"\x04tags\x18\x06 \x03(\v2%.lockvault.api.ObjectChange.TagsEntryR\x04tags\x12.\n" +
+	"\x04tags\x18\x06 \x03(\v2%.lockvault.api.ObjectChange.TagsEntryR\x04tags\x12\x17\n" +
+	"\x06aborts\x18\xdc\x06 \x01(\bR\x06aborts\x12*\n" +
+	"\x10unless_versioned\x18\xdd\x06 \x01(\bR\x0funlessVersioned\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

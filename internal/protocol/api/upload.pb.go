@@ -782,7 +782,9 @@ type CommitReply struct {
 	SealedRoot []byte `protobuf:"bytes,2,opt,name=sealed_root,json=sealedRoot,proto3" json:"sealed_root,omitempty"`
 	RootKey    []byte `protobuf:"bytes,3,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
 	// For each chunk, whether the cluster had it already.
-	Known         []bool `protobuf:"varint,4,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Known []bool `protobuf:"varint,4,rep,packed,name=known,proto3" json:"known,omitempty"`
+	// Level 3, for an object: whether its bucket kept versions at the commit.
+	Versioned     *bool `protobuf:"varint,860,opt,name=versioned,proto3,oneof" json:"versioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +845,13 @@ func (x *CommitReply) GetKnown() []bool {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *CommitReply) GetVersioned() bool {
+	if x != nil && x.Versioned != nil {
+		return *x.Versioned
+	}
+	return false
 }
 
 // SaveRequest makes a small backup in one call, after a Hello, which takes a BeginRequest and opens nothing.
@@ -1121,13 +1130,16 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
 	"allowEmpty\x12\x13\n" +
 	"\x04once\x18\xd2\x01 \x01(\bR\x04once\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\a\x10\b\"\x8e\x01\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\a\x10\b\"\xc0\x01\n" +
 	"\vCommitReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1f\n" +
 	"\vsealed_root\x18\x02 \x01(\fR\n" +
 	"sealedRoot\x12\x19\n" +
 	"\broot_key\x18\x03 \x01(\fR\arootKey\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\bR\x05known\"\xde\x02\n" +
+	"\x05known\x18\x04 \x03(\bR\x05known\x12\"\n" +
+	"\tversioned\x18\xdc\x06 \x01(\bH\x00R\tversioned\x88\x01\x01B\f\n" +
+	"\n" +
+	"_versioned\"\xde\x02\n" +
 	"\vSaveRequest\x121\n" +
 	"\x05begin\x18\x01 \x01(\v2\x1b.lockvault.api.BeginRequestR\x05begin\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\x04R\x06cutOff\x12\x16\n" +
@@ -1216,6 +1228,7 @@ func file_internal_protocol_api_upload_proto_init() {
 	file_internal_protocol_api_backup_proto_init()
 	file_internal_protocol_api_ticket_proto_init()
 	file_internal_protocol_api_upload_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_protocol_api_upload_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -92,3 +92,45 @@ func (s *Service) serveFinishRemovals(ctx context.Context, _ *vault.Identity, bu
 	release()
 	return new(api.Empty), rsm.InParallel(ctx, site.CallTimeout, unfinished, s.finish)
 }
+
+// Terms is what an object's commit takes from its bucket's settings and its request.
+type Terms struct {
+	// Fence is the bucket's, from before its settings were read.
+	Fence uint64
+	// Lock takes the place of the upload's. It may be nil.
+	Lock *api.Span
+	// Hold is nil for none.
+	Hold *api.Hold
+}
+
+// apply completes an object's commit. t may be nil.
+func (t *Terms) apply(commit *catalog.Commit, u *catalog.Upload, object *api.Object) {
+	if t == nil {
+		return
+	}
+	b := commit.Backup
+	commit.BucketFence, commit.Within = &t.Fence, object.Upload
+	if object.Kind == api.Object_VERSION {
+		b.Object.Completes = object.Upload
+	}
+	b.Lock, b.LockedBy = catalog.NewPeriod(b.Created, t.Lock), ""
+	if b.Lock != nil {
+		b.LockedBy = u.By
+	}
+	if t.Hold != nil {
+		t.Hold.Placed = b.Created
+		b.Holds = []*api.Hold{t.Hold}
+	}
+}
+
+// prepareObject is the part of prepareErasure that only an object needs.
+func (r request) prepareObject(ctx context.Context, in *catalog.Intent, b *catalog.Backup) (ready bool, _ error) {
+	err := r.config.PrepareObject(ctx, b, r.Change, in)
+	switch {
+	case err == nil:
+		return true, nil
+	case api.RefusedWith(err, api.ErrVersioned):
+		return false, r.refuse(ctx, in, catalog.Refused(vault.Locked, "%v", err))
+	}
+	return false, r.refuseOnceImpatient(ctx, in, err)
+}

@@ -19,9 +19,9 @@ func (r request) prepareErasure(ctx context.Context, in *catalog.Intent, b *cata
 			return false, r.refuse(ctx, in, catalog.Refused(vault.KindOf(err), "%v", err))
 		}
 	}
-	if b.Object != nil && !r.Overwritten {
-		if err := r.config.HideOlder(ctx, b); err != nil {
-			return false, r.refuseOnceImpatient(ctx, in, err)
+	if b.Object != nil {
+		if ready, err := r.prepareObject(ctx, in, b); !ready {
+			return false, err
 		}
 	}
 	planner, err := m.Policies.Planner()

@@ -86,8 +86,9 @@ type Config struct {
 	ConfirmMap func(context.Context) error
 	// LockOwed sets the locks that the policies owe this home's backups of a source, or with no source of all.
 	LockOwed func(ctx context.Context, source string) error
-	// HideOlder is called before an object is erased. It sees to it that none which that one has overwritten shows again.
-	HideOlder func(context.Context, *catalog.Backup) error
+	// PrepareObject is called before an object is erased, and completes the intent. It sees to it that nothing shows again
+	// which that object has overwritten or ended.
+	PrepareObject func(context.Context, *catalog.Backup, *Change, *catalog.Intent) error
 	// ReopenCases is called before a backup is reinstated.
 	ReopenCases ReopenCases
 	// Stranded reports whether this node has no way to the twin, while a cellmate has.

@@ -411,6 +411,8 @@ type Change struct {
 	Caller  *api.Caller      `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
 	// It erases an object that a newer one hides, which hides the older ones too.
 	Overwritten bool `protobuf:"varint,490,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	// Level 3: as in api.ObjectChange.
+	UnlessVersioned bool `protobuf:"varint,860,opt,name=unless_versioned,json=unlessVersioned,proto3" json:"unless_versioned,omitempty"`
 	// An officer asks for it, and not an S3 endpoint, so it may need a second person (R29).
 	ByOfficer     bool        `protobuf:"varint,700,opt,name=by_officer,json=byOfficer,proto3" json:"by_officer,omitempty"`
 	Ticket        *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -497,6 +499,13 @@ func (x *Change) GetOverwritten() bool {
 	return false
 }
 
+func (x *Change) GetUnlessVersioned() bool {
+	if x != nil {
+		return x.UnlessVersioned
+	}
+	return false
+}
+
 func (x *Change) GetByOfficer() bool {
 	if x != nil {
 		return x.ByOfficer
@@ -537,7 +546,7 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\aUploads\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\" \n" +
 	"\x06Behind\x12\x16\n" +
-	"\x06behind\x18\x01 \x03(\bR\x06behind\"\xf7\x02\n" +
+	"\x06behind\x18\x01 \x03(\bR\x06behind\"\xa3\x03\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06intent\x18\x02 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12'\n" +
@@ -545,7 +554,8 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\x04keep\x18\xd2\x01 \x01(\v2\x13.lockvault.api.SpanR\x04keep\x124\n" +
 	"\arefusal\x18\x04 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12.\n" +
 	"\x06caller\x18\xa0\x01 \x01(\v2\x15.lockvault.api.CallerR\x06caller\x12!\n" +
-	"\voverwritten\x18\xea\x03 \x01(\bR\voverwritten\x12\x1e\n" +
+	"\voverwritten\x18\xea\x03 \x01(\bR\voverwritten\x12*\n" +
+	"\x10unless_versioned\x18\xdc\x06 \x01(\bR\x0funlessVersioned\x12\x1e\n" +
 	"\n" +
 	"by_officer\x18\xbc\x05 \x01(\bR\tbyOfficer\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketB5Z3github.com/lockvault/lockvault/internal/stores/twinb\x06proto3"

@@ -180,6 +180,7 @@ func (m *Change) CloneVT() *Change {
 	}
 	r := new(Change)
 	r.Overwritten = m.Overwritten
+	r.UnlessVersioned = m.UnlessVersioned
 	r.ByOfficer = m.ByOfficer
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -621,6 +622,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlessVersioned {
+		i--
+		if m.UnlessVersioned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ByOfficer {
 		i--
 		if m.ByOfficer {
@@ -992,6 +1005,9 @@ func (m *Change) SizeVT() (n int) {
 		n += 3
 	}
 	if m.ByOfficer {
+		n += 3
+	}
+	if m.UnlessVersioned {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2074,6 +2090,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByOfficer = bool(v != 0)
+		case 860:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessVersioned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessVersioned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3165,6 +3201,26 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ByOfficer = bool(v != 0)
+		case 860:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessVersioned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessVersioned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -27,7 +28,13 @@ type store struct {
 }
 
 func withStore(t *testing.T, test func(*testing.T, *store)) {
-	nodetest.WithSteered(t, 1, func(t *testing.T, cluster *nodetest.Steered) {
+	withStoreAt(t, vault.GuardLevel, test)
+}
+
+// withStoreAt is withStore for a cluster at a format level.
+func withStoreAt(t *testing.T, level vault.Level, test func(*testing.T, *store)) {
+	setLevel := func(m *site.Map) { m.Settings.FormatLevel = uint32(level) }
+	nodetest.WithSteeredMap(t, 1, setLevel, func(t *testing.T, cluster *nodetest.Steered) {
 		key, err := cluster.Client("").IssueS3Key(t.Context(), "databases", "db-*")
 		require.NoError(t, err)
 		s := &store{Steered: cluster, key: key}
@@ -39,10 +46,10 @@ func withStore(t *testing.T, test func(*testing.T, *store)) {
 	})
 }
 
-func (s *store) as(who vault.Identity, site string) *client.Client {
+func (s *store) as(who vault.Identity, siteName string) *client.Client {
 	config, err := s.Secrets.Client(who)
 	require.NoError(s.T, err)
-	c, err := client.New(config, client.Options{Site: site, Network: &s.Network, Cache: new(nodetest.MapCache)})
+	c, err := client.New(config, client.Options{Site: siteName, Network: &s.Network, Cache: new(nodetest.MapCache)})
 	require.NoError(s.T, err)
 	s.Clients = append(s.Clients, c)
 	return c

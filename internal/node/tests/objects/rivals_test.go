@@ -18,14 +18,17 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
+func asksWestToDecide(h *nodetest.HeldCall) bool {
+	sent, _ := h.Request.(*catalog.Command)
+	return h.FromSite(0) && slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil })
+}
+
 // duringSlowPut calls meanwhile while a put at east waits for west's decision: before west has made it, or after.
 func (s *store) duringSlowPut(put *objects.Put, decided bool, meanwhile func()) {
 	s.Steer(func(h *nodetest.HeldCall) error {
-		sent, _ := h.Request.(*catalog.Command)
-		decides := slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetDecide() != nil })
-		if h.FromSite(0) && decides && decided {
+		if asksWestToDecide(h) && decided {
 			defer time.Sleep(time.Second)
-		} else if h.FromSite(0) && decides {
+		} else if asksWestToDecide(h) {
 			time.Sleep(time.Second)
 		}
 		return h.Send()

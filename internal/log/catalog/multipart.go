@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A multipart upload is an object with no bytes. It ends once, in one of two ways:
+//
+//	completed  A version that names it is committed. Its own record is removed later, and always before that version's.
+//	aborted    Its record is erased or hidden, by a change that both sites judge (R5).
+//
+// So the log of a completion's home sees both, and refuses whichever comes second. Two completions may have two homes.
+// They are versions of one name, and R22's reservation sees to it that the second one's home has the first.
+
+const completionTable table = 'Y'
+
+func completionKey(upload []byte) key { return append(completionTable.key(), upload...) }
+
+// fileCompletion and unfileCompletion follow the version's record, so a cell that copies its twin's records has the same rows.
+func (m *machine) fileCompletion(b *Backup) {
+	if upload := b.Object.GetCompletes(); len(upload) == idSize {
+		m.Set(completionKey(upload), b.Id)
+	}
+}
+
+func (m *machine) unfileCompletion(b *Backup) {
+	if upload := b.Object.GetCompletes(); len(upload) == idSize {
+		m.Delete(completionKey(upload))
+	}
+}
+
+// CheckOpen fails with api.ErrUploadEnded unless a source's multipart upload is open, and as Busy while that is undecided.
+func CheckOpen(r rsm.Reader, source string, upload vault.BackupID) error {
+	b := liveBackup(r, upload)
+	if b.GetSource() != source || !b.GetObject().GetUnfinished() || b.Object.Hidden {
+		return api.ErrUploadEnded
+	}
+	version := r.Get(completionKey(upload[:]))
+	if version != nil && AtBothSites(r, vault.BackupID(version)) {
+		return api.ErrUploadEnded
+	}
+	if version != nil || GetIntent(r, upload) != nil {
+		return vault.Errorf(vault.Busy, "multipart upload %s is being completed or aborted", upload)
+	}
+	return nil
+}
+
+// checkWithin refuses a part or a completion whose upload has ended.
+func (m *machine) checkWithin(a *applicant) error {
+	if len(a.commit.Within) != idSize {
+		return nil
+	}
+	return CheckOpen(m, a.upload.Source, vault.BackupID(a.commit.Within))
+}
+
+// checkAbort refuses the abort of an upload that has ended.
+func checkAbort(r rsm.Reader, b *Backup, in *Intent) *Refusal {
+	if !in.Aborts {
+		return nil
+	}
+	err := CheckOpen(r, b.Source, b.ID())
+	switch {
+	case err == nil:
+		return nil
+	case vault.KindOf(err) == vault.Busy:
+		return Refused(vault.Busy, "%v", err)
+	}
+	return Refused(vault.NotFound, "%v", err)
+}
