@@ -92,16 +92,18 @@ func (c *Client) fromEachSite(ctx context.Context, list func(*Client) iter.Seq2[
 // unheardSites says why a search has not covered the parked backups of both sites.
 type unheardSites struct{ away, failed error }
 
-// parkedStartingWith yields a few of each site's parked backups whose IDs have a prefix. It asks even a site that the
+// parkedAtBothSites yields each site's parked backups that a request matches. It asks even a site that the
 // client may not read from, and leaves its errors in unheard.
-func (c *Client) parkedStartingWith(ctx context.Context, prefix, source string, unheard *unheardSites) iter.Seq2[*Listing, error] {
+func (c *Client) parkedAtBothSites(ctx context.Context, request *api.ListRequest, unheard *unheardSites) iter.Seq2[*Listing, error] {
 	return func(yield func(*Listing, error) bool) {
 		sites := c.inReach(ctx, 0, 1)
 		if len(sites) < vault.Sites {
 			unheard.away = errors.New("one of the sites does not answer")
 		}
 		for _, there := range sites {
-			for l, err := range there.list(ctx, &api.ListRequest{Source: source, IdPrefix: prefix, Parked: true, Limit: 2}) {
+			asked := request.CloneVT()
+			asked.Parked = true
+			for l, err := range there.list(ctx, asked) {
 				if err != nil {
 					unheard.failed = err
 				} else if !yield(l, nil) {

@@ -99,6 +99,10 @@ func (c *Client) sourcesLike(ctx context.Context, pattern string, among []string
 			}
 			names[l.Source] = true
 		}
+		// A site that cannot list what it has parked must not hold up the recovery of what is saved.
+		for l := range c.parkedAtBothSites(ctx, request, new(unheardSites)) {
+			names[l.Source] = true
+		}
 	}
 	return slices.Sorted(maps.Keys(names)), nil
 }
@@ -143,6 +147,14 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 		chosen, err = c.newestThatSaved(ctx, t.Source, step.Saved, step.At)
 	} else {
 		chosen, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: step.At})
+	}
+	if KindOf(err) == NotFound {
+		for l := range c.parkedAtBothSites(ctx, &api.ListRequest{Source: t.Source}, new(unheardSites)) {
+			t.Parked = l
+		}
+		if t.Parked != nil {
+			err = fmt.Errorf("%w; its backup %s is only parked, and can be restored by that ID", err, t.Parked.ID)
+		}
 	}
 	if err == nil {
 		t.Beside, err = c.checkOneSeries(ctx, chosen, step.Saved)

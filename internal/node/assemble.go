@@ -371,7 +371,7 @@ func (n *node) openGateway() error {
 		return err
 	}
 	quotas, err := quota.New(quota.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, Limits: n.quotas(),
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, Limits: n.quotas(), TwinHasParked: n.twin.TwinHasParked,
 	})
 	if err != nil {
 		return err

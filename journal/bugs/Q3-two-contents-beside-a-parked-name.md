@@ -1,6 +1,6 @@
 # Q3: One site took two contents under a name, if either was parked
 
-Fixed. A parked name is taken, at both sites. The race with `cell add` is [Q3a](Q3a-first-names-race-with-a-new-cell.md).
+Fixed. A parked name is taken, at both sites. [F40](F40-name-saved-in-two-cells.md) has the race with `cell add`.
 
 **Found by** testers of the core and of outages (models).
 

@@ -2880,7 +2880,9 @@ type Adopt struct {
 	// In place of a record: make the backup that this site has held back live again, and audit this.
 	Reinstate *audit.Event `protobuf:"bytes,114,opt,name=reinstate,proto3" json:"reinstate,omitempty"`
 	// In place of a record, at the twin.
-	Settled       *Settled `protobuf:"bytes,115,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled *Settled `protobuf:"bytes,115,opt,name=settled,proto3" json:"settled,omitempty"`
+	// Level 3, with a tombstone: an expiry that this site's record does not allow yet is held back.
+	GuardsKeeps   bool `protobuf:"varint,800,opt,name=guards_keeps,json=guardsKeeps,proto3" json:"guards_keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3004,6 +3006,13 @@ func (x *Adopt) GetSettled() *Settled {
 		return x.Settled
 	}
 	return nil
+}
+
+func (x *Adopt) GetGuardsKeeps() bool {
+	if x != nil {
+		return x.GuardsKeeps
+	}
+	return false
 }
 
 // Settled is the home's word that it has logged the twin's decisions on some backups. IDs are end to end.
@@ -3528,7 +3537,7 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\bunsigned\x18\xab\x01 \x01(\rR\bunsigned\"6\n" +
 	"\x06Copied\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe3\x03\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x87\x04\n" +
 	"\x05Adopt\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12\x1c\n" +
@@ -3542,7 +3551,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05ahead\x18p \x01(\bR\x05ahead\x12\x12\n" +
 	"\x04date\x18q \x01(\x03R\x04date\x124\n" +
 	"\treinstate\x18r \x01(\v2\x16.lockvault.audit.EventR\treinstate\x124\n" +
-	"\asettled\x18s \x01(\v2\x1a.lockvault.catalog.SettledR\asettled\"A\n" +
+	"\asettled\x18s \x01(\v2\x1a.lockvault.catalog.SettledR\asettled\x12\"\n" +
+	"\fguards_keeps\x18\xa0\x06 \x01(\bR\vguardsKeeps\"A\n" +
 	"\aSettled\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\fR\tcommitted\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\fR\aremoved\"P\n" +

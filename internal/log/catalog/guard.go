@@ -30,7 +30,7 @@ func (m *machine) holdBack(b *Backup, refs [][]byte, gone *Tombstone) {
 	gone.HeldBack = b
 }
 
-// protectedFrom reports whether this site's record has a lock or a hold that a removal was not judged against,
+// protectedFrom reports whether this site's record has a lock, a hold or a keep that a removal was not judged against,
 // or the home of an earlier release has removed the backup by itself. copied is the twin's tombstone, if the
 // removal comes from there. Of a lock only the date counts, since countdowns are stale on old disks.
 func (m *machine) protectedFrom(b *Backup, removal *Intent, copied *Tombstone) bool {
@@ -38,6 +38,8 @@ func (m *machine) protectedFrom(b *Backup, removal *Intent, copied *Tombstone) b
 	case len(removal.Passed) == 0:
 		return false
 	case b.Lock != nil && b.Lock.Until > slices.Min(removal.Passed), m.neverAccepted(b, removal):
+		return true
+	case removal.AtLeast && b.keptPast(slices.Min(removal.Passed)):
 		return true
 	case copied == nil || m.version <= locksOnlyVersion:
 		return false

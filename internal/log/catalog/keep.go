@@ -14,6 +14,15 @@ func (b *Backup) keepUntil() int64 {
 	return b.Keep.Until
 }
 
+// keptPast reports whether a change has made the backup one that cannot have expired by a date.
+// An object is left out, since hiding it ends its keep.
+func (b *Backup) keptPast(date int64) bool {
+	if b.History == nil || b.Object != nil {
+		return false
+	}
+	return b.Keep.GetUntil() > date || b.Independent && !b.ownRetention()
+}
+
 // Covers reports whether a period, which may be nil, certainly ends no sooner than another that would start now.
 // That takes both the date and the countdown, since the dates may come from different wrong clocks (R13).
 func (p *Period) Covers(now *Moment, asked *Period) bool {

@@ -216,6 +216,12 @@ func membersOf(r rsm.Reader, source string, hash []byte) []byte {
 	return digest.Sum(nil)
 }
 
+// Reserved reports whether an upload of the other site has reserved the name's bucket.
+func (h NameHash) Reserved(r rsm.Reader, source string) bool { return isReserved(r, source, h[:]) }
+
+// HasUnindexed reports whether the cell had backups before it kept the name index.
+func HasUnindexed(r rsm.Reader) bool { return min(lastUnindexed(r), readMeta(r).order) > 0 }
+
 // isReserved reports whether an upload of the other site has reserved a name's bucket.
 func isReserved(r rsm.Reader, source string, hash []byte) bool {
 	for range rsm.ScanPrefix(r, (&Bucket{Source: source, Hash: hash[:bucketBytes]}).reservationKey()) {

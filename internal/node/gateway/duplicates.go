@@ -18,10 +18,13 @@ func (g *Gateway) duplicatesIn(parent vault.BackupID) []byte {
 	}
 	state, release := g.Log.Snapshot()
 	defer release()
-	if b := catalog.GetBackup(state, parent); b != nil {
-		for _, first := range packdir.List_DUPLICATE.Among(state, b.EncodedRefs(state)...).EncodeParts(maxDuplicateBytes) {
-			return first
-		}
+	b := catalog.GetBackup(state, parent)
+	if b == nil {
+		return nil
+	}
+	duplicates := packdir.List_DUPLICATE.Among(state, b.EncodedRefs(state)...)
+	for _, first := range g.Quotas.Affordable(b.Source, duplicates).EncodeParts(maxDuplicateBytes) {
+		return first
 	}
 	return nil
 }

@@ -277,6 +277,67 @@ func (x *JoinedGroup) GetWraps() []*catalog.Wrap {
 	return nil
 }
 
+// NameRequest asks a cell for its backups of a stream's name. It needs level 3.
+type NameRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	FromTwin      bool                   `protobuf:"varint,3,opt,name=from_twin,json=fromTwin,proto3" json:"from_twin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameRequest) Reset() {
+	*x = NameRequest{}
+	mi := &file_internal_node_gateway_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameRequest) ProtoMessage() {}
+
+func (x *NameRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_gateway_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
+func (*NameRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_gateway_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NameRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *NameRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *NameRequest) GetFromTwin() bool {
+	if x != nil {
+		return x.FromTwin
+	}
+	return false
+}
+
 var File_internal_node_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_node_gateway_gateway_proto_rawDesc = "" +
@@ -295,7 +356,11 @@ const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"m\n" +
 	"\vJoinedGroup\x12/\n" +
 	"\x05group\x18\x01 \x01(\v2\x19.lockvault.catalog.UploadR\x05group\x12-\n" +
-	"\x05wraps\x18\x02 \x03(\v2\x17.lockvault.catalog.WrapR\x05wrapsB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
+	"\x05wraps\x18\x02 \x03(\v2\x17.lockvault.catalog.WrapR\x05wraps\"V\n" +
+	"\vNameRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1b\n" +
+	"\tfrom_twin\x18\x03 \x01(\bR\bfromTwinB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
 
 var (
 	file_internal_node_gateway_gateway_proto_rawDescOnce sync.Once
@@ -309,22 +374,23 @@ func file_internal_node_gateway_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_node_gateway_gateway_proto_rawDescData
 }
 
-var file_internal_node_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_node_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_node_gateway_gateway_proto_goTypes = []any{
 	(*SightingsRequest)(nil), // 0: lockvault.gateway.SightingsRequest
 	(*Sighting)(nil),         // 1: lockvault.gateway.Sighting
 	(*Sightings)(nil),        // 2: lockvault.gateway.Sightings
 	(*JoinGroup)(nil),        // 3: lockvault.gateway.JoinGroup
 	(*JoinedGroup)(nil),      // 4: lockvault.gateway.JoinedGroup
-	(*catalog.Command)(nil),  // 5: lockvault.catalog.Command
-	(*catalog.Upload)(nil),   // 6: lockvault.catalog.Upload
-	(*catalog.Wrap)(nil),     // 7: lockvault.catalog.Wrap
+	(*NameRequest)(nil),      // 5: lockvault.gateway.NameRequest
+	(*catalog.Command)(nil),  // 6: lockvault.catalog.Command
+	(*catalog.Upload)(nil),   // 7: lockvault.catalog.Upload
+	(*catalog.Wrap)(nil),     // 8: lockvault.catalog.Wrap
 }
 var file_internal_node_gateway_gateway_proto_depIdxs = []int32{
 	1, // 0: lockvault.gateway.Sightings.sightings:type_name -> lockvault.gateway.Sighting
-	5, // 1: lockvault.gateway.JoinGroup.open:type_name -> lockvault.catalog.Command
-	6, // 2: lockvault.gateway.JoinedGroup.group:type_name -> lockvault.catalog.Upload
-	7, // 3: lockvault.gateway.JoinedGroup.wraps:type_name -> lockvault.catalog.Wrap
+	6, // 1: lockvault.gateway.JoinGroup.open:type_name -> lockvault.catalog.Command
+	7, // 2: lockvault.gateway.JoinedGroup.group:type_name -> lockvault.catalog.Upload
+	8, // 3: lockvault.gateway.JoinedGroup.wraps:type_name -> lockvault.catalog.Wrap
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -343,7 +409,7 @@ func file_internal_node_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_gateway_gateway_proto_rawDesc), len(file_internal_node_gateway_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,15 +11,10 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/names"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
 
 // A parked stream has taken its name as much as a committed one has (R22, R24).
-
-// parkedNameCall returns the cell's newest parked backup of a name, if it has any, and its fingerprint.
-var parkedNameCall = wire.NewMethod[api.StreamRequest, api.StreamReply]("gateway.parkedName", vault.RoleNode, wire.NeedsLeader)
 
 func (g *Gateway) guardsInLog() bool { return g.Peers.Map().Level() >= vault.GuardLevel }
 
@@ -29,6 +24,9 @@ func (g *Gateway) judgeOnceAlone(ctx context.Context, u *catalog.Upload, manifes
 	hash := g.Keys.StreamHash(u.Source, manifest)
 	if hash == nil {
 		return verdict, errNoStream
+	}
+	if err := g.checkNameElsewhere(ctx, u, manifest); err != nil {
+		return verdict, err
 	}
 	if err := g.Log.Barrier(ctx); err != nil {
 		return verdict, err
@@ -75,36 +73,4 @@ func parkedAlike(state rsm.Reader, u *catalog.Upload, saved names.Saved) *catalo
 func errStillParked(id vault.BackupID) error {
 	return vault.Errorf(vault.Unavailable,
 		"no backup was made: backup %s has the same name and bytes, and is still parked: try again once it is committed or erased", id)
-}
-
-// checkTwinsParked fails if the twin has parked the name. One that it commits after its answer is in this log by then.
-func (g *Gateway) checkTwinsParked(ctx context.Context, source string, manifest *api.Manifest) error {
-	if !g.guardsInLog() {
-		return nil
-	}
-	reply, err := parkedNameCall.Call(ctx, site.Twin(g.Peers), &api.StreamRequest{Source: source, Name: keys.NameOf(manifest)})
-	if err != nil || reply.Backup == nil {
-		return err
-	}
-	if err := g.checkSameBytes(ctx, manifest, reply.Fingerprint, reply.Backup); err != nil {
-		return err
-	}
-	return errStillParked(vault.BackupID(reply.Backup.Id))
-}
-
-func (g *Gateway) serveParkedName(ctx context.Context, _ *vault.Identity, request *api.StreamRequest) (*api.StreamReply, error) {
-	if err := g.Log.Barrier(ctx); err != nil {
-		return nil, err
-	}
-	state, release := g.Log.Snapshot()
-	defer release()
-	reply := new(api.StreamReply)
-	if len(catalog.ParkedMaybeNamed(state, request.Source, g.Keys.NameHash(request.Source, request.Name))) == 0 {
-		return reply, nil
-	}
-	saved, err := g.Names.FindOnce(ctx, state, names.Query{Source: request.Source, Name: request.Name})
-	if len(saved.Backups) > 0 && len(saved.Committed()) == 0 { // the caller knows a committed one, which has the same bytes
-		reply.Backup, reply.Fingerprint = saved.Backups[0].Listing(), saved.Fingerprint
-	}
-	return reply, err
 }

@@ -62,6 +62,10 @@ type candidate struct {
 func (f *Finder) Find(ctx context.Context, state rsm.Reader, q Query) iter.Seq2[Stream, error] {
 	return func(yield func(Stream, error) bool) {
 		hash, old := f.keys.NameHash(q.Source, q.Name), f.searchTags(q.Name)
+		if err := f.checkNoneHeldBack(ctx, state, q, hash); err != nil {
+			yield(Stream{}, err)
+			return
+		}
 		ids := catalog.MaybeNamed(state, q.Source, hash)
 		if !q.CommittedOnly {
 			ids = append(ids, catalog.ParkedMaybeNamed(state, q.Source, hash)...)
@@ -95,6 +99,24 @@ func (f *Finder) Find(ctx context.Context, state rsm.Reader, q Query) iter.Seq2[
 			}
 		}
 	}
+}
+
+// checkNoneHeldBack fails if the last guard holds back a backup of the name (R13). That is not served, but it still exists.
+func (f *Finder) checkNoneHeldBack(ctx context.Context, state rsm.Reader, q Query, hash catalog.NameHash) error {
+	for _, id := range slices.Collect(catalog.HeldBack(state)) {
+		b := catalog.Kept(state, id)
+		if b.GetSource() != q.Source || b.Indexed && !hash.Fits(b) {
+			continue
+		}
+		manifest, err := f.startRead(b).manifest(ctx)
+		if err != nil {
+			return err
+		}
+		if bytes.Equal(keys.NameOf(manifest), q.Name) {
+			return vault.Errorf(vault.Unavailable, "backup %s has that name, and is held back: see lockvault reinstate --help", id)
+		}
+	}
+	return nil
 }
 
 func (f *Finder) startRead(b *catalog.Backup) candidate {

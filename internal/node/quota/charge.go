@@ -56,6 +56,11 @@ func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64)
 	if err != nil {
 		return nil, err
 	}
+	parked, err := s.parkedAtTwin(ctx, b.Source)
+	if err != nil {
+		return nil, err
+	}
+	elsewhere.Bytes += parked
 	charge, err := s.judge(ctx, b, limit, elsewhere)
 	if err != nil {
 		return nil, err
@@ -110,6 +115,24 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *
 	}
 	charge.Allowance = &catalog.Allowance{After: now.newest, Bytes: limit - now.AtMost - needed}
 	return charge, nil
+}
+
+// Affordable returns those of a parent's second copies that its child may give up for the first ones. The child is charged
+// for them as for new chunks, and that must never be why a backup is refused. So they may only fill half of the quota.
+func (s *Service) Affordable(source string, duplicates refset.Set) refset.Set {
+	limit := s.config.Limits.Of(source)
+	if limit == 0 {
+		return duplicates
+	}
+	some, now := refset.Set{}, s.standingOf(source)
+	used := now.AtMost
+	for id, slots := range duplicates {
+		size, _ := s.boundHere(context.Background(), refset.Set{id: slots}) // it makes no call
+		if now.Complete && now.Unknown == 0 && used+size <= limit/2 {
+			some[id], used = slots, used+size
+		}
+	}
+	return some
 }
 
 // base is the backup that a new one is compared with. It has no ID if the source has none.

@@ -3,9 +3,12 @@ package quota
 import (
 	"context"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // ChargeParked is Charge for a backup that is to be parked. The quota is judged now, by what this site knows, and not
@@ -38,4 +41,24 @@ func (s *Service) usedBesideAccount(ctx context.Context, source string) (all *ap
 	}
 	s.config.Log.View(func(r rsm.Reader) { parked = catalog.ParkedBytes(r, source) })
 	return &api.Usage{Backups: elsewhere.Backups, Bytes: elsewhere.Bytes + parked}, parked, nil
+}
+
+var parkedCall = wire.NewMethod[api.UsageRequest, api.Usage]("quota.parked", vault.RoleNode, wire.NeedsLeader)
+
+// parkedAtTwin returns what the source's parked backups use there. This replica then has all that the twin has committed instead.
+func (s *Service) parkedAtTwin(ctx context.Context, source string) (uint64, error) {
+	if some, err := s.config.TwinHasParked(ctx); err != nil || !some {
+		return 0, err
+	}
+	used, err := parkedCall.Call(ctx, site.Twin(s.config.Peers), &api.UsageRequest{Source: source})
+	if err != nil {
+		return 0, vault.NoEffect(err)
+	}
+	return used.Bytes, s.config.Log.Barrier(ctx)
+}
+
+func (s *Service) serveParked(ctx context.Context, _ *vault.Identity, request *api.UsageRequest) (*api.Usage, error) {
+	used, err := new(api.Usage), s.config.Log.Barrier(ctx)
+	s.config.Log.View(func(r rsm.Reader) { used.Bytes = catalog.ParkedBytes(r, request.Source) })
+	return used, err
 }

@@ -35,6 +35,8 @@ type Config struct {
 	Size func(context.Context, refset.Set) (uint64, error)
 	// Limits has the quotas.
 	Limits Limits
+	// TwinHasParked reports whether the twin had any parked backup a moment ago.
+	TwinHasParked func(context.Context) (bool, error)
 }
 
 // Service judges one gateway's uploads.
@@ -54,6 +56,7 @@ func New(config Config) (s *Service, err error) {
 		return nil, err
 	}
 	reserveCall.Handle(config.Server, s.serveReserve)
+	parkedCall.Handle(config.Server, s.serveParked)
 	cellUsageCall.Handle(config.Server, s.serveCellUsage)
 	api.GetUsage.Handle(config.Server, s.serveUsage)
 	return s, nil

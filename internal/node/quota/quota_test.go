@@ -34,7 +34,7 @@ func newService(t *testing.T, quotas ...*site.Quota) *Service {
 	}
 	_, err := New(Config{Peers: net.Nodes[1], Server: net.Nodes[1], Log: net.Nodes[1].Log, Limits: limits})
 	require.NoError(t, err)
-	s, err := New(Config{Peers: net.Nodes[0], Server: net.Nodes[0], Log: net.Nodes[0].Log, Limits: limits})
+	s, err := New(Config{Peers: net.Nodes[0], Server: net.Nodes[0], Log: net.Nodes[0].Log, Limits: limits, TwinHasParked: func(context.Context) (bool, error) { return false, nil }})
 	require.NoError(t, err)
 	return s
 }

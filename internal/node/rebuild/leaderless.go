@@ -54,7 +54,7 @@ func (s *Service) registerLeaderless() {
 	}))
 	leaderlessCalls.trail.Handle(s.Server, fromSnapshot(s, s.serveTrail))
 	leaderlessCalls.summaries.Handle(s.Server, fromSnapshot(s, serveSummaries))
-	leaderlessCalls.copies.Handle(s.Server, fromSnapshot(s, serveCopy))
+	leaderlessCalls.copies.Handle(s.Server, fromSnapshot(s, s.serveCopy))
 	leaderlessCalls.registry.Handle(s.Server, fromSnapshot(s, serveRegistry))
 }
 

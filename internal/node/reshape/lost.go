@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -55,7 +56,9 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 			all.Go(func() {
 				if err := s.remembered(ctx, cell, request.Ticket.GetRequest(), s.keptHoldsNothingBack); err != nil {
 					needs[i] = err.Error()
+					return
 				}
+				needs[i] = s.parkedIn(ctx, here.Other(), cell)
 			})
 		}
 	}
@@ -70,6 +73,18 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 			"Start the nodes that are down, at both sites. If those of %s are gone for good, --accept-loss gives up what only they had", loss, m.Sites[here.Other()].Name)
 	}
 	return loss, nil
+}
+
+// parkedIn says that a cell which stays has parked backups, whose only packs may be in one that is replaced. Otherwise it is empty.
+func (s *Service) parkedIn(ctx context.Context, at vault.Site, cell vault.CellID) string {
+	status, _ := s.Status(ctx, at, cell) // the operator is warned of a cell that cannot say
+	for _, node := range status.GetNodes() {
+		if parked := node.Report.GetCell().GetParked(); parked > 0 {
+			return fmt.Sprintf("cell %d at %s has %s, and any cell there may have the only chunks",
+				cell, s.Peers.Map().Sites[at].Name, human.Count(parked, "parked backup"))
+		}
+	}
+	return ""
 }
 
 // lackOf says why a cell of this site may not be a whole copy, or is empty.

@@ -199,7 +199,12 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	}
 	t.expectLapsed(lapsed)
 	if catalogue != nil {
-		catalogue.readWaiting(ctx, cluster, t.Parked > 0)
+		catalogue.readWaiting(ctx, cluster)
+	}
+	if err := t.readParked(ctx, cluster); catalogue != nil {
+		catalogue.noteUnread("The parked backups", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("list the parked backups: %w", err)
 	}
 	t.readMachines(ctx, cluster)
 	r := t.finish()

@@ -50,7 +50,7 @@ func (c *Catalogue) countHolds(holds []client.Hold) {
 }
 
 // readWaiting adds what no listing of saved backups shows. A site that is alone may refuse these, and the rest is then needed most.
-func (c *Catalogue) readWaiting(ctx context.Context, cluster Cluster, anyParked bool) {
+func (c *Catalogue) readWaiting(ctx context.Context, cluster Cluster) {
 	holds, err := cluster.SourceHolds(ctx)
 	c.noteUnread("The holds on sources", err)
 	for _, hold := range holds {
@@ -58,16 +58,23 @@ func (c *Catalogue) readWaiting(ctx context.Context, cluster Cluster, anyParked 
 	}
 	c.Approvals, err = cluster.Approvals(ctx)
 	c.noteUnread("The approvals", err)
-	if !anyParked {
-		return
+}
+
+// readParked notes the sources of parked backups, so that one which has no other is missed too.
+func (t *tally) readParked(ctx context.Context, cluster Cluster) error {
+	if t.Parked == 0 {
+		return nil
 	}
 	for l, err := range cluster.Backups(ctx, client.ListOptions{Parked: true}) {
-		c.noteUnread("The parked backups", err)
-		if err != nil || len(c.Parked) == MaxProtected {
-			return
+		if err != nil {
+			return err
 		}
-		c.Parked = append(c.Parked, l)
+		t.source(l.Source).saw(l.Created)
+		if c := t.Catalogue; c != nil && len(c.Parked) < MaxProtected {
+			c.Parked = append(c.Parked, l)
+		}
 	}
+	return nil
 }
 
 func (c *Catalogue) noteUnread(what string, err error) {

@@ -137,6 +137,7 @@ func (s *Service) serveProbe(ctx context.Context, _ *vault.Identity, request *Pr
 		return nil, err
 	}
 	reading := shared.CloneVT()
+	reading.HasParked = s.config.Peers.Map().Level() >= vault.GuardLevel && view(s, catalog.GetAloneTotals).Parked > 0
 	return reading, s.tellTakenAlone(ctx, reading)
 }
 
@@ -191,8 +192,9 @@ type calendar struct {
 type dating struct {
 	date int64
 	// behind is how far that is behind the later site's date.
-	behind int64
-	at     time.Time
+	behind        int64
+	at            time.Time
+	twinHasParked bool
 }
 
 func (d *dating) youngerThan(age time.Duration) bool { return d != nil && time.Since(d.at) < age }
@@ -205,7 +207,7 @@ func (s *Service) refreshCalendar(waiting []struct{}) ([]*dating, error) {
 	if s.calendar.failing.Store(err != nil); err != nil {
 		return nil, err
 	}
-	fresh := &dating{date: catalog.AgreedDate(here.Date, there.Date), at: time.Now()}
+	fresh := &dating{date: catalog.AgreedDate(here.Date, there.Date), at: time.Now(), twinHasParked: there.HasParked}
 	fresh.behind = max(here.Date, there.Date) - fresh.date
 	s.calendar.last.Store(fresh)
 	return slices.Repeat([]*dating{fresh}, len(waiting)), nil

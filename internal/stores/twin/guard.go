@@ -77,6 +77,31 @@ func (s *Service) reopenCases(ctx context.Context, id vault.BackupID, by string)
 	return s.config.ReopenCases(ctx, held, catalog.RemovedNoSoonerThan(state, held), by)
 }
 
+var holdsBackCall = wire.NewMethod[Subject, api.Empty]("twin.holds-back", vault.RoleNode, wire.NeedsLeader)
+
+// checkTwinKeepsNothing fails if the twin holds back a backup that this site has removed. One that is away cannot say.
+func (s *Service) checkTwinKeepsNothing(ctx context.Context, id vault.BackupID) error {
+	if s.config.Peers.Map().Level() < vault.GuardLevel || s.TwinAway(ctx) {
+		return nil
+	}
+	_, err := holdsBackCall.Call(ctx, s.twin(), &Subject{Id: id[:]})
+	return err
+}
+
+func (s *Service) serveHoldsBack(ctx context.Context, _ *vault.Identity, request *Subject) (*api.Empty, error) {
+	id, err := vault.ID16[vault.BackupID](request.Id)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.config.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	if view(s, func(r rsm.Reader) bool { return catalog.GetTombstone(r, id).GetHeldBack() != nil }) {
+		return nil, vault.Errorf(vault.Unavailable, "the other site keeps backup %s, which it knows to be protected: see lockvault reinstate --help", id)
+	}
+	return new(api.Empty), nil
+}
+
 // reportHeldBack raises the alarm of the last guard (R13).
 func reportHeldBack(state rsm.Reader, report *api.NodeReport) {
 	for id := range catalog.HeldBack(state) {

@@ -3,6 +3,7 @@ package twin
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -20,7 +21,8 @@ var committedCall = wire.NewMethod[Subject, api.Backup]("twin.committed", vault.
 // earlier backups of the name. The upload must be open at the twin.
 func (s *Service) ReserveName(ctx context.Context, u *catalog.Upload, hash catalog.NameHash) (err error) {
 	var undecided []byte
-	if catalog.ReservesNames(s.site) || api.IsBucket(u.Source) {
+	asksCells := s.config.Peers.Map().Level() >= vault.GuardLevel
+	if catalog.ReservesNames(s.site) || api.IsBucket(u.Source) || asksCells && len(s.OtherCellsOf(u.Source)) > 0 {
 		if undecided, err = s.relay(ctx, s.relays, catalog.ToReserveName(u.ID(), u.Source, hash)); err != nil {
 			return vault.NoEffect(err)
 		}
@@ -31,14 +33,23 @@ func (s *Service) ReserveName(ctx context.Context, u *catalog.Upload, hash catal
 	if !view(s, func(r rsm.Reader) bool { return catalog.AllEnded(r, undecided) }) {
 		return vault.Errorf(vault.Busy, "the other site may be saving the same name of source %q", u.Source)
 	}
-	if api.IsBucket(u.Source) { // a bucket never changes its cell
+	if asksCells || api.IsBucket(u.Source) { // a bucket never changes its cell
 		return nil
 	}
 	return s.checkOwnCell(ctx, u.Source)
 }
 
+// OtherCellsOf returns the cells but this one that may have backups of a source.
+func (s *Service) OtherCellsOf(source string) []vault.CellID {
+	cells := s.config.Peers.Map().CellsFor(source)
+	if view(s, catalog.HasUnindexed) { // release 0.3.0 may have moved it here
+		cells = s.config.Peers.Map().MayHaveHeld(source)
+	}
+	return slices.DeleteFunc(cells, func(cell vault.CellID) bool { return cell == s.cell })
+}
+
 // checkOwnCell keeps a source's first backup in this cell from passing over names that another cell holds.
-// A client chooses the cell as it begins, and cells may have been added since.
+// A client chooses the cell as it begins, and cells may have been added since. From level 3 on, those are asked for the name.
 func (s *Service) checkOwnCell(ctx context.Context, source string) error {
 	if view(s, func(r rsm.Reader) bool { return catalog.Newest(r, source) != nil }) {
 		return nil

@@ -79,3 +79,11 @@ func (r request) awaitsCommit(b *catalog.Backup) bool {
 	}
 	return r.Intent.Action != catalog.Action_ERASE || b.Parking.Lock == nil && r.config.Peers.Map().Policies.Locks(b.Source)
 }
+
+// TwinHasParked reports whether the twin had any parked backup when it last gave its date. It fails as Today does.
+func (s *Service) TwinHasParked(ctx context.Context) (bool, error) {
+	if _, err := s.Today(ctx); err != nil {
+		return false, err
+	}
+	return s.calendar.last.Load().twinHasParked, nil
+}

@@ -178,6 +178,7 @@ func New(config Config) (*Service, error) {
 	touchCall.Handle(on, s.serveTouch)
 	erasingCall.Handle(on, s.serveErasingHere)
 	api.Erasing.Handle(on, s.serveErasing)
+	holdsBackCall.Handle(on, s.serveHoldsBack)
 	reinstateCall.Handle(on, s.reinstate)
 	api.Reinstate.Handle(on, s.serveReinstate)
 	api.List.Handle(on, s.serveList)

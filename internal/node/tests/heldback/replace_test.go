@@ -115,3 +115,23 @@ func TestR8_ACellIsReplacedWhileHalfOfAnotherIsDown(t *testing.T) {
 		})
 	}
 }
+
+func TestQ6_ACellIsNotReplacedWhileAnotherHasParkedBackups(t *testing.T) {
+	t.Parallel()
+	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+		nodetest.Split(c.Site(east), c.Site(west))
+		time.Sleep(nodetest.SettleTime)
+		_, err := c.Client("west").Backup(t.Context(), nodetest.Noise(1, 300<<10), client.BackupOptions{Source: c.Source, Park: true})
+		require.ErrorIs(t, err, client.OneSite)
+		c.Steer(func(call *nodetest.HeldCall) error {
+			if call.Method == "rebuild.take" { // as when its packs lie in the cell that is down
+				return vault.Errorf(vault.Unavailable, "the packs cannot be read")
+			}
+			return call.Send()
+		})
+		nodetest.Join(c.Site(east), c.Site(west))
+		c.Halt(cellAt(c, west, 0))
+		time.Sleep(nodetest.SettleTime)
+		require.ErrorContains(t, replace(c, 0), "cell 1 at west has 1 parked backup")
+	})
+}

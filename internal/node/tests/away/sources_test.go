@@ -1,0 +1,66 @@
+//go:build unix
+
+package away_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/operator/report"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestQ7_ASourceThatIsOnlyParkedIsNamedByARecoveryAndTheReport(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.Save("east", "web-1")
+		c.stop(west)
+		id := c.parkNoise("east", "web-2", 1)
+
+		plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{{Sources: []string{"web-*"}, To: t.TempDir() + "/{source}"}}}
+		result, err := c.Client("").Recover(c.ctx, plan, client.RecoverOptions{Journal: t.TempDir() + "/journal"})
+		require.ErrorIs(t, err, client.NotFound)
+		require.Len(t, result.Sources, 2)
+		require.Equal(t, client.Recovered, result.Sources[0].State)
+		require.ErrorContains(t, result.Sources[1].Err, id.String())
+
+		made, err := report.Make(c.ctx, c.Client(""), report.LastDay, time.UTC)
+		require.NoError(t, err)
+		require.Len(t, made.Missed, 1)
+		require.Equal(t, "web-2", made.Missed[0].Name)
+	})
+}
+
+func TestQ9_GivingUpSecondCopiesTakesNoSourceOverItsQuota(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		const size = 4 << 20
+		require.NoError(t, c.Client("").SetQuota(c.ctx, client.Quota{Sources: "*", Bytes: size * 5 / 4}))
+		c.cut()
+		for _, name := range nodetest.SiteNames {
+			c.park(name, nodetest.Noise(1, size), client.BackupOptions{Source: name})
+		}
+		c.heal()
+		for range 2 {
+			c.collectGarbage()
+			time.Sleep(10 * time.Second)
+			c.collectGarbage()
+			for _, name := range nodetest.SiteNames {
+				_, err := c.Client(name).Backup(c.ctx, nodetest.Noise(1, size), client.BackupOptions{Source: name})
+				require.NoError(t, err)
+			}
+		}
+	})
+}
+
+func TestQ10_TheQuotaCountsWhatTheOtherSiteHasParked(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		require.NoError(t, c.Client("").SetQuota(c.ctx, client.Quota{Sources: "db", Bytes: 3 * noiseBytes / 2}))
+		c.cut()
+		c.parkNoise("east", "db", 1)
+		c.joinWithoutCommits()
+		_, err := c.Client("west").Backup(c.ctx, nodetest.Noise(2, noiseBytes), client.BackupOptions{Source: "db"})
+		require.ErrorIs(t, err, client.Full)
+	})
+}
