@@ -109,6 +109,10 @@ type BackupOptions struct {
 	// times for other bytes. Turn it on when a share is too large to read each night.
 	// See journal/bugs/N13-unproved-files-were-not-read.md.
 	TrustShareTimes bool
+	// TrustRestarts takes a file on ext4 as unchanged across a restart, if the volume was unmounted cleanly and shows no edit.
+	// It gains reading a thirtieth of the files after a restart, and not all. It is off, since a write to the unmounted disk
+	// leaves no trace. Turn it on where nothing else can reach the disk. See journal/bugs/I8-unchanged-without-proof.md.
+	TrustRestarts bool
 	// TrustBitmap lets a ChangedImage use a bitmap that nothing ties to the last backup's disk.
 	// It gains reading only the dirty ranges. It is off, since a clone at the same address would get the other disk's bytes.
 	// Turn it on for a remote server whose bitmaps cannot be named after backups. See journal/bugs/I3-disk-no-longer-in-use.md.
@@ -251,6 +255,7 @@ func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Sec
 		return nil, err
 	}
 	disk.Secrets, disk.IgnoreInode, disk.TrustShareTimes = secrets, options.IgnoreInode, options.TrustShareTimes
+	disk.TrustRestarts = options.TrustRestarts
 	job.Tree, job.Paths = disk, disk.Named()
 	return disk.Close, nil
 }

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/jobfile"
 )
@@ -18,10 +20,25 @@ func ReadJob(name, file string) (*Job, error) { return jobfile.Read(name, file) 
 
 // SetJob adds a job, or replaces the one of its name.
 func (c *Client) SetJob(ctx context.Context, job *Job) error {
+	if err := checkExclusions(job); err != nil {
+		return err
+	}
 	if err := c.checkNotGlobs(ctx, job.Sources...); err != nil {
 		return err
 	}
 	return c.changeJob(ctx, &api.JobChange{Set: job})
+}
+
+// checkExclusions refuses the patterns that the job's machines would. Those may run another system than this one.
+func checkExclusions(job *Job) error {
+	patterns := slices.Clone(job.Exclude)
+	if onWindows := len(job.Paths) > 0 && !strings.HasPrefix(job.Paths[0], "/"); onWindows {
+		for i, pattern := range patterns {
+			patterns[i] = strings.ReplaceAll(pattern, `\`, "/")
+		}
+	}
+	_, err := source.ParsePatterns(patterns)
+	return err
 }
 
 // RemoveJob removes a job, and none of its backups.

@@ -50,6 +50,7 @@ While the cluster is out of reach, it goes by the jobs that it last had. Logs go
 	flags.StringVar(&config.StateDir, "state", "", "the `DIR` that keeps the jobs across restarts (default: beside the cache)")
 	flags.StringVar(&config.CommandDir, "commands", "/etc/lockvault/commands", "the `DIR` of the programs that a job may name")
 	flags.StringVar(&config.CoveredFile, "covered-file", "", "keep this `FILE` while a job saves paths, so that a timer can stand down")
+	trustRestartsFlag(command, &config.TrustRestarts)
 	flags.Func("timer-paths", "keep that file only while jobs save all these `PATHS`, separated by spaces", func(paths string) error {
 		config.TimerPaths = strings.Fields(paths)
 		return nil

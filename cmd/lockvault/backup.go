@@ -104,6 +104,7 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	// same times for other bytes. Turn it on when a share is too large to read each night.
 	// See journal/bugs/N13-unproved-files-were-not-read.md.
 	flags.BoolVar(&f.TrustBitmap, "trust-bitmap", false, "use a remote server's dirty bitmap, though its name lacks the ID that --since gives")
+	trustRestartsFlag(command, &f.TrustRestarts)
 	flags.BoolVar(&f.TrustShareTimes, "trust-share-times", false,
 		"on network shares and FUSE, read only the files that look changed, and a thirtieth of the rest")
 	// Gains a listing that needs no cluster (not measured). Off, since it saves nothing. Turn it on when trying out exclusions. It has no
@@ -307,4 +308,8 @@ func (a *app) previewBackup(ctx context.Context, input client.Input, filter clie
 	return a.print(summary, func(io.Writer) {
 		a.note("dry run: would back up %s, %s", human.Count(counts.Files, "file"), human.Bytes(counts.LogicalBytes))
 	})
+}
+
+func trustRestartsFlag(command *cobra.Command, into *bool) {
+	command.Flags().BoolVar(into, "trust-restarts", false, "after a clean restart, trust that nothing wrote to an ext4 disk while it was unmounted")
 }

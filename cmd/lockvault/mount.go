@@ -25,6 +25,7 @@ func (a *app) mountCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&options.Source, "source", "", "show only the source with this `NAME`")
+	command.Flags().BoolVar(&options.FollowLatest, "follow-latest", false, "let latest move on to each new backup, even in the middle of a copy")
 	a.readFlags(command, &options.Read)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx, stop := untilHangUp(command.Context())

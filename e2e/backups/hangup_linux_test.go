@@ -173,6 +173,15 @@ func TestAJobInASessionOfItsOwnOutlivesHangUps(t *testing.T) {
 	require.Equal(t, wholeDump, j.saved())
 }
 
+func TestI13_ACommandUnderNohupOutlivesHangUps(t *testing.T) {
+	t.Parallel()
+	j := startJob(t, e2e.StartCluster(t), `exec nohup "$@" -- `+heeding+gated)
+	j.signal(syscall.SIGHUP)
+	j.release()
+	require.NoError(t, j.Wait())
+	require.Equal(t, wholeDump, j.saved())
+}
+
 // That is how timeout(1) and Ctrl-C stop a job.
 func TestASignalToABackupsGroupReachesItsCommandsPrograms(t *testing.T) {
 	t.Parallel()

@@ -23,6 +23,8 @@ const (
 	mountAgain = boot + mountLoop
 )
 
+const trusting = "--trust-restarts"
+
 // newWatchedVolume also returns the scripts that run note-unmounts on its disk, while that is unmounted and while it is not.
 func newWatchedVolume(t *testing.T) (m machine, note, noteLive string) {
 	m = newMachine(t, e2e.StartCluster(t), newExt4+fillSrv+`mkdir notes`)
@@ -39,7 +41,7 @@ func TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean(t *testing.T) {
 	restart, hide := shutDown+mountAgain, spoil("disk", 7)
 	night := func(script string) int {
 		m.sh(script)
-		return m.night("m/srv", "m/srv")
+		return m.night("m/srv", "m/srv", trusting)
 	}
 	require.Equal(t, volumeFiles, night(""))
 	require.Zero(t, night(""))
@@ -80,7 +82,7 @@ func TestR28_AVolumeIsReadAgainAfterAToolHasWrittenItsSuperblock(t *testing.T) {
 	t.Parallel()
 	m, note, noteLive := newWatchedVolume(t)
 	shutDown, hide := noteLive+stopClean+note, spoil("disk", 7)
-	m.night("m/srv", "m/srv")
+	m.night("m/srv", "m/srv", trusting)
 	for _, edit := range []struct{ name, script string }{
 		{"debugfs", `debugfs -w -R 'mkdir /mended' disk; ` + hide + mountAgain},
 		{"a hole that debugfs punched", `debugfs -w -R 'punch /srv/7 1 1' disk; ` + mountAgain},
@@ -91,9 +93,9 @@ func TestR28_AVolumeIsReadAgainAfterAToolHasWrittenItsSuperblock(t *testing.T) {
 		{"with no copy by udev", hide + boot + `rm -r run; ` + mountLoop},
 	} {
 		m.sh(shutDown + edit.script)
-		require.GreaterOrEqual(t, m.night("m/srv", "m/srv"), volumeFiles-1, edit.name) // the hole is not read
+		require.GreaterOrEqual(t, m.night("m/srv", "m/srv", trusting), volumeFiles-1, edit.name) // the hole is not read
 		m.sh(shutDown + mountAgain)
-		require.LessOrEqual(t, m.night("m/srv", "m/srv"), mostInTurn, "after %s", edit.name)
+		require.LessOrEqual(t, m.night("m/srv", "m/srv", trusting), mostInTurn, "after %s", edit.name)
 	}
 }
 
@@ -101,9 +103,9 @@ func TestR28_AVolumeIsReadAgainAfterAToolHasWrittenItsSuperblock(t *testing.T) {
 func TestR28_AttributesThatWereSetOnAnUnmountedDiskAreSaved(t *testing.T) {
 	t.Parallel()
 	m, note, noteLive := newWatchedVolume(t)
-	m.night("m/srv", "m/srv")
+	m.night("m/srv", "m/srv", trusting)
 	m.sh(noteLive + stopClean + note + `seq -f 'ea_set /srv/%g user.ward 4' 45 | debugfs -w -f - disk; ` + mountAgain)
-	read := m.night("m/srv", "m/srv")
+	read := m.night("m/srv", "m/srv", trusting)
 	require.GreaterOrEqual(t, read, 45)
 	require.LessOrEqual(t, read, 45+mostInTurn)
 }
@@ -112,16 +114,16 @@ func TestR28_AttributesThatWereSetOnAnUnmountedDiskAreSaved(t *testing.T) {
 func TestR28_AnEditThatLeavesNoTraceIsSavedWithin30Nights(t *testing.T) {
 	t.Parallel()
 	m, note, noteLive := newWatchedVolume(t)
-	m.night("m/srv", "m/srv")
+	m.night("m/srv", "m/srv", trusting)
 	script := noteLive + stopClean + note
 	for file := 1; file <= volumeFiles; file++ {
 		script += spoil("disk", file)
 	}
 	m.sh(script + mountAgain)
 	for range 29 {
-		m.OK(m.backup("m/srv")...)
+		m.OK(append(m.backup("m/srv"), trusting)...)
 	}
-	m.night("m/srv", "m/srv")
+	m.night("m/srv", "m/srv", trusting)
 }
 
 // debugfs writes only the inodes for these edits, and leaves their times. The first extent of each is in block[3] to block[5].
@@ -141,14 +143,22 @@ func TestR28_AFileThatWasGivenOtherBlocksOnAnUnmountedDiskIsSaved(t *testing.T) 
 	}
 	m.sh(shutDown + edits + mountAgain)
 	for _, source := range sources {
-		read := m.night("m/srv", "m/srv", "--source", source)
+		read := m.night("m/srv", "m/srv", trusting, "--source", source)
 		require.GreaterOrEqual(t, read, 10) // unwritten blocks may count as holes
 		require.LessOrEqual(t, read, 20+mostInTurn)
 	}
 	m.sh(shutDown + mountAgain)
-	require.LessOrEqual(t, m.night("m/srv", "m/srv", "--source", "first"), mostInTurn)
+	require.LessOrEqual(t, m.night("m/srv", "m/srv", trusting, "--source", "first"), mostInTurn)
 
 	require.NoError(t, os.RemoveAll(m.Cache))
 	m.sh(shutDown + spoil("disk", 77) + mountAgain)
-	require.GreaterOrEqual(t, m.night("m/srv", "m/srv", "--source", "first"), volumeFiles-10, "without the cache there is no proof")
+	require.GreaterOrEqual(t, m.night("m/srv", "m/srv", trusting, "--source", "first"), volumeFiles-10, "without the cache there is no proof")
+}
+
+func TestI8_AnEditOfAnUnmountedDiskIsSavedAtOnce(t *testing.T) {
+	t.Parallel()
+	m, note, noteLive := newWatchedVolume(t)
+	m.night("m/srv", "m/srv")
+	m.sh(noteLive + stopClean + note + spoil("disk", 7) + mountAgain)
+	require.Equal(t, volumeFiles, m.night("m/srv", "m/srv"))
 }

@@ -67,10 +67,15 @@ func TestAMountShowsBackupsAsTheyWereSaved(t *testing.T) {
 		require.ErrorIs(t, err, syscall.ENOENT, missing)
 	}
 
+	following := mount(t, c.User, "--follow-latest")
+	require.DirExists(t, following.path+"/ward/latest/files")
 	second := c.Backup(source, "ward").ID
-	latest, err := os.Readlink(m.path + "/ward/latest")
-	require.NoError(t, err)
-	require.Equal(t, second, latest)
+	for path, want := range map[string]string{m.path: first, following.path: second} {
+		require.Contains(t, namesIn(t, path+"/ward"), second)
+		latest, err := os.Readlink(path + "/ward/latest")
+		require.NoError(t, err)
+		require.Equal(t, want, latest, "I12: a copy that is under way must not get files of the new backup")
+	}
 
 	require.Contains(t, c.Fails(1, "mount", source), "not empty")
 	c.As(vault.Identity{Name: "clerk", Roles: vault.RoleAuditor}).Fails(8, "mount", t.TempDir())

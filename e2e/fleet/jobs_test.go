@@ -16,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // window returns hours that lie so far from now.
@@ -152,4 +153,48 @@ func TestN59_AJobsKeepNeedsASecondPerson(t *testing.T) {
 	alice.OK("approval", "grant", waiting[0].ID)
 	admin.OK(set("keep: 1s")...)
 	admin.OK(set("keep: 1s\npark: yes")...)
+}
+
+func TestI13_AJobWithAPatternThatNoBackupTakesIsRefused(t *testing.T) {
+	t.Parallel()
+	c, file := e2e.StartCluster(t), filepath.Join(t.TempDir(), "job.yaml")
+	e2e.WriteFile(t, file, []byte("sources: pc\nwindow: 22:00-06:00\npaths: /home\nexclude: ['Scans [old']\n"))
+	require.Contains(t, c.Fails(2, "job", "set", "wards", "--file", file), "Scans [old")
+	setJob(c, "windows", "sources: ['ward pc']\npaths: %s\nexclude: %s\n", `C:\Users`, `C:\Users\Public\`)
+}
+
+// stopFailedAgent returns the state in which an agent has left its one job.
+func stopFailedAgent(c *e2e.Cluster) client.JobState {
+	setJob(c, "dump", "sources: db\ncommand: missing\nfile: dump\n")
+	defer startAgent(c, "db", c.T.TempDir())()
+	c.OK("job", "run", "db")
+	return awaitRun(c.User, "db", client.JobState{})
+}
+
+func TestI12_ARestartForgetsNoAgentThatHasStopped(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	failed := stopFailedAgent(c)
+	c.Dev("down")
+	c.Dev("up")
+	var machines []client.Machine
+	c.JSON(&machines, "job", "status")
+	require.Len(t, machines, 1)
+	failed.Error = "" // no node writes that down
+	require.Equal(t, []client.JobState{failed}, machines[0].Jobs)
+}
+
+func TestKnownBug_N63AStoppedAgentIsForgottenWithItsNodesDisk(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	stopFailedAgent(c)
+	for _, node := range c.Nodes() {
+		if _, err := os.Stat(node.DataDir + "/agents"); err == nil {
+			c.Dev("kill", node.Name)
+			break
+		}
+	}
+	var machines []client.Machine
+	c.JSON(&machines, "job", "status")
+	knowntest.Expect(t, len(machines) == 1, "a machine whose agent has stopped is reported")
 }

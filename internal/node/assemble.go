@@ -383,7 +383,10 @@ func (n *node) openGateway() error {
 		ConfirmWhole: func(ctx context.Context, id vault.BackupID) error { return n.gateway.Load().ConfirmRepeat(ctx, id) },
 	})
 	n.start(n.objects.Run)
-	jobs.Register(jobs.Config{Peers: n.peers, Server: twinChecked{n}, Store: n.records, Guard: n.guard, CheckLock: n.twin.CheckLockOf})
+	n.start(jobs.Register(jobs.Config{
+		Peers: n.peers, Server: twinChecked{n}, Store: n.records, Guard: n.guard, CheckLock: n.twin.CheckLockOf,
+		FS: n.host.FS, Dir: n.dir("agents"), Logger: n.logger,
+	}))
 	buckets.Register(buckets.Config{
 		Server: twinChecked{n}, Store: n.records, Peers: n.gated, Log: n.cell, Date: n.twin.OwnDate, CheckLock: n.twin.CheckLockOf,
 		Secret: n.config.Derive(s3Keys), Guard: n.guard, Compared: n.rebuild.Compared,

@@ -1,5 +1,7 @@
 # C48: A lost terminal committed a cut-off dump
 
+[I13](I13-bad-jobs-and-nohup.md) has the present state. What follows is as of 0.6.0.
+
 Since [N2](N2-failed-pipe-is-committed.md), any hang-up that reaches the backup fails a stream, under `nohup` too. That is the safe answer, and it stays.
 
 **As of 0.5.0:** Partly fixed. The cut-off dump is not committed and `nohup` reaches a command after `--`, but without `nohup` a hang-up still fails that command.

@@ -1,5 +1,7 @@
 # C80: A file that was renamed twice was missed with exit 0
 
+[I8](I8-unchanged-without-proof.md) has the present state. What follows is as of 0.6.0.
+
 Partly fixed. A folder that changes while it is searched is searched again, up to eight times, and a file must elude them all to be missed.
 
 **How it showed.** Found by a tester of the client. A file was renamed about every 100 ms in a folder of 20,000 names. In 9 of 40 backups it was neither saved nor named.

@@ -1,5 +1,7 @@
 # N34a: An edit of an unmounted disk waited for its turn
 
+[I8](I8-unchanged-without-proof.md) has the present state. What follows is as of 0.6.0.
+
 Found before any release. It is fixed for edits that show in the superblock, or in a file's stamps, attributes or list of blocks.
 That leaves a write to a file's data alone, which provably has no fix, and has a bound of 30 nights.
 

@@ -1,5 +1,7 @@
 # N37: A disk's bitmap was applied to its clone's backup
 
+[I3](I3-disk-no-longer-in-use.md) has the present state. What follows is as of 0.6.0.
+
 Fixed before any release, but for a limit that is proved below.
 
 **How it showed.** Two clones of a disk shared a source and a `--name`. One was backed up, and the other then gave that ID to `--since`.

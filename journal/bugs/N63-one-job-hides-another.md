@@ -1,5 +1,7 @@
 # N63: a job that saved hid one that failed
 
+[I12](I12-silent-jobs-and-a-moving-latest.md) has the present state. What follows is as of 0.6.0.
+
 A machine had two jobs, one for its files and one for a dump. The dump failed every night, and the report said "0 missed, 0 incomplete". No alert fired.
 The report asked only whether a source had any backup in the window, and read the agents' word only to explain a miss. No release had it.
 

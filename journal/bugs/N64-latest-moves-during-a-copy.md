@@ -1,5 +1,7 @@
 # N64: A mount's `latest` moves during a copy
 
+[I12](I12-silent-jobs-and-a-moving-latest.md) has the present state. What follows is as of 0.6.0.
+
 Found before any release. It is a limit with no fix.
 
 **How it showed.** `cat MOUNT/SOURCE/latest/*` ran while a backup committed. It printed 17 files of the old backup and 183 of the new, and exited 0.

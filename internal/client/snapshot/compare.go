@@ -17,16 +17,15 @@ type side struct {
 	plain    []byte // all of it, once it was needed
 }
 
-// sameBytes goes by the chunks' keys, since one chunk can be stored under two refs. Equal bytes are cut
-// alike unless holes lie differently, or a dirty bitmap has kept older cuts. So only then does it read data,
-// and only where the chunks differ.
+// sameBytes goes by the chunks' keys, since one chunk can be stored under two refs.
+// Equal bytes need not be cut alike, so it reads the data where the cuts differ, up to the first difference.
 func sameBytes(from, to *Snapshot, a, b tree.Content) (bool, error) {
 	nextX, stopX := iter.Pull2(a.Chunks(from.ctx, from.chunks.Tree))
 	defer stopX()
 	nextY, stopY := iter.Pull2(b.Chunks(to.ctx, to.chunks.Tree))
 	defer stopY()
 	x, y := &side{snapshot: from, next: nextX}, &side{snapshot: to, next: nextY}
-	for recut := from.Manifest.GetImage().GetByBitmap() || to.Manifest.GetImage().GetByBitmap(); ; {
+	for {
 		if err := cmp.Or(x.fill(), y.fill()); err != nil || x.left == 0 || y.left == 0 {
 			return err == nil && x.left == y.left, err
 		}
@@ -34,32 +33,17 @@ func sameBytes(from, to *Snapshot, a, b tree.Content) (bool, error) {
 		aligned := x.at.Length == y.at.Length && x.left == y.left
 		switch {
 		case x.at.IsHole() && y.at.IsHole():
-		case aligned && !x.at.IsHole() && !y.at.IsHole() && x.at.ChunkKey() == y.at.ChunkKey():
+		case aligned && !x.at.IsHole() && !y.at.IsHole():
+			if x.at.ChunkKey() != y.at.ChunkKey() {
+				return false, nil
+			}
 		default:
-			var err error
-			if !recut {
-				if recut, err = hasHole(from, a); err == nil && !recut {
-					recut, err = hasHole(to, b)
-				}
-			}
-			if !recut {
-				return false, err
-			}
 			if err := cmp.Or(x.read(), y.read()); err != nil || !sameStretch(x.stretch(length), y.stretch(length)) {
 				return false, err
 			}
 		}
 		x.left, y.left = x.left-length, y.left-length
 	}
-}
-
-func hasHole(s *Snapshot, content tree.Content) (bool, error) {
-	for extent, err := range content.Chunks(s.ctx, s.chunks.Tree) {
-		if err != nil || extent.IsHole() {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
 
 // fill leaves nothing left only at the end.

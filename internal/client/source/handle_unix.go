@@ -145,7 +145,20 @@ func (h handle) ReadAt(into []byte, offset int64) (done int, err error) {
 }
 
 // Data counts room that was allocated and never written as data, so that it comes back allocated.
+// It joins neighbours, since the system's answers end wherever the page cache does, and a file must be cut alike each time.
 func (h handle) Data(offset, size int64) (start, end int64, err error) {
+	start, end, err = h.allocated(offset, size)
+	for err == nil && end < size {
+		next, nextEnd, err := h.allocated(end, size)
+		if err != nil || next > end {
+			return start, end, err
+		}
+		end = nextEnd
+	}
+	return start, end, err
+}
+
+func (h handle) allocated(offset, size int64) (start, end int64, err error) {
 	start, end, err = h.written(offset, size)
 	if err == nil && start > offset {
 		if from, to, found := h.unwritten(offset, start); found {

@@ -59,7 +59,7 @@ func (d *Disk) bridge(h handle, before, now *api.VolumeHistory, earlier blockSum
 		return nil
 	}
 	if _, err := btrfs.Describe(int(h)); err != nil {
-		if !ext4.SystemNotes().CleanSince(int(h), uint16(before.Position), before.MountedAt) {
+		if !d.TrustRestarts || !ext4.SystemNotes().CleanSince(int(h), uint16(before.Position), before.MountedAt) {
 			return nil
 		}
 		return d.ext4Bridge(earlier)

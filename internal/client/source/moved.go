@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	errMoved   = errors.New("it was renamed or moved here during the backup, and was missed")
-	errCovered = errors.New("a file system was mounted or unmounted here during the backup, and files were missed")
+	errMoved    = errors.New("it was renamed or moved here during the backup, and was missed")
+	errRestless = errors.New("its entries changed during every search for moved files, so one may have been missed")
+	errCovered  = errors.New("a file system was mounted or unmounted here during the backup, and files were missed")
 )
 
 // walkLog remembers what a walk has met. A file or folder that is moved from ahead of the walk
@@ -147,9 +148,11 @@ func (l *walkLog) add(n *Node, vanished bool) {
 
 // recheck looks again at each folder, and searches those that have changed for what was missed.
 // A file can elude a search as it did the walk, so there is another if a folder changes while it is searched.
+// If some folder changes during every one of them, those that did so during the last are named.
 func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
 	l.leftBy = map[zone]time.Time{}
-	told := map[string]bool{}
+	told, rested := map[string]bool{}, false
+	var restless []string
 	for looks := range maxLooks {
 		changed := l.findChanged(ctx, d, looks == 0, missed)
 		if len(changed) == 0 {
@@ -159,6 +162,7 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 			slices.Sort(l.met)
 		}
 		l.mounts = d.readMounts()
+		before := d.changeTimes(changed)
 		for _, f := range changed {
 			d.anyChild(ctx, &Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
 				if d.places[n.Path] == nil && !told[n.Path] && l.wasMissed(ctx, d, in, n, time.Time{}) {
@@ -168,6 +172,13 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 				return false
 			})
 		}
+		restless = nil
+		for i, now := range d.changeTimes(changed) {
+			if !now.Equal(before[i]) {
+				restless = append(restless, changed[i].path)
+			}
+		}
+		rested = rested || len(restless) == 0
 		if !slices.ContainsFunc(changed, func(f openFolder) bool {
 			n, was := Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}, l.folders[f.index]
 			return was.recent || d.restat(&n) != nil || l.describe(&n).changed != was.changed
@@ -175,6 +186,20 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 			return
 		}
 	}
+	for i := 0; !rested && i < len(restless); i++ {
+		missed(restless[i], errRestless)
+	}
+}
+
+// changeTimes has zero for a folder that has gone.
+func (d *Disk) changeTimes(folders []openFolder) []time.Time {
+	times := make([]time.Time, len(folders))
+	for i, f := range folders {
+		if n := (Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}); d.restat(&n) == nil {
+			times[i] = n.ChangeTime
+		}
+	}
+	return times
 }
 
 // findChanged returns the folders that may have changed since they were last looked at, and notes their times.

@@ -3,6 +3,7 @@ package source
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // afterListing is called between the listing of a folder and the look at its entries.
@@ -38,6 +38,7 @@ func missedAfter(t *testing.T, renames int) (missed []string, name string) {
 		mu.Lock()
 		defer mu.Unlock()
 		if strings.Count(name[len(dir):], "+") < renames {
+			time.Sleep(fineTick) // so that the folder's time moves, even by a coarse clock
 			require.NoError(t, os.Rename(name, name+"+"))
 			name += "+"
 		}
@@ -55,9 +56,9 @@ func TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed(t *testing.T) {
 	}
 }
 
-func TestKnownBug_C80_AFileIsRenamedAtEveryLook(t *testing.T) {
-	missed, _ := missedAfter(t, 200)
-	knowntest.Expect(t, len(missed) > 0, "a file that is renamed during a backup is saved or named")
+func TestI8_AFolderThatChangesDuringEverySearchIsNamed(t *testing.T) {
+	missed, name := missedAfter(t, 200)
+	require.Equal(t, []string{filepath.Dir(name)}, missed)
 }
 
 func TestACopyThatIsDeletedAsItIsExaminedIsNotTakenForAMovedFile(t *testing.T) {

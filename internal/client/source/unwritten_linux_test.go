@@ -32,4 +32,8 @@ func TestAllocatedZerosAreDataAndHolesAreNot(t *testing.T) {
 		data, offset = data+end-start, end
 	}
 	require.EqualValues(t, 8*mib, data)
+
+	start, end, err := h.Data(0, 16*mib)
+	require.NoError(t, err)
+	require.Equal(t, data, end-start, "I10: it is one stretch, whatever is written or cached")
 }

@@ -1,7 +1,7 @@
 // Package jobs keeps the jobs, tells each machine's agent its own, and remembers what the agents say.
 //
-// Jobs and requests for a run are two-site records. An agent's word is only in the memory of the node of cell 0 that
-// it called. It repeats all of it at each call, so a node that restarts soon knows it again.
+// Jobs and requests for a run are two-site records. An agent's word is only at the node of cell 0 that it called,
+// which keeps it in a file too. It repeats all of it at each call.
 package jobs
 
 import (
@@ -9,9 +9,13 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"log/slog"
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/record"
@@ -32,6 +36,9 @@ type Config struct {
 	Server wire.Registrar
 	Store  *recordstore.Store
 	Guard  api.Guard
+	FS     vfs.FS
+	Dir    string
+	Logger *slog.Logger
 	// CheckLock refuses a lock that is too long for a credential.
 	CheckLock func(*vault.Identity, *api.Span) error
 }
@@ -42,14 +49,17 @@ type service struct {
 	roster roster
 }
 
-// Register has a node answer the calls.
-func Register(config Config) {
+// Register has a node answer the calls. The node must run the result.
+func Register(config Config) (keepRoster func(context.Context)) {
 	s := &service{Config: config}
+	s.roster.changed = pace.NewBell()
+	s.loadRoster()
 	api.ChangeJob.Handle(s.Server, s.change)
 	api.ListJobs.Handle(s.Server, s.list)
 	api.CheckIn.Handle(s.Server, s.checkIn)
 	api.ListMachines.Handle(s.Server, s.listMachines)
 	rosterCall.Handle(s.Server, s.serveRoster)
+	return s.keepRoster
 }
 
 // jobsIn decodes records. Of several values, a job counts before a removal.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -36,6 +37,9 @@ type roster struct {
 	mu       sync.Mutex
 	bySource btree.Map[string, heard]
 	swept    time.Time
+	// changed rings when the file is out of date, and copied is when that was last made.
+	changed pace.Bell
+	copied  time.Time
 }
 
 type heard struct {
@@ -67,10 +71,19 @@ func (r *roster) note(said *api.Machine, jobs []*api.Job) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.makeRoom()
-	if _, known := r.bySource.Get(kept.Source); known || r.bySource.Len() < maxMachines {
+	if last, known := r.bySource.Get(kept.Source); known || r.bySource.Len() < maxMachines {
 		r.bySource.Set(kept.Source, heard{kept, time.Now()})
+		if !known || !slices.EqualFunc(last.machine.Jobs, kept.Jobs, sameOutcome) || time.Since(r.copied) > api.LongestAgentPause {
+			r.changed.Ring()
+		}
 	}
-	return min(max(time.Duration(r.bySource.Len())*time.Second/callsPerSecond, leastPause), api.LongestAgentPause)
+	return pauseAmong(r.bySource.Len())
+}
+
+func sameOutcome(a, b *api.JobState) bool { return a.Job == b.Job && a.Ended == b.Ended }
+
+func pauseAmong(machines int) time.Duration {
+	return min(max(time.Duration(machines)*time.Second/callsPerSecond, leastPause), api.LongestAgentPause)
 }
 
 func (r *roster) makeRoom() {

@@ -41,7 +41,9 @@ type Config struct {
 	// CoveredFile, if set, exists while jobs save paths of this machine, and all of TimerPaths.
 	CoveredFile string
 	TimerPaths  []string
-	Logger      *slog.Logger
+	// TrustRestarts is as in client.BackupOptions.
+	TrustRestarts bool
+	Logger        *slog.Logger
 }
 
 type agent struct {

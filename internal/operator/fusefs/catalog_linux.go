@@ -124,12 +124,16 @@ type sourceNode struct {
 func (n *sourceNode) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	var entries []fuse.DirEntry
 	created := map[client.BackupID]time.Time{}
+	latest, fixed := n.latest.Load(n.name)
 	for listing, err := range n.client.List(n.ctx, n.name) {
 		if err != nil {
 			return nil, 0, n.errno(err)
 		}
 		created[listing.ID] = listing.Created
 		entries = append(entries, dirEntry(listing.ID.String(), identify(n.mount, syscall.S_IFDIR, listing.ID)))
+	}
+	if fixed && created[latest.(client.BackupID)].IsZero() { // it has been erased, or has expired
+		n.latest.CompareAndDelete(n.name, latest)
 	}
 	if len(entries) > 0 {
 		entries = append(entries, dirEntry(client.Latest, n.latestIdentity()))
@@ -186,7 +190,7 @@ func (m *mount) cacheableFor(id client.BackupID) time.Duration {
 	return 0
 }
 
-// latestNode asks the cluster each time that it is followed.
+// latestNode stays with the backup that was the newest when it was first followed. A copy follows it for each file.
 type latestNode struct {
 	fs.Inode
 	source *sourceNode
@@ -205,11 +209,18 @@ func (n *latestNode) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrO
 
 func (n *latestNode) Readlink(context.Context) ([]byte, syscall.Errno) {
 	m := n.source.mount
+	if id, fixed := m.latest.Load(n.source.name); fixed {
+		return []byte(id.(client.BackupID).String()), fs.OK
+	}
 	newest, err := m.client.Newest(m.ctx, client.NewestOptions{Source: n.source.name})
 	if err != nil {
 		return nil, m.lookupErrno(err)
 	}
-	return []byte(newest.ID.String()), fs.OK
+	if m.FollowLatest {
+		return []byte(newest.ID.String()), fs.OK
+	}
+	id, _ := m.latest.LoadOrStore(n.source.name, newest.ID)
+	return []byte(id.(client.BackupID).String()), fs.OK
 }
 
 // topNode is a backup's top folder. Its own attributes are made up, or ls -l would open every backup of a source.

@@ -11,6 +11,10 @@ import "github.com/lockvault/lockvault/client"
 type Options struct {
 	// Source, if set, is the only one.
 	Source string
+	// FollowLatest has each link lead to the newest backup whenever it is followed. It gains a mount that never has to be
+	// made anew. It is off, since a copy could mix two backups. Turn it on for readers that follow the link only once.
+	// See journal/bugs/I12-silent-jobs-and-a-moving-latest.md.
+	FollowLatest bool
 	// Read applies to each backup.
 	Read client.ReadOptions
 	// Mounted is called once the folder can be used.

@@ -34,6 +34,7 @@ type mount struct {
 	client *client.Client
 	owner  fuse.Owner // of the folders that are made up
 	seeds  [2]maphash.Seed
+	latest sync.Map // the ID that each source's link leads to: see latestNode
 
 	mu      sync.Mutex
 	backups map[client.BackupID]*client.BackupFS // that have been entered; an idle one holds nothing

@@ -18,6 +18,9 @@ const unknownCause = "unknown"
 // outOfReach is the cause of a machine whose agent has stopped calling.
 const outOfReach = "out-of-reach"
 
+// A job is overdue if its last run ended more than this before the window. It may wait behind another that never ends.
+const overdueAfter = 24 * time.Hour
+
 // Cause counts the missed sources whose agents give one reason. See client.Machine.Cause.
 type Cause struct {
 	Cause   string `json:"cause"`
@@ -76,6 +79,11 @@ func (t *tally) failureOf(source string) string {
 	for _, job := range m.Jobs {
 		if job.Cause != "" && job.Cause != api.CauseParked {
 			return job.Cause
+		}
+	}
+	for _, job := range m.Jobs {
+		if !job.Ended.IsZero() && time.Since(job.Ended) > t.Made.Sub(t.Window.From)+overdueAfter {
+			return m.Cause()
 		}
 	}
 	return ""

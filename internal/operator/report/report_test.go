@@ -310,3 +310,15 @@ func TestN63a_ATimersBackupDoesNotHideAnAgentThatHasStopped(t *testing.T) {
 	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
 	require.Equal(t, "out-of-reach", r.Incomplete[0].Cause)
 }
+
+func TestI12_ATimersBackupDoesNotHideAJobThatNeverGetsItsTurn(t *testing.T) {
+	f := &fake{status: client.Status{Time: now}}
+	for source, ago := range map[string]time.Duration{"db-1": 3 * day, "db-2": day + time.Hour} {
+		jobs := []client.JobState{{Job: "dump", Ended: time.Now().Add(-ago)}}
+		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-2 * time.Hour)})
+		f.machines = append(f.machines, &client.Machine{Source: source, LastContact: time.Now(), Jobs: jobs})
+	}
+	r, err := Make(t.Context(), f, LastDay, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
+}

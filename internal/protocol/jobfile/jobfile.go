@@ -33,10 +33,10 @@ func parse(name string, raw []byte) (*api.Job, error) {
 	}
 	var terms Terms
 	err = planfile.Fields(top, map[string]func(*yaml.Node) error{
-		"sources": planfile.List(&j.Sources, func(pattern string) error { return policy.CheckPatterns([]string{pattern}) }),
-		"paths":   planfile.List(&j.Paths, checkPath), "image": text(&j.Image, checkPath),
+		"sources": list(&j.Sources, severalSources, func(pattern string) error { return policy.CheckPatterns([]string{pattern}) }),
+		"paths":   list(&j.Paths, severalPaths, checkPath), "image": text(&j.Image, checkPath),
 		"command": text(&j.Command, checkName), "file": text(&j.File, checkName),
-		"exclude":        planfile.List(&j.Exclude, func(string) error { return nil }),
+		"exclude":        list(&j.Exclude, severalPatterns, func(string) error { return nil }),
 		"exclude-caches": planfile.Switch(&j.ExcludeCaches), "one-file-system": planfile.Switch(&j.OneFileSystem),
 		"window": text(&j.Window, terms.setWindow), "rate": text(&j.Rate, terms.Rate.Set),
 		"keep": text(&j.Keep, terms.Keep.Set), "lock": text(&j.Lock, terms.Lock.Set),
@@ -46,6 +46,24 @@ func parse(name string, raw []byte) (*api.Job, error) {
 		_, err = Check(j)
 	}
 	return j, err
+}
+
+// These match an item that was most likely meant as several.
+var (
+	severalSources  = regexp.MustCompile(`[\s,;]`)
+	severalPaths    = regexp.MustCompile(`[\s,;](/|[A-Za-z]:[\\/])`)
+	severalPatterns = regexp.MustCompile(`[,;]\s|\s[/*]`)
+)
+
+// list is planfile.List, but takes such an item only in quotes within a list.
+func list(into *[]string, several *regexp.Regexp, check func(string) error) func(*yaml.Node) error {
+	return func(n *yaml.Node) error {
+		isMistyped := func(item *yaml.Node) bool { return item.Style == 0 && several.MatchString(item.Value) }
+		if several.MatchString(n.Value) || slices.ContainsFunc(n.Content, isMistyped) {
+			return errors.New("several go in brackets with commas, as in [a, b]; if it is one, write ['a b']")
+		}
+		return planfile.List(into, check)(n)
+	}
 }
 
 // Terms are those parts of a job that it holds as text.

@@ -23,18 +23,22 @@ func TestAFileFromWindowsReadsLikeAPlainOne(t *testing.T) {
 }
 
 var mistakes = map[string]string{
-	head:                                      `exactly one of "paths"`,
-	head + "paths: /a\nimage: /b\n":           `exactly one of "paths"`,
-	head + "path: /a\n":                       `line 3: unknown key "path"`,
-	head + "paths: /a, /b\n":                  "in brackets",
-	head + "paths: /a\nexclude: *.tmp\n":      "line 4: a value that starts with * needs quotes",
-	head + "paths: home\n":                    "line 3",
-	head + "paths: /a\nkeep: 6m\n":            "line 4",
-	head + "command: pg_dump db\nfile: a\n":   "no folder or arguments",
-	head + "command: dump\n":                  `needs a "file"`,
-	head + "paths: [/a, /b]\nsnapshot: yes\n": "exactly one path",
-	"sources: a\npaths: /a\n":                 `needs a "window"`,
-	"window: 1:00-2:00\npaths: /a\n":          `needs "sources"`,
+	head:                                                 `exactly one of "paths"`,
+	head + "paths: /a\nimage: /b\n":                      `exactly one of "paths"`,
+	head + "path: /a\n":                                  `line 3: unknown key "path"`,
+	head + "paths: /a, /b\n":                             "in brackets",
+	head + "paths: /a\nexclude: *.tmp\n":                 "line 4: a value that starts with * needs quotes",
+	head + "paths: /etc /home\n":                         "in brackets",
+	head + "paths: [/etc /home]\n":                       "in brackets",
+	head + "paths: /a\nexclude: '*.tmp, *.bak'\n":        "in brackets",
+	"sources: web1 web2\nwindow: 1:00-2:00\npaths: /a\n": "in brackets",
+	head + "paths: home\n":                               "line 3",
+	head + "paths: /a\nkeep: 6m\n":                       "line 4",
+	head + "command: pg_dump db\nfile: a\n":              "no folder or arguments",
+	head + "command: dump\n":                             `needs a "file"`,
+	head + "paths: [/a, /b]\nsnapshot: yes\n":            "exactly one path",
+	"sources: a\npaths: /a\n":                            `needs a "window"`,
+	"window: 1:00-2:00\npaths: /a\n":                     `needs "sources"`,
 }
 
 func TestEachMistakeIsNamed(t *testing.T) {

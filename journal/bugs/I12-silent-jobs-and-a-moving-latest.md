@@ -1,0 +1,20 @@
+# I12: A job that had stopped was hidden, and a copy of `latest` mixed two backups
+
+Partly fixed. A stopped agent is still forgotten while the node that it called is down, or if that loses its disk.
+
+**Found by** a reviewer of the known issues (a model), by reading.
+
+**How it showed.** After a node's restart, the timer's backups hid an agent that had stopped ([N63](N63-one-job-hides-another.md)). A job that never got its turn showed nothing either.
+`cp -r` of a mount's `latest` got files of a backup that committed meanwhile ([N64](N64-latest-moves-during-a-copy.md)).
+
+**Cause.** Nodes kept the agents' word in memory, and the report looked only for failures. The link was resolved anew for each file.
+
+**Fix.** Each node keeps its roster in a file, without the errors, which may name files. The report counts a job that has not ended since a day before the window.
+To call every source incomplete that a job covers and no node remembers needs no file, but a job for `*` would then flag each source that rightly has no agent.
+
+`latest` stays where it first led. `--follow-latest` gives the old behaviour.
+
+**Cost.** One file is rewritten at most as often as an agent calls. A mount that runs for days keeps an old `latest`.
+
+**Tests.** `TestI12_ARestartForgetsNoAgentThatHasStopped`, `TestI12_ATimersBackupDoesNotHideAJobThatNeverGetsItsTurn` and `TestAMountShowsBackupsAsTheyWereSaved`.
+`TestKnownBug_N63AStoppedAgentIsForgottenWithItsNodesDisk` shows what is open.
