@@ -12,8 +12,8 @@ A backup whose searches for moved files never came to rest exited 0 ([C80](C80-f
 **Fix.** ext4's proof of a clean restart is used only with `--trust-restarts`. btrfs keeps its own: its checksums make such a write an error to read, and not new content. Files without checksums are the exception.
 
 If some folder changes during each of the eight searches, those that changed during the last are named, with exit 7. Only the search itself counts, and not the look at every folder's time before it.
-That look takes seconds on a large tree, so one busy cache would have made each backup incomplete.
+That look takes seconds on a large tree, so one busy cache could have made each backup incomplete.
 
-**Cost.** The first backup after each restart reads all of an ext4 volume: 90 files of 90 in the test, where the flag reads at most 9. A folder that changes without pause gives exit 7.
+**Cost.** The first backup after each restart reads all of an ext4 volume: 90 files of 90 in the test, where the flag reads at most 9. A folder in which files came and went without pause gave exit 7 in 6 of 12 backups. At 10 or 100 files a second, none of 24 did.
 
 **Tests.** `TestI8_AnEditOfAnUnmountedDiskIsSavedAtOnce` and `TestI8_AFolderThatChangesDuringEverySearchIsNamed`.
