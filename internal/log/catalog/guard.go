@@ -2,8 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -48,13 +46,6 @@ func (m *machine) protectedFrom(b *Backup, removal *Intent, copied *Tombstone) b
 	// and one that was placed after a lawful removal is among the late.
 	onSources := GetSourceHolds(m)
 	return anyBut(b.Holds, copied.Released) || anyBut(onSources.On(b.Source), onSources.GetLate()) || heldAlone(m, b)
-}
-
-// holdDigest tells a hold from any other, even a later one of the same name.
-func holdDigest(hold *api.Hold) uint64 {
-	identity := &api.Hold{Name: hold.Name, PlacedBy: hold.PlacedBy, Placed: hold.Placed, Sources: hold.Sources}
-	digest := sha256.Sum256(encode(identity))
-	return binary.BigEndian.Uint64(digest[:])
 }
 
 // anyBut reports whether there is a hold whose digest is not among these.

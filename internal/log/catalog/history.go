@@ -170,7 +170,7 @@ func (m *machine) level(b, theirs *Backup) {
 	if forked || theirs.History != nil && longer {
 		theirs = theirs.CloneVT()
 		for _, hold := range b.Holds {
-			if forked && theirs.holdNamed(hold.Name) < 0 {
+			if forked && !StandsAmong(hold, theirs.Holds) {
 				theirs.Holds = append(theirs.Holds, hold)
 			}
 		}

@@ -29,7 +29,7 @@ const loneHoldTable table = 'G'
 const MaxLoneHolds = 4096
 
 // The first byte of a key in the table.
-const inForce, ended = 'f', 'e'
+const inForce, ended, seenByRelease = 'f', 'e', 'r'
 
 // Digest tells the hold from any other.
 func (h *LoneHold) Digest() uint64 { return holdDigest(h.Hold) }
@@ -126,23 +126,46 @@ func (h *LoneHold) wellFormed() bool {
 	return h.GetHold() != nil && (len(h.Backup) == idSize && h.Hold.Sources == "" || len(h.Backup) == 0 && h.Hold.Sources != "")
 }
 
-// Standing returns the hold that has this one's name and subject, lone or not, or nil.
-func (h *LoneHold) Standing(r rsm.Reader) *api.Hold {
+// beside returns the holds, lone or not, that stand on this one's backup. For a hold on sources, it returns all such.
+func (h *LoneHold) beside(r rsm.Reader) []*api.Hold {
 	all := GetHolds(r)
-	holds := all.Holds
 	for id := range idsIn(h.Backup) {
-		holds = slices.Concat(lastingHolds(r, id, changeable(r, id)), all.lone[id])
+		return slices.Concat(lastingHolds(r, id, changeable(r, id)), all.lone[id])
 	}
-	for _, hold := range holds {
-		if hold.Name == h.Hold.Name && hold.Sources == h.Hold.Sources {
-			return hold
-		}
-	}
-	return nil
+	return all.Holds
 }
 
-// holdAlone takes a client's hold. If a lone one of that name stands, it takes that for the same, so that a repeat
-// finishes a hold that had reached only some cells.
+// Standing returns a hold that has this one's name and subject, lone or not, or nil. Of several, it is the same officer's last.
+func (h *LoneHold) Standing(r rsm.Reader) (standing *api.Hold) {
+	for _, hold := range Namesakes(h.beside(r), h.Hold) {
+		if standing == nil || h.Hold.Distinct && hold.PlacedBy == h.Hold.PlacedBy {
+			standing = hold
+		}
+	}
+	return standing
+}
+
+// repeats reports whether the hold asks again for a lone one that stands, which may be nil.
+// Another officer's is not the same, since she could release it with nobody's approval.
+func (h *LoneHold) repeats(r rsm.Reader, standing *api.Hold) bool {
+	if standing == nil || h.Hold.Distinct && standing.PlacedBy != h.Hold.PlacedBy {
+		return false
+	}
+	return r.Get((&LoneHold{Backup: h.Backup, Hold: standing}).key(inForce)) != nil
+}
+
+// check returns why the hold would be refused with both sites up, unless it repeats a lone one.
+func (h *LoneHold) check(r rsm.Reader) error {
+	if h.repeats(r, h.Standing(r)) {
+		return nil
+	}
+	for id := range idsIn(h.Backup) {
+		return checkNewHold(id, h.beside(r), h.Hold).Err()
+	}
+	return CheckNewSourceHold(h.beside(r), h.Hold)
+}
+
+// holdAlone takes a client's hold. A repeat of a lone one succeeds, so that it finishes a hold that had reached only some cells.
 func (m *machine) holdAlone(t *api.Ticket, h *LoneHold) error {
 	if !h.wellFormed() || t == nil {
 		return malformed("hold")
@@ -162,8 +185,11 @@ func (m *machine) holdAlone(t *api.Ticket, h *LoneHold) error {
 		}
 		source = b.Source
 	}
+	if err := h.check(m); err != nil && h.Hold.Distinct {
+		return err
+	}
 	switch standing := h.Standing(m); {
-	case standing != nil && m.Get((&LoneHold{Backup: h.Backup, Hold: standing}).key(inForce)) != nil:
+	case h.repeats(m, standing):
 		q.Use(m)
 		return nil
 	case standing != nil:
@@ -232,7 +258,7 @@ func (t *AloneTotals) count(h *LoneHold, sign int64) {
 	}
 }
 
-// Superseded reports whether a lone hold's backup has an ordinary hold of that name, has had this very one, or is gone.
+// Superseded reports whether a lone hold's backup is gone, has had this very hold, or has one to which it gives way.
 func (h *LoneHold) Superseded(r rsm.Reader) bool {
 	if len(h.Backup) == 0 {
 		return false
@@ -244,9 +270,10 @@ func (h *LoneHold) Superseded(r rsm.Reader) bool {
 		return false
 	case b.Gone != nil:
 		return b.Gone.HeldBack == nil && !InDoubt(r, id)
+	case h.Hold.Distinct:
+		return b.hasHad(h.Hold)
 	}
-	named := func(hold *api.Hold) bool { return hold.Name == h.Hold.Name }
-	return slices.ContainsFunc(lastingHolds(r, id, b), named) || slices.Contains(b.Released, h.Digest())
+	return StandsAmong(h.Hold, lastingHolds(r, id, b)) || slices.Contains(b.Released, h.Digest())
 }
 
 // AwaitsOwnRecord reports whether a site must not end the hold on its twin's word. The twin ends its row when it decides
@@ -263,10 +290,7 @@ func (h *LoneHold) AwaitsOwnRecord(r rsm.Reader, at vault.Site) bool {
 
 // lastingHolds returns the holds in a record, which may be nil, but for one whose release the twin may have decided.
 func lastingHolds(r rsm.Reader, id vault.BackupID, b *Backup) []*api.Hold {
-	in := GetIntent(r, id)
-	return slices.DeleteFunc(slices.Clone(b.GetHolds()), func(hold *api.Hold) bool {
-		return in.GetAction() == Action_RELEASE && in.Hold.GetName() == hold.Name
-	})
+	return slices.DeleteFunc(slices.Clone(b.GetHolds()), GetIntent(r, id).releases)
 }
 
 // endSuperseded follows a change to a backup's holds.

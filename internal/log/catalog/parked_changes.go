@@ -27,7 +27,7 @@ func checkParked(r rsm.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 	case in.Action == Action_ADMIT:
 		return Refused(vault.Failed, "backup %s is not waiting for an officer", b.ID())
 	case in.Action == Action_RELEASE && b.Stuck():
-		if !GetHolds(r).HasLone(b.ID(), in.Hold.Name) {
+		if len(ReleasedBy(r, b, in)) == 0 {
 			return Refused(vault.NotFound, "backup %s has no hold named %q", b.ID(), in.Hold.Name)
 		}
 		return nil
@@ -47,7 +47,7 @@ func (m *machine) intendParked(b *Backup, in *Intent) {
 		return
 	}
 	if in.Action == Action_RELEASE {
-		for _, h := range EndedByRelease(m, b.ID(), in.Hold.Name) {
+		for _, h := range EndedByRelease(m, b.ID(), in) {
 			m.mergeHold(h)
 		}
 		m.conclude(b, in, nil)
@@ -59,10 +59,10 @@ func (m *machine) intendParked(b *Backup, in *Intent) {
 	m.conclude(b, in, nil)
 }
 
-// EndedByRelease returns a backup's lone holds of a name, as they are once they have ended.
-func EndedByRelease(r rsm.Reader, id vault.BackupID, name string) (holds []*LoneHold) {
+// EndedByRelease returns the lone holds on a backup that an intent releases, as they are once they have ended.
+func EndedByRelease(r rsm.Reader, id vault.BackupID, in *Intent) (holds []*LoneHold) {
 	for _, raw := range values(r, append(loneHoldTable.key(), inForce).id(id)) {
-		if h := decode[LoneHold](raw); h.Hold.Name == name {
+		if h := decode[LoneHold](raw); in.releases(h.Hold) {
 			h.State = LoneState_ENDED
 			holds = append(holds, h)
 		}

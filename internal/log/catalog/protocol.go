@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/packdir"
@@ -32,7 +33,7 @@ func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (co
 	if in.Action.removes() && heldAlone(r, changeable(r, id)) { // the twin may not have that hold yet (R26)
 		decide.Cancel = true
 	}
-	if in.Action == Action_RELEASE && GetHolds(r).HasLone(id, in.Hold.GetName()) { // it has been placed again since
+	if in.Action == Action_RELEASE && slices.ContainsFunc(GetHolds(r).lone[id], in.releases) { // it would end one that was placed since
 		decide.Cancel = true
 	}
 	if in.Action == Action_COMMIT {

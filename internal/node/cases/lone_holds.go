@@ -51,9 +51,8 @@ func (l *HoldList) takeOver(lone []*catalog.LoneHold) (events []*catalog.Event) 
 			continue
 		}
 		l.TakenOver = append(l.TakenOver, h.Digest())
-		change := &api.SourceHoldChange{Sources: h.Hold.Sources, Name: h.Hold.Name, Reason: h.Hold.Reason}
-		if l.find(change) < 0 {
-			event := holdEvent(change)
+		if !catalog.StandsAmong(h.Hold, l.Holds) {
+			event := holdEvent(&api.SourceHoldChange{Sources: h.Hold.Sources, Name: h.Hold.Name, Reason: h.Hold.Reason})
 			event.Date, event.By = h.Hold.Placed, h.Hold.PlacedBy
 			l.Holds, events = append(l.Holds, h.Hold), append(events, event)
 		}

@@ -38,15 +38,20 @@ func (g Guard) Check(ctx context.Context, act *GuardedAct) error {
 	return g(ctx, act)
 }
 
-// CheckRelease is Check for the release of a hold from what it is on. An officer's own hold needs nobody else.
-// revision must change with each release, so that the approval serves for no later hold that looks the same.
-func (g Guard) CheckRelease(ctx context.Context, by *Caller, hold *Hold, on, revision string) error {
-	if hold.PlacedBy == by.GetName() {
-		return nil
+// CheckRelease is Check for the release of some holds from what they are on. Each that another has placed needs its own approval.
+// revision must change with each release, so that an approval serves for no later hold that looks the same.
+func (g Guard) CheckRelease(ctx context.Context, by *Caller, holds []*Hold, on, revision string) error {
+	for _, hold := range holds {
+		if hold.PlacedBy == by.GetName() {
+			continue
+		}
+		placed := time.UnixMilli(hold.Placed).UTC().Format(time.RFC3339Nano)
+		text := fmt.Sprintf("release the hold %q on %s, which %q placed at %s", hold.Name, on, hold.PlacedBy, placed)
+		if err := g.Check(ctx, &GuardedAct{By: by, Text: text, FromOfficers: 2, ByOfficer: true, Digest: []byte(revision)}); err != nil {
+			return err
+		}
 	}
-	placed := time.UnixMilli(hold.Placed).UTC().Format(time.RFC3339Nano)
-	text := fmt.Sprintf("release the hold %q on %s, which %q placed at %s", hold.Name, on, hold.PlacedBy, placed)
-	return g.Check(ctx, &GuardedAct{By: by, Text: text, FromOfficers: 2, ByOfficer: true, Digest: []byte(revision)})
+	return nil
 }
 
 // Ends returns the date at which a request stops waiting, or its approval lapses.

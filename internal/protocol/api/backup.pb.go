@@ -383,7 +383,9 @@ type Hold struct {
 	PlacedBy string                 `protobuf:"bytes,3,opt,name=placed_by,json=placedBy,proto3" json:"placed_by,omitempty"`
 	Placed   int64                  `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
 	// For a hold on a whole source: its name, or the start of several followed by *.
-	Sources       string `protobuf:"bytes,5,opt,name=sources,proto3" json:"sources,omitempty"`
+	Sources string `protobuf:"bytes,5,opt,name=sources,proto3" json:"sources,omitempty"`
+	// It stands beside any other hold of its name. One that was placed below level 3 gives way to such a hold.
+	Distinct      bool `protobuf:"varint,840,opt,name=distinct,proto3" json:"distinct,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +453,13 @@ func (x *Hold) GetSources() string {
 		return x.Sources
 	}
 	return ""
+}
+
+func (x *Hold) GetDistinct() bool {
+	if x != nil {
+		return x.Distinct
+	}
+	return false
 }
 
 // Manifest is the part of a backup that is sealed under its key.
@@ -1178,13 +1187,14 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +
 	"datedEarly\x12\"\n" +
-	"\fsource_since\x18\xb6\x02 \x01(\x03R\vsourceSince\"\x81\x01\n" +
+	"\fsource_since\x18\xb6\x02 \x01(\x03R\vsourceSince\"\x9e\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
-	"\asources\x18\x05 \x01(\tR\asources\"\xa3\x03\n" +
+	"\asources\x18\x05 \x01(\tR\asources\x12\x1b\n" +
+	"\bdistinct\x18\xc8\x06 \x01(\bR\bdistinct\"\xa3\x03\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +

@@ -3,10 +3,10 @@ package twin
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -21,18 +21,8 @@ func (r request) askGuard(ctx context.Context, in *catalog.Intent, b *catalog.Ba
 		act := &api.GuardedAct{By: r.Caller, Text: of, FromOfficers: 2, ByOfficer: true, Erases: [][]byte{r.Id}}
 		return r.config.Guard.Check(ctx, act)
 	}
-	holds := slices.Clone(b.Holds)
-	for _, lone := range r.endedLoneHolds(b) {
-		if lone.Hold.PlacedBy != r.Caller.GetName() { // each site may have taken one of that name, and all of them end
-			holds = append(holds, lone.Hold)
-		}
-	}
-	for _, hold := range holds {
-		if in.Action == catalog.Action_RELEASE && hold.Name == in.Hold.GetName() {
-			return r.config.Guard.CheckRelease(ctx, r.Caller, hold, "backup "+r.id.String()+of, fmt.Sprint(b.Released))
-		}
-	}
-	return nil
+	ending := view(r.Service, func(state rsm.Reader) []*api.Hold { return catalog.ReleasedBy(state, b, in) })
+	return r.config.Guard.CheckRelease(ctx, r.Caller, ending, "backup "+r.id.String()+of, fmt.Sprint(b.Released))
 }
 
 func (r request) refuseUnapproved(ctx context.Context, in *catalog.Intent, cause error) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -55,7 +56,9 @@ func (s *Service) serveHoldAlone(ctx context.Context, from *vault.Identity, requ
 	}
 	h := &catalog.LoneHold{
 		Backup: request.Backup,
-		Hold:   &api.Hold{Name: request.Name, Reason: request.Reason, PlacedBy: from.Name, Placed: date, Sources: request.Sources},
+		Hold: &api.Hold{
+			Name: request.Name, Reason: request.Reason, PlacedBy: from.Name, Placed: date, Sources: request.Sources, Distinct: s.HoldsAreDistinct(),
+		},
 	}
 	if _, err := s.propose(ctx, &catalog.Command{Ticket: request.Ticket, Op: &catalog.Command_HoldAlone{HoldAlone: h}}); err != nil {
 		return nil, err
@@ -78,6 +81,17 @@ func (s *Service) serveHoldAlone(ctx context.Context, from *vault.Identity, requ
 	return reply, nil
 }
 
+// HoldsAreDistinct reports whether the cluster's format level lets two holds of one name stand side by side.
+func (s *Service) HoldsAreDistinct() bool { return s.config.Peers.Map().Level() >= vault.GuardLevel }
+
+// checkOfficersHold refuses the one name under which a hold on a backup would not be the officer's own.
+func checkOfficersHold(name string) error {
+	if name == api.ObjectHold {
+		return vault.Errorf(vault.Invalid, "S3 keys can lift a hold named %q: choose another name", name)
+	}
+	return nil
+}
+
 func (s *Service) checkLoneHold(request *api.LoneHoldRequest) error {
 	if err := cmp.Or(request.Ticket.Check(), catalog.CheckName("hold", request.Name), catalog.CheckReason(request.Reason)); err != nil {
 		return err
@@ -86,6 +100,7 @@ func (s *Service) checkLoneHold(request *api.LoneHoldRequest) error {
 	var err error
 	if len(request.Backup) > 0 {
 		id, err = vault.ID16[vault.BackupID](request.Backup)
+		err = cmp.Or(err, checkOfficersHold(request.Name))
 	} else {
 		err = cmp.Or(policy.CheckPatterns([]string{request.Sources}), catalog.CheckName("source", request.Sources))
 	}
@@ -205,29 +220,39 @@ func (l *leader) handOverHolds(ctx context.Context) (time.Duration, error) {
 	})
 }
 
-// awaitsLoneHold reports whether a release must not be told that there is no such hold: it is a lone one, or may be one at the twin.
-func (r request) awaitsLoneHold(ctx context.Context, b *catalog.Backup) bool {
-	named := func(hold *api.Hold) bool { return hold.Name == r.Intent.Hold.GetName() }
-	if r.Intent.Action != catalog.Action_RELEASE || slices.ContainsFunc(b.Holds, named) {
-		return false
-	}
+// listHoldsToEnd gives a release the holds that it is to end. That must include all of its name which were acknowledged
+// before it began, so it fails until those that either site took alone are in the backup's record.
+func (r request) listHoldsToEnd(ctx context.Context, in *catalog.Intent) error {
 	if _, err := r.probeTwin(ctx, &ProbeRequest{Quorum: true}); err != nil {
-		return true
+		return err
 	}
-	if r.config.Log.Barrier(ctx) != nil {
-		return true
+	if err := r.config.Log.Barrier(ctx); err != nil {
+		return err
 	}
-	return !b.Stuck() && view(r.Service, catalog.GetHolds).HasLone(r.id, r.Intent.Hold.GetName())
+	return view(r.Service, func(state rsm.Reader) error {
+		now := catalog.Advance(state, r.id, in.Request)
+		if now.Step != catalog.StepIntend || now.Sequence != in.Sequence {
+			return errors.New("another change to it came first")
+		}
+		seen, logged := catalog.HoldsSeen(state, now.Backup, in)
+		if !logged && !now.Backup.Stuck() && catalog.GetHolds(state).HasLone(r.id, in.Hold.GetName()) {
+			return errors.New("a hold of that name may be at one site only, and a release needs both")
+		}
+		if r.HoldsAreDistinct() {
+			in.Ends = seen
+		}
+		return nil
+	})
 }
 
 // endedLoneHolds returns those that the request ends if it releases a hold from a stuck parked backup.
 // No ordinary hold would ever take their place.
-func (r request) endedLoneHolds(b *catalog.Backup) []*catalog.LoneHold {
+func (r request) endedLoneHolds(in *catalog.Intent, b *catalog.Backup) []*catalog.LoneHold {
 	if r.Intent.Action != catalog.Action_RELEASE || !b.Stuck() {
 		return nil
 	}
 	return view(r.Service, func(state rsm.Reader) []*catalog.LoneHold {
-		return catalog.EndedByRelease(state, r.id, r.Intent.Hold.GetName())
+		return catalog.EndedByRelease(state, r.id, in)
 	})
 }
 

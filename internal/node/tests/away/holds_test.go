@@ -210,7 +210,11 @@ func TestR26_AHoldThatIsRepeatedAfterAReleaseInDoubtStands(t *testing.T) {
 				require.ErrorIs(t, kind.place(c.ctx, c.Client(when.at), id), client.OneSite)
 				c.heal()
 				time.Sleep(nodetest.SettleTime)
-				require.Equal(t, []string{"court"}, c.holdsOn("", id))
+				want := []string{"court"}
+				if !when.decided { // the release is cancelled, so the first hold stands too
+					want = append(want, "court")
+				}
+				require.Equal(t, want, c.holdsOn("", id))
 				require.ErrorIs(t, c.erase(id), client.Locked)
 			})
 		})
