@@ -18,12 +18,18 @@ def issue_of(event: Event, *sites: str) -> Event:
 def issue_for_recovery(run: Run, name: str, source: str, site: str) -> Event:
     flags = ("--source", source, "--recovery", "--out", f"{run.work}/{name}.json")
     argv = ("recovery-issue", "credential", "issue", name, *flags)
-    issued = run.call(*argv, who="admin", site=site, refusable=True)
-    waiting = approval_asked(issued)  # unless the other site is away
-    run.demand(issued["rc"] not in (2, 8) or waiting, "wrong-exit-code", issued)
-    if waiting and run.call("grant", "approval", "grant", waiting, who="compliance")["rc"] == 0:
-        issued = run.call(*argv, who="admin", site=site, refusable=True)
-        run.demand(issued["rc"] not in (2, 8) or run.skewed, "approval-forgotten", issued)
+    may_waive = run.binary == run.first_binary and bool(run.args.upgrade_to)  # below format level 3, a lone site does
+    asked = run.call(*argv, who="admin", site=site, refusable=True, unapproved=not may_waive)
+    waiting, alone = approval_asked(asked), f"Only {site} has the request" in asked["err"]
+    run.demand(asked["rc"] not in (2, 8) or waiting, "wrong-exit-code", asked)
+    since: Event = {"asked_alone": asked["t0"]} if alone else {}
+    op, at = ("lone-grant", site) if alone else ("grant", None)
+    if not waiting or run.call(op, "approval", "grant", waiting, who="compliance", site=at, **since)["rc"] != 0:
+        return asked
+    issued = run.call(*argv, who="admin", site=site, refusable=True, **since)
+    parted = alone or f"Only {site} has the request" in issued["err"]  # the judge knows whether the sites met meanwhile
+    lawful = run.skewed or (parted and approval_asked(issued))
+    run.demand(issued["rc"] not in (2, 8) or lawful, "approval-forgotten", issued)
     return issued
 
 

@@ -40,11 +40,17 @@ def whole_site_carries_on(h: History) -> None:
             h.violation("stall-at-lone-site", e, command(e))
 
 
-def recovery_needs_no_officer(h: History) -> None:
-    """Approvals need both sites, so a lone one must not ask for any."""
-    for e in h.by["recovery-issue"]:
-        if e["rc"] == 8 and h.separations_around(e):
-            h.violation("refused-by-lone-site", e, command(e))
+def lone_site_approves_recovery(h: History) -> None:
+    """A site that is alone asks for an approval, takes it and honours it. No other asks alone."""
+    for e in h.ops("recovery-issue", "lone-grant"):
+        if e.get("unapproved") and e["rc"] == 0 and h.separations_around(e):
+            h.violation("acted-without-approval", e, command(e))
+        if f"Only {e['site']} has the request" in e["err"] and h.only_mild_during(e):
+            h.violation("needless-error", e, command(e))
+        if "asked_alone" in e and e["rc"] != 0:
+            span = {**e, "t0": e["asked_alone"]}
+            if h.separations_around(span) and all(e["site"] in f["spared"] for f in h.during(span)):
+                h.violation("refused-by-lone-site", e, command(e))
 
 
 def parked_backups(h: History) -> None:
@@ -133,7 +139,7 @@ def revocations(h: History) -> None:
 CHECKS = (
     exits,
     whole_site_carries_on,
-    recovery_needs_no_officer,
+    lone_site_approves_recovery,
     parked_backups,
     listings,
     parked_data_is_sent_once,

@@ -129,6 +129,14 @@ class Errors(unittest.TestCase):
         self.assertEqual(kinds(*restart, request("use", 9, 8, issue=issue)), set())
         self.assertEqual(kinds(*restart, request("use", 9, issue=issue)), {"credential-outlives-restart"})
 
+    def test_a_lone_site_asks_for_an_approval_and_honours_it(self):
+        cut = {"op": "cut", "t0": 0, "t1": 20}
+        unapproved = request("recovery-issue", 5, site="east", unapproved=True)
+        self.assertEqual(kinds(cut, unapproved), {"acted-without-approval"})
+        for op in "lone-grant", "recovery-issue":
+            for rc, found in (0, set()), (8, {"refused-by-lone-site"}):
+                self.assertEqual(kinds(cut, request(op, 5, rc, site="east", asked_alone=4, refusable=True)), found)
+
     def test_only_restarts_in_cell_0_excuse_a_refused_credential(self):
         refused = request("use", 9, 8, issue={"t0": 0, "t1": 1, "sites": ["east"]})
         for restarted, out in (0, 0), (0, 8), (1, 8), (3, 3):

@@ -127,7 +127,7 @@ func (n *node) openCell() (err error) {
 		Machines: map[rsm.Machine]rsm.Apply{
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: status.ApplyRehearsal,
-			rsm.Requests: requests.Apply, rsm.Escrow: escrow.Apply, rsm.Records: records.Apply,
+			rsm.Requests: requests.Apply, rsm.Escrow: escrow.Apply, rsm.Records: records.Apply, rsm.Approve: approvals.Apply,
 		},
 	})
 	if err == nil {
@@ -187,7 +187,8 @@ func (n *node) openRecords() error {
 
 func (n *node) openApprovals() error {
 	n.guard = approvals.New(approvals.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Store: n.records, People: new(enrol.People),
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Store: n.records, People: &enrol.People{Kept: n.replica.State},
+		Trail: trailOf{n}, Compared: n.rebuild.Compared, Life: n.cell.Life,
 		Date: trailOf{n}.OwnDate, Admit: n.revocations().Admit,
 		Withdraw: func(ctx context.Context, t *api.Ticket) (*api.Withdrawal, error) {
 			return n.twin.WithdrawRequest(ctx, t)
@@ -237,6 +238,7 @@ func (n *node) openRebuild() error {
 	})
 	n.gated = n.rebuild.Gated()
 	n.start(n.rebuild.KeepMark)
+	n.start(n.rebuild.OfferKeptHolds)
 	return nil
 }
 
@@ -293,7 +295,7 @@ func (n *node) openCatalog() (err error) {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
 		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, RaiseMarks: n.rebuild.RaiseMarks, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 		MarkCommit:  n.rebuild.MarkCommit,
-		MarkAlone:   n.rebuild.MarkAlone,
+		MarkHold:    n.rebuild.MarkHold,
 		Revocations: n.settings,
 		FlagCopying: shortages.FlagCopying,
 		ReopenCases: cases.Reopener(n.gated),
@@ -355,7 +357,7 @@ func (n *node) openEnrolment() error {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
 		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
-		Guard: n.guard, HasBackups: n.twin.HasBackups, TwinAway: n.twin.TwinAway,
+		Guard: n.guard, HasBackups: n.twin.HasBackups, TwinAway: n.twin.TwinAway, Mark: n.twin.MarkProtections,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)

@@ -14,7 +14,7 @@ catalog cell, with the call that a first backup already uses to find earlier one
 
 Two ways remain, and the manual names both.
 
-- While a site is away, recovery credentials need no approval. Approvals are two-site records, and servers must be restored within the hour. An approval at one site would need a new kind of record.
+- While a site is away, recovery credentials need no approval. Approvals are two-site records, and servers must be restored within the hour. An approval at one site would need a new kind of record. [H5](H5-administrator-reads-alone.md) added that.
 - The administrator makes each machine's first credential. The cluster cannot tell whether he has kept it, or a spare token.
 
 The test is `TestN65_ACredentialForASourceWithBackupsNeedsAnOfficer`.

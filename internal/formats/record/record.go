@@ -40,10 +40,16 @@ const (
 	Job Kind = 50
 	// JobRun has a source as its key, and the ID of the last request that its jobs run as its value.
 	JobRun Kind = 51
+	// Officer has a name that has had the compliance role as its key, and the byte 1 as its value. It is never removed.
+	Officer Kind = 60
 )
 
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.
-func (k Kind) OnNodes() bool { return k == Quota || k == Revocation || k == Suspension }
+func (k Kind) OnNodes() bool { return k == Quota || k == Revocation || k == Suspension || k == Officer }
+
+// Marked reports whether the high-water marks name the changes to a kind (R16). A node's own copy outlasts old disks without them.
+// Officers have both, since the marks also guard their credentials' records, and an operator can overrule the marks.
+func (k Kind) Marked() bool { return !k.OnNodes() || k == Officer }
 
 // AnyKind accepts every kind.
 func AnyKind(Kind) bool { return true }

@@ -28,6 +28,9 @@ const loneHoldTable table = 'G'
 // MaxLoneHolds bounds those that one cell takes, so that all fit in a few commands.
 const MaxLoneHolds = 4096
 
+// HoldsPerCommand keeps a command, with the longest reasons, within an entry of the log.
+const HoldsPerCommand = 64
+
 // The first byte of a key in the table.
 const inForce, ended, seenByRelease = 'f', 'e', 'r'
 
@@ -225,7 +228,7 @@ func (m *machine) mergeHolds(c *LoneHolds) ([]byte, error) {
 func (m *machine) mergeHold(h *LoneHold) {
 	stored := decode[LoneHold](m.Get(h.key(inForce)))
 	h.State = max(h.State, stored.GetState())
-	if m.Get(h.key(ended)) != nil || h.Superseded(m) {
+	if h.HasEnded(m) || h.Superseded(m) {
 		h.State = LoneState_ENDED
 	}
 	if stored != nil && stored.State == h.State {
@@ -274,6 +277,20 @@ func (h *LoneHold) Superseded(r rsm.Reader) bool {
 		return b.hasHad(h.Hold)
 	}
 	return StandsAmong(h.Hold, lastingHolds(r, id, b)) || slices.Contains(b.Released, h.Digest())
+}
+
+// HasEnded reports whether this site has ended the hold's row.
+func (h *LoneHold) HasEnded(r rsm.Reader) bool { return r.Get(h.key(ended)) != nil }
+
+// Lost reports whether a log has no trace of a hold, although it has what the hold is on.
+func (h *LoneHold) Lost(r rsm.Reader) bool {
+	if h.HasEnded(r) || r.Get(h.key(inForce)) != nil {
+		return false
+	}
+	for id := range idsIn(h.Backup) {
+		return Kept(r, id) != nil && !h.Superseded(r)
+	}
+	return !slices.Contains(GetSourceHolds(r).GetTakenOver(), h.Digest())
 }
 
 // AwaitsOwnRecord reports whether a site must not end the hold on its twin's word. The twin ends its row when it decides

@@ -85,8 +85,7 @@ func (m *machine) begin(c *Change) {
 		m.Set(keyIn(requestTable, t.Request...), binary.BigEndian.AppendUint64(nil, c.Name))
 	}
 	m.setOutcome(c.Name, Outcome_OPEN)
-	// A node's own copy outlasts old disks. For the other kinds, the marks name the entry (R16).
-	marked := slices.ContainsFunc(c.Writes, func(w *Write) bool { return !record.Kind(w.Kind).OnNodes() })
+	marked := slices.ContainsFunc(c.Writes, func(w *Write) bool { return record.Kind(w.Kind).Marked() })
 	for i, event := range c.Request.GetEvents() {
 		event.SetNonce(c.Name + uint64(i))
 		event.Protects = marked

@@ -27,6 +27,7 @@ const (
 	Requests Machine = 'q'
 	Escrow   Machine = 'd'
 	Records  Machine = 'k'
+	Approve  Machine = 'v'
 )
 
 // MaxCommandBytes bounds a command.

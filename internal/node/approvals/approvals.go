@@ -34,8 +34,8 @@ import (
 type People interface {
 	// Officers returns the names that have ever had the compliance role.
 	Officers(rsm.Reader) []string
-	// Makers returns those who made a credential, directly or through others, with nobody's approval.
-	Makers(state rsm.Reader, serial string) []string
+	// Makers returns those who made a caller's credential, directly or through others, and whether those are known to be all.
+	Makers(rsm.Reader, *api.Caller) (names []string, known bool)
 }
 
 // Config is what a Service needs.
@@ -45,6 +45,11 @@ type Config struct {
 	Log    rsm.Log
 	Store  *recordstore.Store
 	People People
+	Trail  requests.Trail
+	// Compared reports whether the cell has caught up with its twin since it started (R16).
+	Compared func() bool
+	// Life names the present life of the cell, once the log has answered.
+	Life func() uint64
 	// Date is the cell's, in Unix milliseconds.
 	Date func() int64
 	// Admit refuses a credential that is revoked, suspended or expired.
@@ -69,16 +74,46 @@ func New(config Config) *Service {
 	return s
 }
 
-func (s *Service) read(ctx context.Context) (all []*api.Approval, err error) {
+// book is where some approvals are kept.
+type book interface {
+	// read opens a ledger whose changes go nowhere.
+	read(rsm.Reader) *ledger
+	// change records what an edit makes of the ledger, with the request's events. The edit may run more than once.
+	change(ctx context.Context, request *requests.Request, edit func(*ledger) error) error
+}
+
+// bothSites is the book of the approvals that are keyed records.
+type bothSites struct{ *Service }
+
+func (s bothSites) read(state rsm.Reader) *ledger { return s.open(records.Begin(state)) }
+
+func (s bothSites) change(ctx context.Context, request *requests.Request, edit func(*ledger) error) error {
+	return s.Store.Change(ctx, request, func(tx *records.Tx) error { return edit(s.open(tx)) })
+}
+
+// all returns the approvals of both books. A cell that may be behind its twin can vouch only for its own.
+func (s *Service) all(ctx context.Context) (all []*api.Approval, err error) {
 	err = s.Store.Read(ctx, func(state rsm.Reader) error {
-		all = slices.Collect(s.open(records.Begin(state)).approvals.all())
+		for a := range (oneSite{s}).read(state).approvals.all() {
+			a.OnlyAt = new(s.Peers.Self().Site)
+			all = append(all, a)
+		}
+		if s.Compared() {
+			all = slices.AppendSeq(all, bothSites{s}.read(state).approvals.all())
+		} else if len(all) == 0 {
+			return s.errBehind()
+		}
 		return nil
 	})
 	return all, err
 }
 
+func (s *Service) errBehind() error {
+	return vault.Errorf(vault.Unavailable, "%s has yet to catch up with the other site, and cannot tell what is approved", s.Peers.Self().Name)
+}
+
 func (s *Service) list(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.ApprovalList, error) {
-	all, err := s.read(ctx)
+	all, err := s.all(ctx)
 	all = slices.DeleteFunc(all, (*api.Approval).GetUsed)
 	slices.SortFunc(all, func(a, b *api.Approval) int { return cmp.Compare(a.Asked, b.Asked) })
 	return &api.ApprovalList{Approvals: all}, err
@@ -91,8 +126,15 @@ func (s *Service) grant(ctx context.Context, from *vault.Identity, asked *api.Gr
 	}
 	id := strings.ToLower(strings.TrimSpace(asked.Id))
 	named := func(a *api.Approval) bool { return a.Id == id }
-	err = s.Store.Change(ctx, request, func(tx *records.Tx) error {
-		l := s.open(tx)
+	all, err := s.all(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var kept book = bothSites{s}
+	if at := slices.IndexFunc(all, named); at >= 0 && all[at].OnlyAt != nil {
+		kept = oneSite{s}
+	}
+	err = kept.change(ctx, request, func(l *ledger) error {
 		a := l.approvals.find(named)
 		if a == nil || a.Used {
 			return vault.Errorf(vault.NotFound, "no request %.40q is waiting: see lockvault approval list", id)
@@ -109,7 +151,7 @@ func (s *Service) grant(ctx context.Context, from *vault.Identity, asked *api.Gr
 	if err != nil {
 		return nil, err
 	}
-	all, _ := s.read(ctx) // it is granted, whether or not it can be shown
+	all, _ = s.all(ctx) // it is granted, whether or not it can be shown
 	if at := slices.IndexFunc(all, named); at >= 0 {
 		return all[at], nil
 	}
@@ -121,11 +163,15 @@ func (s *Service) checkSecondPerson(officer *vault.Identity, requester *api.Call
 	if officer.Name == requester.GetName() {
 		return vault.Errorf(vault.Denied, "%q made this request, so another officer must approve it", officer.Name)
 	}
-	var makers []string
-	s.Log.View(func(state rsm.Reader) { makers = s.People.Makers(state, requester.GetSerial()) })
-	if slices.Contains(makers, officer.Name) {
+	state, release := s.Log.Snapshot()
+	defer release()
+	switch makers, known := s.People.Makers(state, requester); {
+	case slices.Contains(makers, officer.Name):
 		return vault.Errorf(vault.Denied,
 			"the credential of %q comes from %q, so another officer must approve its requests", requester.GetName(), officer.Name)
+	case !known:
+		return vault.Errorf(vault.Denied,
+			"the cluster cannot tell who made the credential of %q, so no officer can approve its requests: have another administrator ask", requester.GetName())
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package approvals
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -17,15 +18,24 @@ var judgeCall = wire.NewMethod[api.GuardedAct, api.Empty]("approval.judge", vaul
 
 // Guard is the cluster's api.Guard. Any node may ask it.
 func (s *Service) Guard(ctx context.Context, act *api.GuardedAct) error {
-	_, err := judgeCall.Call(ctx, s.Peers.Cell(records.Home, 0), act)
+	at := records.Home
+	if act.Alone {
+		at = s.Peers.Self().SiteID()
+	}
+	_, err := judgeCall.Call(ctx, s.Peers.Cell(at, 0), act)
 	return vault.NoEffect(err) // whatever became of the records, the act has not begun
 }
 
 func (s *Service) judge(ctx context.Context, _ *vault.Identity, act *api.GuardedAct) (*api.Empty, error) {
+	var kept book = bothSites{s}
+	if act.Alone {
+		kept = oneSite{s}
+	} else if !s.Compared() { // it may have forgotten an officer, or the use of an approval
+		return nil, s.errBehind()
+	}
 	var verdict error
 	request := requests.Own()
-	decide := func(tx *records.Tx) error {
-		l := s.open(tx)
+	decide := func(l *ledger) error {
 		if len(act.Erases) > 0 {
 			verdict = l.allowErasures(act, s.Peers.Map().ErasuresPerDay())
 		} else {
@@ -39,23 +49,27 @@ func (s *Service) judge(ctx context.Context, _ *vault.Identity, act *api.Guarded
 		if s.countOfficers(state, act) < int(act.FromOfficers) {
 			return nil
 		}
-		return decide(records.Begin(state))
+		return decide(kept.read(state))
 	})
 	if err == nil && len(request.Events) > 0 {
-		err = s.change(ctx, request, decide)
+		err = s.inTurn(ctx, func() error { return kept.change(ctx, request, decide) })
 	}
 	if err != nil {
 		return nil, err
 	}
+	if act.Alone && vault.KindOf(verdict) == vault.Denied {
+		here := s.Peers.Map().Sites[s.Peers.Self().Site].Name
+		verdict = fmt.Errorf("%w. Only %s has the request: if both sites run, repeat it with --site %s", verdict, here, here)
+	}
 	return new(api.Empty), verdict
 }
 
-func (s *Service) change(ctx context.Context, request *requests.Request, edit func(*records.Tx) error) error {
+func (s *Service) inTurn(ctx context.Context, change func() error) error {
 	if err := s.turn.Acquire(ctx, 1); err != nil {
 		return vault.Rekind(vault.Unavailable, err)
 	}
 	defer s.turn.Release(1)
-	return s.Store.Change(ctx, request, edit)
+	return change()
 }
 
 func (s *Service) countOfficers(state rsm.Reader, act *api.GuardedAct) int {
@@ -79,12 +93,12 @@ type ownLog struct {
 	ctx context.Context
 }
 
-func judgedHere(t *api.Ticket) bool {
-	return t != nil && vault.Site(t.Site) == records.Home && t.Cell == 0
+func (l ownLog) judges(t *api.Ticket) bool {
+	return t != nil && t.Site == l.Peers.Self().Site && t.Cell == 0
 }
 
 func (l ownLog) admit(t *api.Ticket) (err error) {
-	if judgedHere(t) {
+	if l.judges(t) {
 		request := &requests.Request{Ticket: t}
 		l.Log.View(func(state rsm.Reader) { err = request.Admit(state, catalog.Now(state).RunTime) })
 	}
@@ -92,7 +106,7 @@ func (l ownLog) admit(t *api.Ticket) (err error) {
 }
 
 func (l ownLog) restartedSince(t *api.Ticket) (restarted bool) {
-	if judgedHere(t) {
+	if l.judges(t) {
 		l.Log.View(func(state rsm.Reader) { restarted = t.Token != requests.Token(state) })
 	}
 	return restarted

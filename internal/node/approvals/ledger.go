@@ -29,18 +29,24 @@ type ledger struct {
 	now       int64
 	runTime   int64
 	approvals *table[api.Approval, *api.Approval]
+	limit     int // of approvals
 	events    []*audit.Event
 }
 
-// openLedger takes an approval back if its officer's credential has ended since: it may have been stolen.
 func openLedger(tx *records.Tx, now, runTime int64, admit func(*vault.Identity) error) *ledger {
 	approvals := load(tx, record.Approval, func(a *api.Approval) bool { return a.Ends() > now })
-	for a := range approvals.all() {
+	l := &ledger{tx: tx, now: now, runTime: runTime, approvals: approvals, limit: maxApprovals}
+	l.takeBackEnded(admit)
+	return l
+}
+
+// takeBackEnded takes an approval back if its officer's credential has ended since: it may have been stolen.
+func (l *ledger) takeBackEnded(admit func(*vault.Identity) error) {
+	for a := range l.approvals.all() {
 		if a.GrantedBy != nil && admit(a.GrantedBy.Identity()) != nil {
 			a.GrantedBy = nil
 		}
 	}
-	return &ledger{tx: tx, now: now, runTime: runTime, approvals: approvals}
 }
 
 func (l *ledger) note(action string, act *api.GuardedAct, detail string) {
@@ -124,7 +130,7 @@ func (l *ledger) ask(act *api.GuardedAct, spent *api.Approval) (*api.Approval, e
 	}
 	a := cmp.Or(spent, l.vacancy())
 	if a == nil {
-		return nil, vault.Errorf(vault.Full, "%d approvals are in force, which is the limit: use them, or let them lapse", maxApprovals)
+		return nil, vault.Errorf(vault.Full, "%d approvals are in force, which is the limit: use them, or let them lapse", l.limit)
 	}
 	id := make([]byte, idBytes)
 	rand.Read(id)
@@ -138,7 +144,7 @@ func (l *ledger) ask(act *api.GuardedAct, spent *api.Approval) (*api.Approval, e
 // vacancy returns a new record while there is room. Otherwise it is the oldest that is used or still waits, or nil.
 func (l *ledger) vacancy() *api.Approval {
 	all := slices.Collect(l.approvals.all())
-	if len(all) < maxApprovals {
+	if len(all) < l.limit {
 		return new(api.Approval)
 	}
 	all = slices.DeleteFunc(all, func(a *api.Approval) bool { return a.GrantedBy != nil && !a.Used })

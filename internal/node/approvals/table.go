@@ -18,7 +18,7 @@ type message[T any] interface {
 // table is the records of one kind, within a change. Their keys are slot numbers, which are used again:
 // a removed record would leave its key for good.
 type table[T any, P message[T]] struct {
-	tx    *records.Tx
+	tx    *records.Tx // nil if the rows are kept elsewhere
 	kind  record.Kind
 	slots []P // nil where one is free
 }
@@ -64,6 +64,8 @@ func (t *table[T, P]) save(row P) {
 		at = slices.Index(t.slots, nil)
 		t.slots[at] = row
 	}
-	value, _ := row.MarshalVT() // no field can fail
-	t.tx.Put(t.kind, binary.BigEndian.AppendUint32(nil, uint32(at)), value)
+	if t.tx != nil {
+		value, _ := row.MarshalVT() // no field can fail
+		t.tx.Put(t.kind, binary.BigEndian.AppendUint32(nil, uint32(at)), value)
+	}
 }

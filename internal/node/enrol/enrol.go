@@ -57,6 +57,8 @@ type Config struct {
 	HasBackups  func(ctx context.Context, source string) (bool, error)
 	// TwinAway reports whether this cell is without the other site.
 	TwinAway func(context.Context) bool
+	// Mark returns once the twin has this site's audit trail, and both sites' marks cover it.
+	Mark func(context.Context) error
 	// Spread returns once this node's records are in force in every catalog cell.
 	Spread func(context.Context) error
 	// UpdateMap changes the map, which has the cluster's date, at both sites.
@@ -76,10 +78,14 @@ type Service struct {
 	config Config
 	date   dateTimer
 	leases leases
+	// recording is held to make officers' keyed records.
+	recording pace.Lock
 	// recorded has the serials that need no recording, and for those that may yet, when that was last tried.
 	recorded *lru.Cache[string, time.Time]
 	// These ring when one of the site's recovery credentials has changed.
 	toCount, toCopy pace.Bell
+	// toRecord rings when there may be a new officer, or a new format level.
+	toRecord pace.Bell
 }
 
 // New registers the service's calls and its leader's job.
@@ -88,7 +94,8 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, recorded: recorded, toCount: pace.NewBell(), toCopy: pace.NewBell()}
+	s := &Service{config: config, recorded: recorded, toCount: pace.NewBell(), toCopy: pace.NewBell(), toRecord: pace.NewBell()}
+	s.people.Kept = config.Revocations.Records
 	s.leases.held = map[string]*lease{}
 	api.RegisterCredential.Handle(config.Server, bounded(s.register))
 	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
@@ -100,16 +107,22 @@ func New(config Config) (*Service, error) {
 	if self := config.Peers.Self(); self.CellID() == registryCell {
 		logRecords.Handle(config.Server, s.logHere)
 		findRecords.Handle(config.Server, s.findHere)
+		markOfficersCall.Handle(config.Server, s.serveMarkOfficers)
 		config.Log.Watch(rsm.Enrol, func([]byte) {
 			s.toCount.Ring()
 			s.toCopy.Ring()
+			s.toRecord.Ring()
 		})
 		config.Log.Lead(s.countDown)
 		config.Log.Lead(s.copyChanges)
 		if self.SiteID() == decidingSite {
 			s.date.noteNewMap()
-			config.Log.Watch(rsm.Settings, func([]byte) { s.date.noteNewMap() })
+			config.Log.Watch(rsm.Settings, func([]byte) {
+				s.date.noteNewMap()
+				s.toRecord.Ring()
+			})
 			config.Log.Lead(s.keepDate)
+			config.Log.Lead(s.watchOfficers)
 		}
 	}
 	return s, nil

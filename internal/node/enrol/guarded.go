@@ -46,7 +46,7 @@ func (s *Service) lookUpWithOfficers(ctx context.Context, serial string) (*api.C
 	return findRecords.Call(ctx, s.config.Peers.Cell(decidingSite, registryCell), request)
 }
 
-// guardIssue gets the approval that new credentials need, and notes their makers in those that have none.
+// guardIssue gets the approval that new credentials need, and notes who made those of people.
 // It reports whether they are issued on the ground that the cluster has never had an officer.
 func (s *Service) guardIssue(
 	ctx context.Context, from *vault.Identity, request *requests.Request, records []*api.Credential,
@@ -64,7 +64,7 @@ func (s *Service) guardIssue(
 		}
 	}
 	if records[0].Recovery != nil && s.config.TwinAway(ctx) {
-		machines = nil // nothing can be approved now, and servers must be restored
+		return false, s.guardRecoveryAlone(ctx, from, request, records)
 	}
 	if from.ActsAlone() || len(grants)+len(staff)+len(machines) == 0 {
 		return false, nil
@@ -73,19 +73,14 @@ func (s *Service) guardIssue(
 	if err != nil {
 		return false, vault.NoEffect(err)
 	}
-	makers := []string{from.Name}
-	for _, own := range known.Credentials {
-		makers = append(makers, slices.DeleteFunc(own.Makers, func(name string) bool { return name == from.Name })...)
-	}
 	for _, record := range staff {
-		if known.Officers > 0 && needsApproval(record) {
-			continue
+		if known.Officers > 0 && vault.Roles(record.Roles)&vault.RoleCompliance != 0 {
+			continue // an officer's record has makers only if nobody has approved her
 		}
-		if len(makers) > maxMakers {
-			return false, vault.Errorf(vault.Denied,
-				"this credential is the last of %d that each made the next: have an earlier administrator do this", maxMakers)
+		if err := s.noteMakers(ctx, record, from.Name, known.Credentials); err != nil {
+			return false, err
 		}
-		record.Makers, first = makers, first || isOfficer(record)
+		first = first || isOfficer(record)
 	}
 	if known.Officers == 0 {
 		return first, nil
@@ -95,13 +90,49 @@ func (s *Service) guardIssue(
 	if err != nil || len(grants) == 0 {
 		return false, err
 	}
+	return false, s.config.Guard.Check(ctx, actOfIssuing(from, request, records, grants))
+}
+
+func actOfIssuing(from *vault.Identity, request *requests.Request, records []*api.Credential, grants []string) *api.GuardedAct {
 	text := "invite " + strings.Join(grants, ", ")
 	if records[0].TokenExpires == 0 {
 		text = "issue, with the key on the requester's machine, " + strings.Join(grants, ", ")
 	}
-	return false, s.config.Guard.Check(ctx, &api.GuardedAct{
-		By: api.CallerOf(from), Text: text, FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest,
-	})
+	return &api.GuardedAct{By: api.CallerOf(from), Text: text, FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest}
+}
+
+// noteMakers lists in a new record its issuer, and the makers in the issuer's own record, if there is one.
+func (s *Service) noteMakers(ctx context.Context, record *api.Credential, issuer string, issuers []*api.Credential) error {
+	record.Makers = []string{issuer}
+	for _, own := range issuers {
+		others := slices.DeleteFunc(slices.Clone(own.Makers), func(name string) bool { return name == issuer })
+		record.Makers = append(record.Makers, others...)
+	}
+	if len(record.Makers) > maxMakers {
+		return vault.Errorf(vault.Denied,
+			"this credential is the last of %d that each made the next: have an earlier administrator do this", maxMakers)
+	}
+	// The client chooses the serial. Under that of an earlier record, the credential would have that one's makers.
+	stored, err := s.lookUp(ctx, decidingSite, record.Serial)
+	if stored != nil && !slices.Contains(stored.Makers, issuer) {
+		return vault.Errorf(vault.Invalid, "serial %s belongs to another credential", record.Serial)
+	}
+	return vault.NoEffect(err)
+}
+
+// guardRecoveryAlone gets this site's own approval for recovery credentials. It cannot tell which sources the other site has parked backups of,
+// so all need it. Below level 3 one site cannot record an approval, and servers must be restored all the same.
+func (s *Service) guardRecoveryAlone(ctx context.Context, from *vault.Identity, request *requests.Request, records []*api.Credential) error {
+	if !s.guardLevel() {
+		return nil
+	}
+	var grants []string
+	for _, record := range records {
+		grants = append(grants, describeReader(record))
+	}
+	act := actOfIssuing(from, request, records, grants)
+	act.Alone = true
+	return s.config.Guard.Check(ctx, act)
 }
 
 // describeReaders returns the grants of those machines whose sources have backups already. Without approval for these,

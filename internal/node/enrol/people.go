@@ -32,20 +32,20 @@ func recordIn(state rsm.Reader, serial string) *api.Credential {
 	return record
 }
 
-// scanOfficers reads the whole registry.
-func scanOfficers(state rsm.Reader) (officers []*api.Credential) {
+// scan reads the whole registry.
+func scan(state rsm.Reader, wanted func(*api.Credential) bool) (found []*api.Credential) {
 	for _, stored := range state.Scan(recordKey(""), runningKey("")) {
-		if record := new(api.Credential); decode(stored, record) == nil && isOfficer(record) {
-			officers = append(officers, record)
+		if record := new(api.Credential); decode(stored, record) == nil && wanted(record) {
+			found = append(found, record)
 		}
 	}
-	return officers
+	return found
 }
 
 // checkFirstOfficer refuses records that would leave the cluster with more than one officer's credential.
 func checkFirstOfficer(state rsm.Reader, records []*api.Credential) error {
 	serials := map[string]bool{}
-	for _, record := range append(scanOfficers(state), records...) {
+	for _, record := range append(scan(state, isOfficer), records...) {
 		if isOfficer(record) {
 			serials[record.Serial] = true
 		}
@@ -67,6 +67,9 @@ func watchedIn(state rsm.Reader) (watched []*api.Credential) {
 
 // People says who is who, from a state of cell 0 that is up to date. The registry drops no record, so it has the revoked too.
 type People struct {
+	// Kept returns the node's own copy of the keyed records.
+	Kept func() rsm.Reader
+
 	once pace.Once
 	// early has the officers that releases up to 0.5.0 recorded, which are not listed as watched.
 	early []*api.Credential
@@ -74,7 +77,8 @@ type People struct {
 
 // Officers returns the names that have ever had the compliance role.
 func (p *People) Officers(state rsm.Reader) (names []string) {
-	p.once.Do(func() { p.early = scanOfficers(state) })
+	p.once.Do(func() { p.early = scan(state, isOfficer) })
+	names = append(recordedOfficers(state), recordedOfficers(p.Kept())...)
 	for _, record := range append(watchedIn(state), p.early...) {
 		if isOfficer(record) {
 			names = append(names, record.Name)
@@ -82,9 +86,4 @@ func (p *People) Officers(state rsm.Reader) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
-}
-
-// Makers returns those who made a credential, directly or through others, with nobody's approval.
-func (*People) Makers(state rsm.Reader, serial string) []string {
-	return recordIn(state, serial).GetMakers()
 }

@@ -49,7 +49,10 @@ func (s *Service) record(ctx context.Context, id *vault.Identity) error {
 	if err := s.recordAt(ctx, s.site(), id); err != nil {
 		return err
 	}
-	return s.recordAt(ctx, s.site().Other(), id)
+	if err := s.recordAt(ctx, s.site().Other(), id); err != nil {
+		return err
+	}
+	return s.confirmOfficers(ctx, recordOf(id))
 }
 
 func (s *Service) recordAt(ctx context.Context, at vault.Site, id *vault.Identity) error {

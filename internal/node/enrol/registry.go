@@ -128,6 +128,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 	}
 	for _, serial := range watched {
 		store.Set(watchedKey(serial), []byte{formatVersion})
+		entry.Emit([]byte(serial))
 	}
 	return dates.MarshalVT()
 }

@@ -40,6 +40,7 @@ func (s *Service) registerMarks() {
 		// Key shards may outlive both the data folder and the state folder.
 		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})).withNames(s.Mark.Names()).withMilestones(s.Mark.Milestones()), nil
 	})
+	keptHoldsCall.Handle(s.Server, s.serveKeptHolds)
 	raiseCall.Handle(s.Server, s.serveRaise)
 	markCommitsCall.Handle(s.Server, s.serveMarkCommits)
 	recallCall.Handle(s.Server, s.serveRecall)
@@ -100,17 +101,24 @@ func (all shown) highest() (level highwater.Level) {
 
 func askMarks[Request any](
 	ctx context.Context, s *Service, nodes []*site.Node, method wire.Method[Request, Marks], request *Request,
-) (answers shown) {
+) shown {
+	return askEach(ctx, s, nodes, method, request)
+}
+
+// askEach returns the answers that come in time.
+func askEach[Request, Reply any](
+	ctx context.Context, s *Service, nodes []*site.Node, method wire.Method[Request, Reply], request *Request,
+) (answers []*Reply) {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessPatience)
 	defer cancel()
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, node := range nodes {
 		all.Go(func() {
-			if marks, err := method.Call(ctx, s.Peers.Node(node.NodeID()), request); err == nil {
+			if answer, err := method.Call(ctx, s.Peers.Node(node.NodeID()), request); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				answers = append(answers, marks)
+				answers = append(answers, answer)
 			}
 		})
 	}
@@ -118,9 +126,12 @@ func askMarks[Request any](
 	return answers
 }
 
+func (s *Service) livingMembers() []*site.Node {
+	return slices.DeleteFunc(slices.Clone(s.Peers.Members()), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
+}
+
 func (s *Service) membersMarks(ctx context.Context) shown {
-	alive := slices.DeleteFunc(slices.Clone(s.Peers.Members()), func(n *site.Node) bool { return !s.Peers.Alive(n.NodeID()) })
-	return askMarks(ctx, s, alive, markCall, &Nothing{})
+	return askMarks(ctx, s, s.livingMembers(), markCall, &Nothing{})
 }
 
 // cellsMarks returns how far this cell is known to have come, by all that lies outside its log.

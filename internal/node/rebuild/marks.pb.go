@@ -7,6 +7,7 @@
 package rebuild
 
 import (
+	catalog "github.com/lockvault/lockvault/internal/log/catalog"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -41,7 +42,9 @@ type Marks struct {
 	// A node gives its own. A cell gives its twin those that it lacks.
 	Milestones []*Milestone `protobuf:"bytes,240,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	// Only between the nodes of one cell.
-	Alone         uint64 `protobuf:"varint,460,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone uint64 `protobuf:"varint,460,opt,name=alone,proto3" json:"alone,omitempty"`
+	// Only in a request to raise them, in place of all else: a hold for the node to keep beside its mark (level 3).
+	KeepHold      *catalog.LoneHold `protobuf:"bytes,840,opt,name=keep_hold,json=keepHold,proto3" json:"keep_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +154,13 @@ func (x *Marks) GetAlone() uint64 {
 		return x.Alone
 	}
 	return 0
+}
+
+func (x *Marks) GetKeepHold() *catalog.LoneHold {
+	if x != nil {
+		return x.KeepHold
+	}
+	return nil
 }
 
 // Milestone is a highwater.Milestone.
@@ -452,7 +462,7 @@ var File_internal_node_rebuild_marks_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\"\xd4\x02\n" +
+	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\x1a\"internal/log/catalog/records.proto\"\x8f\x03\n" +
 	"\x05Marks\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\x04R\aremoved\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -466,7 +476,8 @@ const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
 	"milestones\x18\xf0\x01 \x03(\v2\x1c.lockvault.rebuild.MilestoneR\n" +
 	"milestones\x12\x15\n" +
-	"\x05alone\x18\xcc\x03 \x01(\x04R\x05alone\"c\n" +
+	"\x05alone\x18\xcc\x03 \x01(\x04R\x05alone\x129\n" +
+	"\tkeep_hold\x18\xc8\x06 \x01(\v2\x1b.lockvault.catalog.LoneHoldR\bkeepHold\"c\n" +
 	"\tMilestone\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
@@ -500,23 +511,25 @@ func file_internal_node_rebuild_marks_proto_rawDescGZIP() []byte {
 
 var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_node_rebuild_marks_proto_goTypes = []any{
-	(*Marks)(nil),     // 0: lockvault.rebuild.Marks
-	(*Milestone)(nil), // 1: lockvault.rebuild.Milestone
-	(*Name)(nil),      // 2: lockvault.rebuild.Name
-	(*Backing)(nil),   // 3: lockvault.rebuild.Backing
-	(*Backed)(nil),    // 4: lockvault.rebuild.Backed
-	(*Recall)(nil),    // 5: lockvault.rebuild.Recall
+	(*Marks)(nil),            // 0: lockvault.rebuild.Marks
+	(*Milestone)(nil),        // 1: lockvault.rebuild.Milestone
+	(*Name)(nil),             // 2: lockvault.rebuild.Name
+	(*Backing)(nil),          // 3: lockvault.rebuild.Backing
+	(*Backed)(nil),           // 4: lockvault.rebuild.Backed
+	(*Recall)(nil),           // 5: lockvault.rebuild.Recall
+	(*catalog.LoneHold)(nil), // 6: lockvault.catalog.LoneHold
 }
 var file_internal_node_rebuild_marks_proto_depIdxs = []int32{
 	2, // 0: lockvault.rebuild.Marks.names:type_name -> lockvault.rebuild.Name
 	1, // 1: lockvault.rebuild.Marks.milestones:type_name -> lockvault.rebuild.Milestone
-	4, // 2: lockvault.rebuild.Backing.trails:type_name -> lockvault.rebuild.Backed
-	2, // 3: lockvault.rebuild.Backed.moved:type_name -> lockvault.rebuild.Name
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 2: lockvault.rebuild.Marks.keep_hold:type_name -> lockvault.catalog.LoneHold
+	4, // 3: lockvault.rebuild.Backing.trails:type_name -> lockvault.rebuild.Backed
+	2, // 4: lockvault.rebuild.Backed.moved:type_name -> lockvault.rebuild.Name
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_marks_proto_init() }

@@ -6,6 +6,7 @@ package rebuild
 
 import (
 	fmt "fmt"
+	catalog "github.com/lockvault/lockvault/internal/log/catalog"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -50,6 +51,13 @@ func (m *Marks) CloneVT() *Marks {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Milestones = tmpContainer
+	}
+	if rhs := m.KeepHold; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *catalog.LoneHold }); ok {
+			r.KeepHold = vtpb.CloneVT()
+		} else {
+			r.KeepHold = proto.Clone(rhs).(*catalog.LoneHold)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -208,6 +216,30 @@ func (m *Marks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepHold != nil {
+		if vtmsg, ok := interface{}(m.KeepHold).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.KeepHold)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Alone != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Alone))
@@ -613,6 +645,16 @@ func (m *Marks) SizeVT() (n int) {
 	}
 	if m.Alone != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Alone))
+	}
+	if m.KeepHold != nil {
+		if size, ok := interface{}(m.KeepHold).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.KeepHold)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1043,6 +1085,50 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepHold", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeepHold == nil {
+				m.KeepHold = &catalog.LoneHold{}
+			}
+			if unmarshal, ok := interface{}(m.KeepHold).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.KeepHold); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1970,6 +2056,50 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepHold", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeepHold == nil {
+				m.KeepHold = &catalog.LoneHold{}
+			}
+			if unmarshal, ok := interface{}(m.KeepHold).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.KeepHold); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -128,6 +128,9 @@ func (s *Service) raiseAt(ctx context.Context, nodes []*site.Node, marks *Marks)
 }
 
 func (s *Service) serveRaise(ctx context.Context, _ *vault.Identity, marks *Marks) (*Nothing, error) {
+	if marks.KeepHold != nil {
+		return new(Nothing), s.keepHold(marks.KeepHold)
+	}
 	if marks.Alone > 0 && s.Stage() >= Stage_READING {
 		return new(Nothing), s.Mark.Raise(highwater.Level{Alone: marks.Alone})
 	}

@@ -102,6 +102,7 @@ type Service struct {
 	grew      pace.Bell              // the cell has gained a pack
 	lacks     pace.Bell              // there may be keys or packs to fetch
 
+	keeping     pace.Lock // is held to replace the copies of holds
 	protections protections
 	commits     commitMarker
 	window      sharedWindow

@@ -35,7 +35,9 @@ type GuardedAct struct {
 	Ticket *Ticket `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Digest []byte  `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The backups that it erases or redacts. They need approval only beyond the day's limit.
-	Erases        [][]byte `protobuf:"bytes,7,rep,name=erases,proto3" json:"erases,omitempty"`
+	Erases [][]byte `protobuf:"bytes,7,rep,name=erases,proto3" json:"erases,omitempty"`
+	// It issues recovery credentials while the other site is away, so its own site judges it (level 3).
+	Alone         bool `protobuf:"varint,840,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *GuardedAct) GetErases() [][]byte {
 	return nil
 }
 
+func (x *GuardedAct) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 // Approval is the record of an act that was refused for want of a second person.
 type Approval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -131,8 +140,10 @@ type Approval struct {
 	Granted   int64   `protobuf:"varint,6,opt,name=granted,proto3" json:"granted,omitempty"`
 	Used      bool    `protobuf:"varint,7,opt,name=used,proto3" json:"used,omitempty"`
 	// Of the request that has used it.
-	Ticket        *Ticket `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Digest        []byte  `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	Ticket *Ticket `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Digest []byte  `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Only in a listing: the site that has it, if only one does. That site's cell 0 must give the ticket for granting it.
+	OnlyAt        *uint32 `protobuf:"varint,840,opt,name=only_at,json=onlyAt,proto3,oneof" json:"only_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +239,13 @@ func (x *Approval) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Approval) GetOnlyAt() uint32 {
+	if x != nil && x.OnlyAt != nil {
+		return *x.OnlyAt
+	}
+	return 0
 }
 
 // ErasurePass lets one credential erase or redact some backups.
@@ -463,7 +481,7 @@ var File_internal_protocol_api_approvals_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_approvals_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/api/approvals.proto\x12\rlockvault.api\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xea\x01\n" +
+	"%internal/protocol/api/approvals.proto\x12\rlockvault.api\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\x81\x02\n" +
 	"\n" +
 	"GuardedAct\x12%\n" +
 	"\x02by\x18\x01 \x01(\v2\x15.lockvault.api.CallerR\x02by\x12\x12\n" +
@@ -473,7 +491,8 @@ const file_internal_protocol_api_approvals_proto_rawDesc = "" +
 	"by_officer\x18\x04 \x01(\bR\tbyOfficer\x12-\n" +
 	"\x06ticket\x18\x05 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06erases\x18\a \x03(\fR\x06erases\"\x96\x02\n" +
+	"\x06erases\x18\a \x03(\fR\x06erases\x12\x15\n" +
+	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\"\xc1\x02\n" +
 	"\bApproval\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x02by\x18\x02 \x01(\v2\x15.lockvault.api.CallerR\x02by\x12\x12\n" +
@@ -484,7 +503,10 @@ const file_internal_protocol_api_approvals_proto_rawDesc = "" +
 	"\agranted\x18\x06 \x01(\x03R\agranted\x12\x12\n" +
 	"\x04used\x18\a \x01(\bR\x04used\x12-\n" +
 	"\x06ticket\x18\b \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x16\n" +
-	"\x06digest\x18\t \x01(\fR\x06digest\"\x8a\x01\n" +
+	"\x06digest\x18\t \x01(\fR\x06digest\x12\x1d\n" +
+	"\aonly_at\x18\xc8\x06 \x01(\rH\x00R\x06onlyAt\x88\x01\x01B\n" +
+	"\n" +
+	"\b_only_at\"\x8a\x01\n" +
 	"\vErasurePass\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\x03R\x04date\x12\x18\n" +
@@ -545,6 +567,7 @@ func file_internal_protocol_api_approvals_proto_init() {
 	}
 	file_internal_protocol_api_caller_proto_init()
 	file_internal_protocol_api_ticket_proto_init()
+	file_internal_protocol_api_approvals_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

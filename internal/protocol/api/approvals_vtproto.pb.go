@@ -30,6 +30,7 @@ func (m *GuardedAct) CloneVT() *GuardedAct {
 	r.FromOfficers = m.FromOfficers
 	r.ByOfficer = m.ByOfficer
 	r.Ticket = m.Ticket.CloneVT()
+	r.Alone = m.Alone
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -72,6 +73,10 @@ func (m *Approval) CloneVT() *Approval {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
+	}
+	if rhs := m.OnlyAt; rhs != nil {
+		tmpVal := *rhs
+		r.OnlyAt = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -210,6 +215,18 @@ func (m *GuardedAct) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Alone {
+		i--
+		if m.Alone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Erases) > 0 {
 		for iNdEx := len(m.Erases) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Erases[iNdEx])
@@ -300,6 +317,13 @@ func (m *Approval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyAt != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OnlyAt))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
@@ -621,6 +645,9 @@ func (m *GuardedAct) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Alone {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -663,6 +690,9 @@ func (m *Approval) SizeVT() (n int) {
 	l = len(m.Digest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyAt != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OnlyAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -990,6 +1020,26 @@ func (m *GuardedAct) UnmarshalVT(dAtA []byte) error {
 			m.Erases = append(m.Erases, make([]byte, postIndex-iNdEx))
 			copy(m.Erases[len(m.Erases)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Alone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1305,6 +1355,26 @@ func (m *Approval) UnmarshalVT(dAtA []byte) error {
 				m.Digest = []byte{}
 			}
 			iNdEx = postIndex
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyAt", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyAt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2069,6 +2139,26 @@ func (m *GuardedAct) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Erases = append(m.Erases, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Alone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2389,6 +2479,26 @@ func (m *Approval) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Digest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyAt", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyAt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

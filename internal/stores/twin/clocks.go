@@ -159,7 +159,7 @@ func (s *Service) readThere(ctx context.Context, request *ProbeRequest) (*Readin
 		if err == nil {
 			err = s.exchange(ctx, reading)
 		}
-		if err != nil || len(reading.UncopiedHolds) < holdsPerCommand {
+		if err != nil || len(reading.UncopiedHolds) < catalog.HoldsPerCommand {
 			return reading, err
 		}
 	}

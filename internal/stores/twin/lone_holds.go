@@ -24,12 +24,8 @@ import (
 
 // These are the steps of a legal hold that one site takes alone. See catalog/lone_holds.go.
 
-const (
-	// holdsPerCommand keeps a command, with the longest reasons, within an entry of the log.
-	holdsPerCommand = 64
-	// handOverGap is how often a leader that has lone holds looks whether it can end some.
-	handOverGap = 500 * time.Millisecond
-)
+// handOverGap is how often a leader that has lone holds looks whether it can end some.
+const handOverGap = 500 * time.Millisecond
 
 var mergeHoldsCall = wire.NewMethod[catalog.LoneHolds, catalog.LoneHolds]("twin.merge-holds", vault.RoleNode, wire.NeedsLeader)
 
@@ -134,7 +130,7 @@ func (s *Service) serveTakeHold(ctx context.Context, _ *vault.Identity, h *catal
 	if _, err := s.propose(ctx, catalog.ToMergeHolds([]*catalog.LoneHold{h})); err != nil {
 		return nil, err
 	}
-	if err := s.config.MarkAlone(ctx); err != nil {
+	if err := s.config.MarkHold(ctx, h); err != nil {
 		return nil, err
 	}
 	state, release := s.config.Log.Snapshot()
@@ -154,7 +150,7 @@ func (s *Service) serveMergeHolds(ctx context.Context, _ *vault.Identity, reques
 
 // copyLoneHolds gives the twin this cell's, and logs how far they have come there.
 func (s *Service) copyLoneHolds(ctx context.Context) error {
-	for own := range slices.Chunk(view(s, catalog.GetLoneHolds), holdsPerCommand) {
+	for own := range slices.Chunk(view(s, catalog.GetLoneHolds), catalog.HoldsPerCommand) {
 		sent := &catalog.LoneHolds{Holds: own}
 		before := sent.CloneVT()
 		for _, h := range own {
@@ -182,7 +178,7 @@ func (s *Service) copyLoneHolds(ctx context.Context) error {
 
 // EndLoneHolds logs that ordinary holds have taken the place of these.
 func (s *Service) EndLoneHolds(ctx context.Context, holds []*catalog.LoneHold) error {
-	for some := range slices.Chunk(holds, holdsPerCommand) {
+	for some := range slices.Chunk(holds, catalog.HoldsPerCommand) {
 		for _, h := range some {
 			h.State = catalog.LoneState_ENDED
 		}

@@ -76,24 +76,6 @@ func (s *Service) precedentElsewhere(ctx context.Context, source string, cells [
 	return newest, err
 }
 
-// HasBackups reports whether any cell has a backup of a source. It asks each at this site, or else at the other.
-func (s *Service) HasBackups(ctx context.Context, source string) (bool, error) {
-	request := &api.ListRequest{Source: source}
-	for _, cell := range s.config.Peers.Map().MayHaveHeld(source) {
-		p, err := precedentCall.Call(ctx, s.config.Peers.Cell(s.site, cell), request)
-		if vault.Transient(err) {
-			p, err = precedentCall.Call(ctx, s.config.Peers.Cell(s.site.Other(), cell), request)
-		}
-		if err != nil {
-			return false, vault.NoEffect(err)
-		}
-		if p.Order != 0 {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
 func (s *Service) servePrecedent(ctx context.Context, _ *vault.Identity, request *api.ListRequest) (*catalog.Precedent, error) {
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err

@@ -58,7 +58,7 @@ func (s *Service) hasUncopiedHolds() bool { return view(s, catalog.GetAloneTotal
 // tellTakenAlone completes a reading for the twin.
 func (s *Service) tellTakenAlone(ctx context.Context, reading *Reading) (err error) {
 	for _, h := range view(s, catalog.GetLoneHolds) {
-		if h.State == catalog.LoneState_UNCOPIED && len(reading.UncopiedHolds) < holdsPerCommand {
+		if h.State == catalog.LoneState_UNCOPIED && len(reading.UncopiedHolds) < catalog.HoldsPerCommand {
 			reading.UncopiedHolds = append(reading.UncopiedHolds, h)
 		}
 	}

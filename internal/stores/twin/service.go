@@ -99,8 +99,8 @@ type Config struct {
 	RaiseMarks func(ctx context.Context, copied uint64) error
 	// MarkCommit, if set, returns once the high-water marks of both sites cover a settled commit, and all of its group.
 	MarkCommit func(context.Context, vault.BackupID) error
-	// MarkAlone returns once this site's high-water marks cover the lone holds that this node has applied.
-	MarkAlone func(context.Context) error
+	// MarkHold returns once this site's high-water marks cover a lone hold that this node has applied.
+	MarkHold func(context.Context, *catalog.LoneHold) error
 	// Revocations is nil only in tests.
 	Revocations Revocations
 	// FlagCopying, if set, changes the rows of the backups that this site has lost too many shards of.
@@ -170,6 +170,7 @@ func New(config Config) (*Service, error) {
 	s.twinSigns = s.newWaveCall(signCall, s.serveSign)
 	changeCall.Handle(on, s.serveChange)
 	committedCall.Handle(on, s.serveCommitted)
+	anyBackupCall.Handle(on, s.serveAnyBackup)
 	precedentCall.Handle(on, s.servePrecedent)
 	s.registerTickets()
 	s.registerLoneHolds()

@@ -311,6 +311,7 @@ func TestN65_ACredentialForASourceWithBackupsNeedsAnOfficer(t *testing.T) {
 		half := len(s.Machines) / 2
 		for _, away := range [][]*nodetest.Machine{s.Machines[:half], s.Machines[half:]} {
 			s.Halt(away)
+			approve(alice, issue(admin, spare))
 			require.NoError(o, issued(admin, spare).Walk(o.Ctx, id, "", func(*client.Entry) error { return nil }))
 			s.Boot(away)
 			s.Healthy()

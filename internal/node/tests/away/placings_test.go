@@ -15,22 +15,9 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// officer returns a new officer's clients, by site.
-func (c twoSites) officer(name string) (clients []*client.Client) {
-	configs, err := c.Client("").Issue(c.ctx, []client.Grant{{Name: name, Roles: client.RoleCompliance}})
-	require.NoError(c.T, err)
-	for _, siteName := range nodetest.SiteNames {
-		made, err := client.New(configs[0], client.Options{Site: siteName, Cache: client.NoCache{}, Network: &c.Network})
-		require.NoError(c.T, err)
-		clients = append(clients, made)
-	}
-	c.Clients = append(c.Clients, clients...)
-	return clients
-}
-
 func TestH1_TwoOfficersHoldsOfOneNameBothStand(t *testing.T) {
 	eachHold(t, 1, func(t *testing.T, c twoSites, kind holdKind, at vault.Site, id client.BackupID) {
-		alice, bob := c.officer("alice"), c.officer("bob")
+		alice, bob := c.issue("alice", client.RoleCompliance), c.issue("bob", client.RoleCompliance)
 		c.cut()
 		require.ErrorIs(t, kind.place(c.ctx, alice[at], id), client.OneSite)
 		require.ErrorIs(t, kind.place(c.ctx, alice[at], id), client.OneSite, "a repeat")
