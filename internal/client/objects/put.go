@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -47,12 +48,16 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	}
 	job.Object.Describe = func() (*api.Object, error) { return o, body.end() }
 	if len(put.Joined) == 0 {
-		body.feed(job, put.Size)
+		if err := body.feed(job, put.Size); err != nil {
+			return nil, err
+		}
 	}
-	if _, err := b.route(ctx); err != nil || body.failure != nil {
-		return nil, cmp.Or(body.failure, err)
+	var made *backup.Result
+	_, err := b.route(ctx)
+	if err == nil {
+		made, err = backup.Run(ctx, job)
 	}
-	made, err := backup.Run(ctx, job)
+	body.heading.Wait()
 	switch kind := vault.KindOf(err); {
 	case body.failure != nil:
 		return nil, body.failure
@@ -78,6 +83,8 @@ type body struct {
 	reader  io.Reader
 	finish  func() error
 	failure error
+	// heading counts the read of a small body's first bytes. Nothing else may use the body during that.
+	heading sync.WaitGroup
 }
 
 func (b *body) Read(into []byte) (int, error) {
@@ -89,25 +96,44 @@ func (b *body) Read(into []byte) (int, error) {
 }
 
 func (b *body) end() error {
+	b.heading.Wait()
 	if b.finish != nil {
 		b.failure, b.finish = b.finish(), nil
 	}
 	return b.failure
 }
 
-// feed makes the body a job's stream. It reads a small one at once.
-func (b *body) feed(job *backup.Job, size int64) {
+// headPatience is how long a small body is waited for. One that is slower gets an upload, which a case's closing can wait for.
+const headPatience = api.ClosingGrace / 2
+
+// feed makes the body a job's stream. It reads a small one at once, if that comes soon enough.
+func (b *body) feed(job *backup.Job, size int64) error {
 	var head bytes.Buffer
-	if size <= backup.MaxSmallObject {
-		head.Grow(int(max(size, 0)) + bytes.MinRead)
-		_, _ = head.ReadFrom(io.LimitReader(b, backup.MaxSmallObject+1)) // b has kept the error
-		job.Object.InMemory, job.Object.Size = head.Len() <= backup.MaxSmallObject, head.Len()
-	}
 	job.Stream = func() (io.Reader, error) {
 		if job.Object.InMemory {
 			return bytes.NewReader(head.Bytes()), nil
 		}
-		return io.MultiReader(&head, b), nil
+		b.heading.Wait()
+		return io.MultiReader(&head, b), b.failure
+	}
+	if size > backup.MaxSmallObject {
+		return nil
+	}
+	arrived := make(chan struct{})
+	b.heading.Go(func() {
+		defer close(arrived)
+		head.Grow(int(max(size, 0)) + bytes.MinRead)
+		_, _ = head.ReadFrom(io.LimitReader(b, backup.MaxSmallObject+1)) // b has kept the error
+		if head.Len() <= backup.MaxSmallObject {
+			b.reader = new(bytes.Reader) // a body need not say twice that it has ended
+		}
+	})
+	select {
+	case <-arrived:
+		job.Object.InMemory, job.Object.Size = head.Len() <= backup.MaxSmallObject, head.Len()
+		return b.failure
+	case <-time.After(headPatience):
+		return nil
 	}
 }
 

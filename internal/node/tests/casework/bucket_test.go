@@ -98,7 +98,7 @@ func TestJ5_ACaseOnKeysHasLookalikesButNoNeighbours(t *testing.T) {
 	}
 }
 
-func TestJ5_ASmallPutThatAClosingMissedFails(t *testing.T) {
+func TestJ5_AClosingWaitsForASlowSmallPut(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		b := newBucket(o)
 		b.putTogether(map[string]string{"patients/4471/note": "a"})
@@ -114,8 +114,40 @@ func TestJ5_ASmallPutThatAClosingMissedFails(t *testing.T) {
 			require.NoError(o, sender.Close())
 			return <-ended
 		}
-		require.NoError(o, slowPut("patients/4472/mri", func() {}))
-		require.ErrorIs(o, slowPut("patients/4471/mri", func() { require.NoError(o, answer(o, "DSR")) }), client.Unavailable)
+		redactWhatIsDue(o, "DSR")
+		closing := make(chan error, 1)
+		require.NoError(o, slowPut("patients/4471/mri", func() {
+			go func() { closing <- o.CloseCase(o.Ctx, &client.Case{Reference: "DSR"}) }()
+			time.Sleep(30 * time.Second)
+		}))
+		require.ErrorIs(o, <-closing, client.Failed)
+		require.NoError(o, answer(o, "DSR"))
+		require.NoError(o, slowPut("patients/4472/mri", func() {}), "it began after the closing")
 		require.Equal(o, []string{"patients/4472/mri"}, found(o, "mri", bucketSource))
+	})
+}
+
+func TestJ1_ARulingWithoutAnIDCountsOnlyIfItsDateIsOneBackups(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, "snap/4471/scan")
+		c.backUp("s", "snap")
+		c.backUp("s", "snap")
+		time.Sleep(time.Second)
+		c.backUp("s", "snap")
+		all := nodetest.Collect(o.T, o.List(o.Ctx, "s"))
+		require.Equal(o, all[0].Created, all[1].Created)
+		request := &api.SearchRequest{Paths: [][]byte{[]byte(c.at("srv/patients/4471"))}, Sources: []string{"s"}}
+		for _, b := range all[1:] {
+			request.Links = append(request.Links, &api.Link{Path: []byte(c.at("snap/4471")), Source: "s", BackupCreated: b.Created.UnixMilli()})
+		}
+		hand, done := o.ByHand(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
+		defer done()
+		reply, err := api.Search.Call(o.Ctx, hand.Route, request)
+		require.NoError(o, err)
+		var lookalikes []int
+		for _, finding := range reply.Findings {
+			lookalikes = append(lookalikes, len(finding.Lookalikes))
+		}
+		require.Equal(o, []int{1, 1, 0}, lookalikes)
 	})
 }
