@@ -153,7 +153,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 		return nil, err
 	}
 	if covers {
-		return nil, vault.Errorf(vault.Locked, "backup %s is a delete marker, and stays as long as the versions that it hides", original.ID())
+		return nil, api.ErrCovers(original.ID())
 	}
 	linked, err := linksUnder(reader, places)
 	if err != nil {

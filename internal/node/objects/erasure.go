@@ -22,6 +22,11 @@ func (s *Service) PrepareErasure(ctx context.Context, b *catalog.Backup, change 
 		}
 		in.BucketFence = &fence
 	}
+	if change.ByOfficer {
+		if err := s.checkUncovers(ctx, b); err != nil {
+			return err
+		}
+	}
 	if err := s.endUploadOf(ctx, b.ID()); err != nil {
 		return err
 	}

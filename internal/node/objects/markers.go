@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -24,4 +25,23 @@ func (s *Service) Covers(ctx context.Context, b *catalog.Backup, object *api.Obj
 		}
 	}
 	return false, nil
+}
+
+// checkUncovers refuses an officer's erasure that would bring a deleted object back. What is damaged can always be erased.
+func (s *Service) checkUncovers(ctx context.Context, b *catalog.Backup) error {
+	if b.LogicalBytes > 0 {
+		return nil
+	}
+	covers := false
+	manifest, err := s.Keys.StartRead(b).Manifest(ctx)
+	if err == nil {
+		covers, err = s.Covers(ctx, b, manifest.Object)
+	}
+	switch {
+	case covers:
+		return api.ErrCovers(b.ID())
+	case vault.KindOf(err) == vault.Damaged:
+		return nil
+	}
+	return err
 }

@@ -37,6 +37,11 @@ var (
 	SourceHolds = wire.NewMethod[Empty, SourceHoldsReply]("source.holds", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin, wire.Ordinary)
 )
 
+// ErrCovers refuses to erase or redact a delete marker that still hides a version.
+func ErrCovers(marker vault.BackupID) error {
+	return vault.Errorf(vault.Locked, "backup %s is a delete marker, and stays as long as the versions that it hides", marker)
+}
+
 // Key is the same for equal links, and is no path.
 func (l *Link) Key() string {
 	if l.Fingerprint != 0 {

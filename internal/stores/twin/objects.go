@@ -129,7 +129,7 @@ func (r request) prepareObject(ctx context.Context, in *catalog.Intent, b *catal
 	switch {
 	case err == nil:
 		return true, nil
-	case api.RefusedWith(err, api.ErrVersioned):
+	case api.RefusedWith(err, api.ErrVersioned), api.RefusedWith(err, api.ErrCovers(b.ID())):
 		return false, r.refuse(ctx, in, catalog.Refused(vault.Locked, "%v", err))
 	}
 	return false, r.refuseOnceImpatient(ctx, in, err)

@@ -114,3 +114,21 @@ func TestN52_ARedactionUncoversNoDeletedVersion(t *testing.T) {
 		require.Empty(t, s.pages(s.east, "", "", true))
 	})
 }
+
+func TestJ9_AnOfficersErasureUncoversNoDeletedVersion(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		s.change(api.BucketChange_SET_VERSIONING, &api.Bucket{Versioning: api.Bucket_ENABLED})
+		version := s.mustPut(s.east, text("patients/41", "scan"))
+		marker, err := s.west.Delete(t.Context(), []byte("patients/41"), nil)
+		require.NoError(t, err)
+		erase := func(o *api.StoredObject) error {
+			_, err := s.Client("").Erase(t.Context(), vault.BackupID(o.Backup.Id))
+			return err
+		}
+		require.ErrorIs(t, erase(marker), client.Locked)
+		require.Empty(t, s.pages(s.east, "", "", false))
+		require.NoError(t, erase(version))
+		require.NoError(t, erase(marker))
+		require.Empty(t, s.pages(s.east, "", "", true))
+	})
+}
