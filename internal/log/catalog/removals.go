@@ -37,7 +37,7 @@ func (m *machine) logEpoch(epoch uint64, linger byte) {
 	if len(ids) == 0 {
 		return
 	}
-	pinned := pinnedParents(m)
+	pinned := pinnedParents(m, func(*Upload) bool { return true })
 	for _, id := range ids {
 		if pinned[id] {
 			continue

@@ -101,7 +101,8 @@ func UploadRoots(r rsm.Reader) iter.Seq[[]byte] {
 				return
 			}
 		}
-		pinned := pinnedParents(r)
+		// A parked backup's refs are all in its last checkpoint, and it may wait for an officer for any length of time.
+		pinned := pinnedParents(r, func(u *Upload) bool { return !u.Expected })
 		for k, refs := range rsm.ScanPrefix(r, retiredTable.key()) {
 			if pinned[vault.BackupID(k[prefixSize:])] && !yield(refs) {
 				return
@@ -110,10 +111,11 @@ func UploadRoots(r rsm.Reader) iter.Seq[[]byte] {
 	}
 }
 
-func pinnedParents(r rsm.Reader) map[vault.BackupID]bool {
+// pinnedParents returns the parents of the open uploads that count.
+func pinnedParents(r rsm.Reader, counts func(*Upload) bool) map[vault.BackupID]bool {
 	pinned := map[vault.BackupID]bool{}
 	for u := range Uploads(r) {
-		if len(u.Parent) > 0 {
+		if len(u.Parent) > 0 && counts(u) {
 			pinned[vault.BackupID(u.Parent)] = true
 		}
 		for parent := range idsIn(u.Group.GetParents()) {

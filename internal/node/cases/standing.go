@@ -45,6 +45,8 @@ type trailKey struct {
 	names     int
 	// scope is a hash of its paths and sources, which change when histories meet.
 	scope [sha256.Size]byte
+	// These change when a backup is parked, and when it has been committed. It is then filed in the past, which the trail has left behind.
+	parked, parkedStamp uint64
 }
 
 // follower keeps the trails of one term as leader: a cell that has copied from its twin may have gained earlier backups.
@@ -83,7 +85,11 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 	if err := f.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	key := trailKey{request.Reference, len(search.Links), sha256.Sum256(fmt.Appendf(nil, "%q %q", search.Paths, search.Sources))}
+	key := trailKey{reference: request.Reference, names: len(search.Links), scope: sha256.Sum256(fmt.Appendf(nil, "%q %q", search.Paths, search.Sources))}
+	f.Log.View(func(r rsm.Reader) {
+		alone := catalog.GetAloneTotals(r)
+		key.parked, key.parkedStamp = alone.Parked, alone.Stamp
+	})
 	known, _ := f.trails.Get(key)
 	next := trail{known.after, map[vault.BackupID]bool{}}
 	var unsure []*catalog.Backup

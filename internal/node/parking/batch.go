@@ -62,7 +62,7 @@ func (s *Service) nextBatch(queue []vault.BackupID) (b *batch, rest []vault.Back
 }
 
 func (b *batch) commit(ctx context.Context) {
-	for _, step := range []func(context.Context) error{b.pin, b.judgeCredentials, b.copyChunks, b.copyKeys, b.confirm, b.logCommits} {
+	for _, step := range []func(context.Context) error{b.pin, b.reopenCases, b.judgeCredentials, b.copyChunks, b.copyKeys, b.confirm, b.logCommits} {
 		going := b.going()
 		if len(going) == 0 {
 			break
@@ -118,6 +118,14 @@ func (b *batch) event(m *member, action, detail string) *catalog.Event {
 	return &catalog.Event{
 		Date: b.Twin.OwnDate(), Action: action, By: m.Parking.Caller.GetName(), Backup: m.Id, Source: m.Source, Detail: detail,
 	}
+}
+
+func (b *batch) reopenCases(ctx context.Context) error {
+	var parked []*catalog.Backup
+	for _, m := range b.going() {
+		parked = append(parked, m.Backup)
+	}
+	return b.ReopenCases(ctx, parked)
 }
 
 // judgeCredentials sets aside the members that may have been parked after the other site had revoked their credentials.

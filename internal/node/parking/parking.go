@@ -51,6 +51,8 @@ type Config struct {
 	Names  *names.Finder
 	// GiveTwin returns once the other site has some refs, which its catalog has made roots.
 	GiveTwin func(context.Context, refset.Set) error
+	// ReopenCases reopens the erasure cases that have closed without seeing some parked backups.
+	ReopenCases func(context.Context, []*catalog.Backup) error
 	// HearRevocations returns once this node has all that either site has made.
 	HearRevocations func(context.Context) error
 	// RevokedAlone returns the date at which a site revoked a credential without the other, or 0.
