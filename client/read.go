@@ -43,6 +43,8 @@ type ReadOptions struct {
 	ParkedWAL bool
 	// EndAtBranch lets WriteWAL end with the timeline that it is asked for, though the log goes on in another.
 	EndAtBranch bool
+	// AllWAL is for a recovery with no target. WriteWAL then also stops for the timeline of a recovery to an earlier moment.
+	AllWAL bool
 	// Opened, if set, gets the backup's listing before anything is read. It may be Incomplete.
 	Opened func(*Listing)
 }

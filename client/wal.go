@@ -73,7 +73,7 @@ func errBranches(name string, next wal.Sequel) error {
 
 func (c *Client) walArchive(ctx context.Context, source string, names []string, options ReadOptions) wal.Archive {
 	return wal.Archive{
-		Names: names,
+		Names: names, ToTheEnd: options.AllWAL,
 		Read: func(name string) (string, error) {
 			var text strings.Builder
 			err := c.writeOnce(ctx, &text, source, name, options)

@@ -21,6 +21,7 @@ It exits 3 if FILE is stored with two contents, and 5 if FILE is only parked, un
 	a.readFlags(command, &options)
 	parkedFlag(command, &options.ParkedWAL)
 	command.Flags().BoolVar(&options.EndAtBranch, "end-at-branch", false, "let the WAL end with FILE's timeline, and go without those that branch off")
+	command.Flags().BoolVar(&options.AllWAL, "all", false, "for a recovery with no target: stop too if a server that was recovered to an earlier moment has archived")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		c, err := a.connect()
 		if err != nil {

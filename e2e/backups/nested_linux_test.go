@@ -30,3 +30,12 @@ func TestI4_WhatASnapshotLacksIsNeverSavedAsEmpty(t *testing.T) {
 	require.Equal(t, 7, renamed.Code)
 	require.Contains(t, renamed.Stderr, "/srv/db: it is another file system or subvolume")
 }
+
+func TestAMountThatASnapshotLacksIsNotCalledGone(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t, e2e.StartCluster(t), newBtrfs+`cd m/srv; echo 1 >file; mkdir run; mount -t tmpfs none run; echo 2 >run/file`)
+	m.OK(m.backup("m/srv")...)
+	said := m.Run(append(m.backup("m/srv"), "--snapshot")...)
+	require.Equal(t, 7, said.Code)
+	require.NotContains(t, said.Stderr, "not mounted now")
+}

@@ -46,3 +46,28 @@ func TestI1_ThePostgreSQLRecipeDoesNotGoLiveBeforeAFailover(t *testing.T) {
 	r.start("short", strings.Replace(r.unpackNewest("short"), "wal-fetch", "wal-fetch --end-at-branch", 1))
 	require.Equal(t, "120", r.sql("SELECT count(*) FROM visits"), "the last 20 are in the partial segment")
 }
+
+func TestI1_ARecoveryOfEverythingStopsForAServerThatWasRecoveredToAMoment(t *testing.T) {
+	t.Parallel()
+	r := newRecipe(t)
+	stop := r.start("old", r.archiving)
+	r.sql("CREATE TABLE visits (i int)")
+	r.run(r.baseBackup)
+	moment := r.sql("SELECT clock_timestamp()")
+	for range 2 {
+		r.sql("INSERT INTO visits VALUES (0)")
+		r.archiveAll()
+	}
+	stop(syscall.SIGQUIT)
+	r.unpack("mended", moment)
+	stop = r.start("mended", strings.Replace(r.recovering, "2027-01-04 17:55:00+00", moment, 1))
+	r.sql("INSERT INTO visits VALUES (7)")
+	r.archiveAll()
+	stop(syscall.SIGQUIT)
+
+	const advice = "recovery_target_timeline = 2"
+	r.recovering = strings.Replace(r.recovering, "wal-fetch", "wal-fetch --all", 1)
+	r.requireRecoveryStops("passed", advice)
+	r.start("whole", r.unpackNewest("whole")+advice+"\n")
+	require.Equal(t, "7", r.sql("SELECT i FROM visits"))
+}

@@ -188,12 +188,14 @@ func TestKnownBug_N63AStoppedAgentIsForgottenWithItsNodesDisk(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)
 	stopFailedAgent(c)
+	c.Dev("down")
 	for _, node := range c.Nodes() {
 		if _, err := os.Stat(node.DataDir + "/agents"); err == nil {
-			c.Dev("kill", node.Name)
-			break
+			t.Log("the agent has called", node.Name)
+			require.NoError(t, os.RemoveAll(node.DataDir))
 		}
 	}
+	c.Dev("up")
 	var machines []client.Machine
 	c.JSON(&machines, "job", "status")
 	knowntest.Expect(t, len(machines) == 1, "a machine whose agent has stopped is reported")

@@ -19,6 +19,6 @@ Fixed.
 
 **Cost.** A trial copy that recovered everything and then archived looks like a failover, so later recoveries need the flag until its segments expire.
 
-**What remains.** A server that was recovered to a moment, and dies before its next base backup, still needs `latest`, as the manual says. Nothing stored tells it from a first try that was abandoned.
+A server that was recovered to a moment may have gone live, so a recovery of everything must not pass over that fork either. `wal-fetch` cannot see whether there is a target, so that recipe gives `--all`.
 
-**Tests.** `TestI1_ThePostgreSQLRecipeDoesNotGoLiveBeforeAFailover` runs the printed recipe over two real failovers. `TestI1_TheEndIsToldFromAGapAndFromABranch` has the other shapes.
+**Tests.** `TestI1_ThePostgreSQLRecipeDoesNotGoLiveBeforeAFailover` runs the printed recipe over two real failovers, and `TestI1_ARecoveryOfEverythingStopsForAServerThatWasRecoveredToAMoment` over such a fork. `TestI1_TheEndIsToldFromAGapAndFromABranch` has the other shapes.

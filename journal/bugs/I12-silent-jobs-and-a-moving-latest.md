@@ -1,6 +1,6 @@
 # I12: A job that had stopped was hidden, and a copy of `latest` mixed two backups
 
-Partly fixed. A stopped agent is still forgotten while the node that it called is down, or if that loses its disk.
+Partly fixed. A stopped agent is still forgotten if the nodes that it called, at most one at each site, are down or lose their disks.
 
 **Found by** a reviewer of the known issues (a model), by reading.
 

@@ -14,3 +14,5 @@ only one that is deleted, or is a pristine snapshot of the same origin, is skipp
 **Cost.** Other users than root get exit 7 for a nested snapshot that has been deleted or renamed since.
 
 **Test.** `TestI4_WhatASnapshotLacksIsNeverSavedAsEmpty`.
+
+A mount that a snapshot lacked was also called "not mounted now". It now gets the right reason: `TestAMountThatASnapshotLacksIsNotCalledGone`.

@@ -163,6 +163,9 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 			continue
 		case now != nil && now.unread || now == nil && (d.mounts[point] != nil || len(d.mounts) == 0):
 			// It could not be read tonight, which has been said already.
+		case d.snapshot != nil && d.mounts[point] == nil && d.machineMounts[point] != nil:
+			late = append(late, paths...)
+			missed(point, errNotInSnapshot)
 		default:
 			late = append(late, paths...)
 			missed(point, ErrMountGone)

@@ -34,6 +34,8 @@ type Archive struct {
 	Read func(name string) (string, error)
 	// Size gives the size of a stored segment.
 	Size func(name string) (uint64, error)
+	// ToTheEnd says that the recovery has no target, so that it wants whatever any timeline has.
+	ToTheEnd bool
 }
 
 // Sequel is what an archive has beyond a missing file. The zero value says that the log ends there.
@@ -75,8 +77,8 @@ func (a Archive) After(missing string) (next Sequel, _ error) {
 		case !descends:
 		case left.place > placeOf(missing):
 			return Sequel{Later: cmp.Or(first, history)}, nil
-		case left.place < placeOf(missing) && left.atTarget:
-			// An earlier recovery threw away what this one has replayed. A second try must be able to pass it.
+		case left.place < placeOf(missing) && left.atTarget && !a.ToTheEnd:
+			// An earlier recovery threw away what this one has replayed. A second try to a later moment must pass it.
 		case first != "":
 			number, _ := strconv.ParseUint(timelineOf(history), 16, 32) // its pattern has matched
 			next.Branches = append(next.Branches, number)

@@ -61,6 +61,9 @@ func (t *task) plan(window human.Hours, place float64, now time.Time) {
 	opened, closes := window.LastOpened(now)
 	part := func(of time.Duration) time.Duration { return time.Duration(place * startShare * float64(of)) }
 	start := opened.Add(part(closes.Sub(opened)))
+	if !t.Served.Before(opened) && t.Served.Before(start) && !now.Before(start) && now.Before(closes) {
+		t.Served = start // it ran early, but is awake at its own time, so it need not be early tomorrow
+	}
 	before, beforeCloses := window.LastOpened(opened.Add(-time.Second))
 	missedBefore, late := t.Served.Before(before.Add(part(beforeCloses.Sub(before)))), now.Sub(start)
 	switch owed := missedBefore || t.Served.Before(opened) && late >= 0; {

@@ -73,6 +73,12 @@ func TestAMachineThatIsNeverAwakeAtItsStartIsStillSaved(t *testing.T) {
 	}
 }
 
+func TestAnEarlyRunDoesNotMoveTheNextNightsStart(t *testing.T) {
+	m := newMachine(t, "22:00-06:00", 0.5, "2027-01-04 22:30")
+	m.Asked = true
+	require.Equal(t, []string{"04 22:30", "06 01:00", "07 01:00"}, m.awake(3*day, 0))
+}
+
 func TestAFailedRunIsTriedAgainUntilItSaves(t *testing.T) {
 	m := newMachine(t, "22:00-22:10", 0, "2027-01-04 12:00")
 	require.Equal(t, []string{"04 22:00", "04 22:05", "04 22:15", "04 22:35"}, m.awake(day, 3))
