@@ -18,12 +18,14 @@ const detailsPatience = 5 * time.Second
 
 // Details is what a backup's manifest says of it.
 type Details struct {
-	// Top is the deepest path on the source that holds all of Paths, or a stream's name.
+	// Top is the deepest path on the source that holds all of Paths, or a stream's name. A redacted copy keeps its original's.
 	Top    string
 	Paths  []string
 	Labels map[string]string
 
 	image *api.Image
+	// places holds Paths, and Top if that is above all that a redaction has left of them.
+	places []string
 }
 
 // ListOptions narrow a listing. The zero value lists all that the credential may see.
@@ -113,6 +115,28 @@ func (c *Client) detailedPage(needed bool) pager {
 	}
 }
 
+// addDetails sets the Details of those listings for which they can be had.
+func (c *Client) addDetails(ctx context.Context, listings []*Listing) {
+	ctx, cancel := context.WithTimeout(ctx, detailsPatience)
+	defer cancel()
+	byCell := map[vault.CellID][]*Listing{}
+	for _, l := range listings {
+		byCell[l.ID.Cell()] = append(byCell[l.ID.Cell()], l)
+	}
+	for cell, all := range byCell {
+		for some := range slices.Chunk(all, api.MaxListPage) {
+			page := &cellPage{cell: cell, ListReply: new(api.ListReply)}
+			for _, l := range some {
+				page.Backups = append(page.Backups, &api.Backup{Id: l.ID[:]})
+			}
+			_ = c.describe(ctx, page, false)
+			for i, details := range page.details[:min(len(page.details), len(some))] {
+				some[i].Details = details
+			}
+		}
+	}
+}
+
 func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) error {
 	for len(page.details) < len(page.Backups) {
 		request := new(api.DetailsRequest)
@@ -154,10 +178,13 @@ func detailsOf(manifest *api.Manifest) *Details {
 	d := &Details{Labels: map[string]string{}, image: manifest.Image}
 	maps.Copy(d.Labels, manifest.Labels)
 	for _, path := range manifest.Paths {
+		d.places = append(d.places, string(path))
+	}
+	for _, path := range manifest.NamedPaths() {
 		d.Paths = append(d.Paths, string(path))
 	}
-	if origin := manifest.Origin(); len(d.Paths) == 1 {
-		d.Top = d.Paths[0]
+	if origin := manifest.Origin(); len(d.places) == 1 {
+		d.Top = d.places[0]
 	} else if origin.Named != nil {
 		d.Top = "/" + origin.Top
 	}

@@ -57,6 +57,8 @@ type RecoveredSource struct {
 	Err          error // with NotRecovered
 	// Beside is a recent backup of other paths, and Parked a newer one that is not saved yet. Neither is restored.
 	Beside, Parked *Listing
+	// Omitted holds the tops of Beside and of the other such backups.
+	Omitted []string
 	// Earlier means that an earlier try has recovered it.
 	Earlier bool
 	// Done and Total count bytes. Total is 0 until the end if only some paths are restored.

@@ -157,7 +157,7 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 		}
 	}
 	if err == nil {
-		t.Beside, err = c.checkOneSeries(ctx, chosen, step.Saved)
+		err = c.checkOneSeries(ctx, t, chosen)
 	}
 	switch {
 	case err != nil:

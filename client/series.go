@@ -3,8 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -55,85 +53,128 @@ func (d *Details) names(pattern string) bool {
 	return slices.ContainsFunc(d.Paths, func(path string) bool { return path == pattern || api.MatchSource(pattern, path) })
 }
 
-// otherSeries looks at the recent backups of other paths that came before l. It returns the last, or nil, and the last
-// of each series that is saved in turn with l's. A single backup on the side is no such series, nor is one that l's has replaced.
-func (c *Client) otherSeries(ctx context.Context, l *Listing) (last *Listing, inTurn map[uint32]*Listing, _ error) {
+// maxOthers bounds the series whose details one choice reads. A source may give every backup a name of its own.
+const maxOthers = 1000
+
+// otherSeries is the last backup of a series beside the chosen backup's. Its Details are nil if they cannot be read.
+type otherSeries struct {
+	*Listing
+	// recent means that it is within seriesWindow of the chosen backup, or newer.
+	recent bool
+	// inTurn means that the two were plainly saved in turn by then. Otherwise one may have replaced the other.
+	inTurn bool
+}
+
+// othersAmong returns the other series in a listing of chosen's source: those that are saved in turn, and then the newest.
+// A backup of a release that knew no series counts as one of its own.
+func othersAmong(all []*Listing, chosen *Listing) []otherSeries {
+	since := chosen.Created.Add(-seriesWindow)
+	inTurn := savedInTurn(slices.DeleteFunc(slices.Clone(all), func(l *Listing) bool {
+		return l.Parked || l.Created.Before(since) || l.Created.After(chosen.Created)
+	}), chosen)
+	var first, rest []otherSeries
+	met := map[uint32]bool{chosen.Series: true}
+	for _, l := range slices.Backward(all) {
+		if l.ID == chosen.ID || l.Series != 0 && met[l.Series] {
+			continue
+		}
+		met[l.Series] = true
+		if other := (otherSeries{l, !l.Created.Before(since), inTurn[l.Series]}); other.inTurn {
+			first = append(first, other)
+		} else {
+			rest = append(rest, other)
+		}
+	}
+	others := slices.Concat(first, rest)
+	return others[:min(len(others), maxOthers)]
+}
+
+// savedInTurn returns the series that were saved again after a backup of chosen's. The listing ends with chosen.
+func savedInTurn(all []*Listing, chosen *Listing) map[uint32]bool {
+	listed := map[uint32]int{}
+	for _, l := range all {
+		listed[l.Series]++
+	}
+	// Where only one backup of a series is left, its churn shows that another came before it.
+	seen, inTurn := map[uint32]bool{}, map[uint32]bool{}
+	if listed[chosen.Series] == 1 && chosen.Churn != nil {
+		for _, l := range all {
+			seen[l.Series] = l.Churn != nil
+		}
+	}
+	for _, l := range all {
+		if l.Series != 0 && seen[l.Series] && seen[chosen.Series] {
+			inTurn[l.Series] = true
+		}
+		seen[l.Series] = true
+	}
+	return inTurn
+}
+
+// othersBeside is othersAmong with their details.
+func (c *Client) othersBeside(ctx context.Context, all []*Listing, chosen *Listing) []otherSeries {
+	others := othersAmong(all, chosen)
+	listings := make([]*Listing, len(others))
+	for i, other := range others {
+		listings[i] = other.Listing
+	}
+	c.addDetails(ctx, listings)
+	return others
+}
+
+// checkOneSeries refuses a step whose Saved, which may be empty, takes in other series that are saved in turn with the
+// chosen backup's. It notes in the task any others that it takes in.
+func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) error {
 	recent, err := c.listAll(ctx, &api.ListRequest{
-		Source: l.Source, Since: milliOf(l.Created.Add(-seriesWindow)), Until: milliOf(l.Created),
+		Source: chosen.Source, Since: milliOf(chosen.Created.Add(-seriesWindow)), Until: milliOf(chosen.Created),
 	})
-	seen, inTurn := map[uint32]bool{}, map[uint32]*Listing{}
-	for _, earlier := range recent {
-		if earlier.Series != 0 && earlier.Series != l.Series {
-			last = earlier
-			if seen[earlier.Series] && seen[l.Series] {
-				inTurn[earlier.Series] = earlier
-			}
-		}
-		seen[earlier.Series] = true
-	}
-	return last, inTurn, err
-}
-
-// checkOneSeries refuses a pattern, which may be empty, that takes in other series which are saved in turn with l's.
-// With no pattern it also returns the last backup of other paths, if there is one.
-func (c *Client) checkOneSeries(ctx context.Context, l *Listing, pattern string) (beside *Listing, _ error) {
-	last, inTurn, err := c.otherSeries(ctx, l)
-	for _, other := range inTurn {
-		details, err := c.detailsOf(ctx, other)
-		if err != nil {
-			return nil, err
-		}
-		if pattern == "" || details.names(pattern) {
-			return nil, vault.Errorf(Invalid, `it saves several things, such as %q: give it a step with "saved" for each`, details.Top)
-		}
-	}
-	if pattern == "" {
-		beside = last
-	}
-	return beside, err
-}
-
-// CheckRollback is for a backup that was chosen only by its date, and is to overwrite dest. It fails if that is not the
-// backup's own place, and the caller may well have meant another of the things that the source saves.
-func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string) error {
-	last, inTurn, err := c.otherSeries(ctx, l)
-	if last == nil {
+	if err != nil {
 		return err
 	}
-	own, ownErr := c.detailsOf(ctx, l)
-	other, err := c.detailsOf(ctx, last)
-	if err != nil || ownErr != nil {
-		return cmp.Or(ownErr, err)
+	others := c.othersBeside(ctx, recent, chosen)
+	own := *chosen
+	if slices.ContainsFunc(others, func(other otherSeries) bool { return other.Series == 0 }) {
+		c.addDetails(ctx, []*Listing{&own})
 	}
-	// The restore itself judges a destination that holds what the backup saved.
-	ownPlace := slices.ContainsFunc(own.Paths, func(path string) bool { return liesIn(path, dest) })
-	if ownPlace || len(inTurn) == 0 && !sameFile(other.Top, dest) {
-		return nil
+	for _, other := range others {
+		details := other.Details
+		if details == nil && other.inTurn {
+			if details, err = c.detailsOf(ctx, other.Listing); err != nil {
+				return err
+			}
+		}
+		switch {
+		case details == nil:
+		case t.step.Saved != "" && !details.names(t.step.Saved), own.Details != nil && slices.Equal(details.Paths, own.Details.Paths):
+			continue
+		case other.inTurn:
+			return vault.Errorf(Invalid, `it saves several things, such as %q: give it a step with "saved" for each`, details.Top)
+		case !slices.Contains(t.Omitted, details.Top):
+			t.Omitted = append(t.Omitted, details.Top)
+		}
+		t.Beside = cmp.Or(t.Beside, other.Listing)
 	}
-	return vault.Errorf(Failed, "the newest backup is of %q, but the source has also saved %q, so nothing was changed: "+
-		`give an ID, such as %s for the first or %s for the second, or "saved" in a plan`, own.Top, other.Top, l.ID, last.ID)
-}
-
-// liesIn reports whether a path of this machine is folder, or lies under it. A stream's name lies nowhere.
-func liesIn(path, folder string) bool {
-	parent := filepath.Dir(path)
-	return filepath.IsAbs(path) && (sameFile(path, folder) || parent != path && liesIn(parent, folder))
-}
-
-func sameFile(a, b string) bool {
-	first, err := os.Stat(a)
-	second, _ := os.Stat(b)
-	return err == nil && os.SameFile(first, second)
+	return nil
 }
 
 // NewerParked returns the newest parked backup of l's source that was made after l and not after at, which may be zero.
 // It serves only for advice, so it also returns nil if it gets no answer.
 func (c *Client) NewerParked(ctx context.Context, l *Listing, at time.Time) *Listing {
+	return c.NewerParkedStream(ctx, l, at, "")
+}
+
+// NewerParkedStream is NewerParked for the backups of a stream with this name. An empty name stands for any backup.
+func (c *Client) NewerParkedStream(ctx context.Context, l *Listing, at time.Time, name string) *Listing {
 	parked, _ := c.listAll(ctx, &api.ListRequest{Source: l.Source, Parked: true, Since: milliOf(l.Created), Until: milliOf(at)})
-	if len(parked) == 0 {
-		return nil
+	if name != "" {
+		c.addDetails(ctx, parked)
 	}
-	return parked[len(parked)-1]
+	for _, newer := range slices.Backward(parked) {
+		if newer.ID != l.ID && (name == "" || newer.Details != nil && newer.Details.Top == name) {
+			return newer
+		}
+	}
+	return nil
 }
 
 func (c *Client) listAll(ctx context.Context, request *api.ListRequest) (all []*Listing, _ error) {

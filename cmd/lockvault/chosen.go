@@ -63,8 +63,8 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 	}
 	if of.Normal {
 		a.note("the last normal backup is %s, made %s", newest.ID, human.Time(newest.Created))
-	} else if of.Stream == "" {
-		a.noteParked(c.NewerParked(ctx, newest, of.At))
+	} else {
+		a.noteParked(c.NewerParkedStream(ctx, newest, of.At, of.Stream))
 	}
 	return c, newest.ID, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -178,11 +179,27 @@ func (a *app) rehearse(ctx context.Context, c *client.Client, plan *client.Recov
 func (a *app) notePassedOver(r *client.Recovery) {
 	for _, s := range r.Sources {
 		if s.Beside != nil && s.State == client.Recovered {
-			a.note("%s has also saved other paths, last in backup %s of %s; if you need those too, add a step with \"saved\"",
-				human.Name(s.Source), s.Beside.ID, human.Time(s.Beside.Created))
+			a.note("%s has also saved other paths%s, last in backup %s of %s; if you need those too, add a step with \"saved\" for each",
+				human.Name(s.Source), someOf(s.Omitted), s.Beside.ID, human.Time(s.Beside.Created))
 		}
 		a.noteParked(s.Parked)
 	}
+}
+
+// someOf lists the first few of some paths in brackets.
+func someOf(paths []string) string {
+	const most = 10
+	var shown []string
+	for _, path := range paths[:min(len(paths), most)] {
+		shown = append(shown, showPath(path))
+	}
+	if len(paths) > most {
+		shown = append(shown, "and more")
+	}
+	if shown == nil {
+		return ""
+	}
+	return " (" + strings.Join(shown, ", ") + ")"
 }
 
 func rounded(d time.Duration) time.Duration { return d.Round(time.Second / 10) }

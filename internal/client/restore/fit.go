@@ -64,6 +64,12 @@ func (j *job) checkFit(dest string) error {
 		localPath(f.top), meant)
 }
 
+// HoldsFiles reports whether a restore to a folder may meet somebody's files there.
+func HoldsFiles(dest string) bool {
+	blank, err := (&fitting{dest: dest}).look()
+	return !blank || err != nil
+}
+
 func (f *fitting) look() (blank bool, err error) {
 	if f.found, err = os.Stat(f.dest); err != nil {
 		return true, nil //nolint:nilerr // the restore makes it, or says why it cannot

@@ -31,6 +31,27 @@ func (m *Manifest) Origin() (o Origin) {
 	return o
 }
 
+// NamedPaths returns the paths that the source named. Those are sorted, so a top that was named comes first.
+// One that comes last of several was put there by KeepTop.
+func (m *Manifest) NamedPaths() [][]byte {
+	paths, top := m.GetPaths(), "/"+m.Origin().Top
+	isTop := func(path []byte) bool { return string(path) == top }
+	if len(paths) < 2 || !isTop(paths[len(paths)-1]) {
+		return paths
+	}
+	return slices.DeleteFunc(slices.Clone(paths), isTop)
+}
+
+// KeepTop follows the removal of some of Paths. It adds the top of Origin to them, if the rest no longer show it.
+func (m *Manifest) KeepTop(top string) {
+	now := m.Origin()
+	if now.Named == nil { // alone, it would pass for a named path
+		m.Paths = append(m.Paths, []byte("/"+top), []byte("/"+top))
+	} else if now.Top != top {
+		m.Paths = append(m.Paths, []byte("/"+top))
+	}
+}
+
 // Slashed turns C:\Users into /C:/Users.
 func Slashed(named []byte) string {
 	if len(named) >= 2 && named[1] == ':' && named[0] != '/' {
