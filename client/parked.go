@@ -94,8 +94,8 @@ type unheardSites struct{ away, failed error }
 
 // parkedAtBothSites yields each site's parked backups that a request matches. It asks even a site that the
 // client may not read from, and leaves its errors in unheard.
-func (c *Client) parkedAtBothSites(ctx context.Context, request *api.ListRequest, unheard *unheardSites) iter.Seq2[*Listing, error] {
-	return func(yield func(*Listing, error) bool) {
+func (c *Client) parkedAtBothSites(ctx context.Context, request *api.ListRequest, unheard *unheardSites) iter.Seq[*Listing] {
+	return func(yield func(*Listing) bool) {
 		sites := c.inReach(ctx, 0, 1)
 		if len(sites) < vault.Sites {
 			unheard.away = errors.New("one of the sites does not answer")
@@ -106,7 +106,7 @@ func (c *Client) parkedAtBothSites(ctx context.Context, request *api.ListRequest
 			for l, err := range there.list(ctx, asked) {
 				if err != nil {
 					unheard.failed = err
-				} else if !yield(l, nil) {
+				} else if !yield(l) {
 					return
 				}
 			}

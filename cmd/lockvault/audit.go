@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -86,15 +87,9 @@ A trail that records a rewrite at one site exits 1, until --since names a check 
   lockvault audit verify --since may.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			var earlier []client.AuditTrail
-			if since != "" {
-				raw, err := config.ReadFile(since)
-				if err != nil {
-					return vault.Rekind(vault.Invalid, err)
-				}
-				if json.Unmarshal(raw, &earlier) != nil || len(earlier) == 0 {
-					return vault.Errorf(vault.Invalid, `%s is not what "audit verify --json" prints`, since)
-				}
+			earlier, err := readTrailEnds(since)
+			if err != nil {
+				return err
 			}
 			c, err := a.connect()
 			if err != nil {
@@ -119,4 +114,22 @@ A trail that records a rewrite at one site exits 1, until --since names a check 
 	}
 	command.Flags().StringVar(&since, "since", "", "also check against the `FILE` that an earlier run printed with --json")
 	return command
+}
+
+// readTrailEnds reads what "audit verify --json" printed, or nothing if no file is named.
+// An export of the trail has sites and cells too, and would pass for trails with no entries, so its other fields are refused.
+func readTrailEnds(path string) (ends []client.AuditTrail, _ error) {
+	if path == "" {
+		return nil, nil
+	}
+	raw, err := config.ReadFile(path)
+	if err != nil {
+		return nil, vault.Rekind(vault.Invalid, err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(raw))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&ends) != nil || decoder.More() || len(ends) == 0 {
+		return nil, vault.Errorf(vault.Invalid, `%s is not what "audit verify --json" prints`, path)
+	}
+	return ends, nil
 }

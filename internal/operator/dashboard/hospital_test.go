@@ -58,7 +58,7 @@ func (h *hospital) Status(context.Context) (*client.Status, error) {
 }
 
 func (h *hospital) Credentials(context.Context, string) ([]client.Credential, error) {
-	return []client.Credential{{Source: h.odd, State: "enrolled"}}, nil
+	return []client.Credential{{Source: h.odd, Roles: []string{"source"}, State: "enrolled"}}, nil
 }
 
 func (h *hospital) Cases(context.Context) iter.Seq2[*client.Case, error] {

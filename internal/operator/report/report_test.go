@@ -73,8 +73,8 @@ func TestEverySourceIsJudgedByItsBackupsInTheWindow(t *testing.T) {
 			{Reachable: true, ChunkBytes: 100}, {Reachable: true, ChunkBytes: 150, CellsWithoutLeader: []int{1}},
 		}},
 		credentials: []client.Credential{
-			{Source: "never", State: "enrolled"}, {Source: "*", State: "enrolled"}, {State: "enrolled"},
-			{Source: "scrapped", State: "revoked"}, {Source: "reinstalled", State: "enrolled"}, {Source: "reinstalled", State: "revoked"},
+			{Source: "never", Roles: []string{"source"}, State: "enrolled"}, {Source: "*", Roles: []string{"source"}, State: "enrolled"}, {State: "enrolled"},
+			{Source: "scrapped", Roles: []string{"source"}, State: "revoked"}, {Source: "reinstalled", Roles: []string{"source"}, State: "enrolled"}, {Source: "reinstalled", Roles: []string{"source"}, State: "revoked"},
 		},
 		listings: []*client.Listing{
 			{Source: "fine", Created: old, LogicalBytes: 100, Damaged: true, LockedUntil: now.Add(-day)},
@@ -150,8 +150,8 @@ func TestADaytimeBackupNeitherStretchesTheNightNorHidesAMiss(t *testing.T) {
 	f := &fake{
 		status: client.Status{Time: at(15)},
 		credentials: []client.Credential{
-			{Source: "enrolled today", State: "enrolled", Created: at(9)}, {Source: "late", State: "enrolled", Created: at(9)},
-			{Source: "stand-in", State: "enrolled", RecoverySite: "east"},
+			{Source: "enrolled today", Roles: []string{"source"}, State: "enrolled", Created: at(9)}, {Source: "late", Roles: []string{"source"}, State: "enrolled", Created: at(9)},
+			{Source: "stand-in", Roles: []string{"source"}, State: "enrolled", RecoverySite: "east"},
 		},
 		listings: []*client.Listing{
 			{Source: "late", Created: at(-26)}, {Source: "early", Created: at(-8)}, {Source: "a", Created: at(-2)}, {Source: "b", Created: at(2)},
@@ -321,4 +321,16 @@ func TestI12_ATimersBackupDoesNotHideAJobThatNeverGetsItsTurn(t *testing.T) {
 	r, err := Make(t.Context(), f, LastDay, time.UTC)
 	require.NoError(t, err)
 	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
+}
+
+func TestF26_ACredentialThatOnlyRestoresNeitherRetiresNorAddsASource(t *testing.T) {
+	restore := []string{"restore"}
+	r, err := Make(t.Context(), &fake{
+		status:      client.Status{Time: now},
+		credentials: []client.Credential{{Source: "web-1", Roles: restore, State: "revoked"}, {Source: "other", Roles: restore, State: "enrolled"}},
+		listings:    []*client.Listing{{Source: "web-1", Created: now.Add(-3 * day)}},
+	}, LastDay, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, []string{"web-1"}, names(r.Missed))
+	require.Empty(t, r.Retired)
 }

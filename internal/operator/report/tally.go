@@ -69,10 +69,11 @@ func (t *tally) source(name string) *history {
 	return h
 }
 
-// expect notes the sources that have credentials, so that one which has never backed up is missed too.
+// expect notes the sources that have credentials to back up with, so that one which has never backed up is missed too.
 func (t *tally) expect(credentials []client.Credential) {
 	for _, c := range credentials {
-		if vault.OneSource(c.Source) && c.RecoverySite == "" {
+		backsUp := slices.Contains(c.Roles, vault.RoleSource.Names()[0]) && c.RecoverySite == ""
+		if vault.OneSource(c.Source) && backsUp {
 			h, revoked := t.source(c.Source), c.State == "revoked"
 			h.credited, h.revoked = h.credited || !revoked, h.revoked || revoked
 			h.saw(c.Created)
