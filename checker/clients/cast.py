@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, objects, officers, once
 from checker.clients import one_site, own_case, patients, policies, restores, settings, snapshots, streams, views
-from checker.clients import approvals, jobs, ransomware, watchers
+from checker.clients import approvals, jobs, ransomware, rivals, watchers
 from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -136,5 +136,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
             add(objects.endpoint, endpoint)
         add(objects.objects, store, count=3)
         add(objects.locked_objects, store)
+        for rival in (rivals.shared_key, rivals.changed_bucket, rivals.held_object):
+            add(rival, store)
         run.tidy_up = lambda: objects.serve(run, store.endpoints[0], lambda: objects.abort_uploads(store))
     return clients, names

@@ -73,10 +73,11 @@ def endpoint(run: Run, rng: random.Random, own: Endpoint) -> float:
 def abort_uploads(store: Store) -> None:
     """Parts are in no listing of backups, and may stay for 7 days. Once they are aborted, their space must be freed."""
     rng = random.Random(0)
-    listed = store.send(rng, "GET", f"{PLAIN}?uploads")
-    if listed.rc == 0:
-        for key, upload in zip(listed.texts("Key"), listed.texts("UploadId")):
-            store.clear(rng, query(f"{PLAIN}/{key}", uploadId=upload))
+    for bucket in (PLAIN, LOCKED):
+        listed = store.send(rng, "GET", f"{bucket}?uploads")
+        if listed.rc == 0:
+            for key, upload in zip(listed.texts("Key"), listed.texts("UploadId")):
+                store.clear(rng, query(f"{bucket}/{key}", uploadId=upload))
 
 
 def etag(body: bytes) -> str:

@@ -1,6 +1,7 @@
 """An S3 endpoint on this machine, and recorded requests to it. botocore only signs them, so none is ever repeated."""
 import http.client
 import urllib.parse
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 from xml.etree import ElementTree
 
@@ -28,6 +29,14 @@ class Answer(NamedTuple):
         return [element.text or "" for element in ElementTree.fromstring(self.body).findall(f".//{{*}}{tag}")]
 
 
+def in_pieces(body: bytes, meanwhile: Callable[[], object] | None) -> Iterable[bytes]:
+    if meanwhile:
+        yield body[:-1]
+        meanwhile()
+        body = body[-1:]
+    yield body
+
+
 class Endpoint:
     def __init__(self, run: Run, site: str) -> None:
         self.run, self.site = run, site
@@ -37,7 +46,8 @@ class Endpoint:
     def request(
         self, key: tuple[str, str], method: str, path: str, body: bytes, headers: dict[str, str], **facts: Any
     ) -> Answer:
-        """With the fact "cut", only half of the body is sent."""
+        """With the fact "cut", only half of the body is sent. "meanwhile" is called before its last byte is."""
+        meanwhile = facts.pop("meanwhile", None)
         kills, port, reads = self.kills, self.port, method in ("GET", "HEAD")
         event = dict(who="s3", site=self.site, argv=[method, *path.split("?")], t0=now(), **facts)
         signed = AWSRequest(method, f"http://127.0.0.1:{port}/{path}", data=body, headers=headers)
@@ -45,7 +55,7 @@ class Endpoint:
         connection = http.client.HTTPConnection("127.0.0.1", port, timeout=HUNG)
         answer_headers, answer = {}, b""
         try:
-            sent = body[: len(body) // 2] if facts.get("cut") else body
+            sent = [body[: len(body) // 2]] if facts.get("cut") else in_pieces(body, meanwhile)
             connection.request(method, f"/{path}", sent, {**signed.headers, "Content-Length": str(len(body))})
             if facts.get("cut"):
                 raise ConnectionAbortedError("the client hung up")
