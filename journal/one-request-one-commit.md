@@ -33,4 +33,6 @@ So the change also waits for those.
 
 The upload's record must then go before the version does. The home sees to that before each erasure, as it does for overwritten versions.
 Two completions at two sites exclude each other by R22's reservation, which costs each completion one more trip between the sites.
-If an endpoint dies between the reservation and the commit, the other site refuses writes to that key until the upload is given up, in about a minute. Puts under a condition had that cost before.
+If an endpoint dies between the reservation and the commit, writes to that key at the other site wait until its upload ends.
+That was first left to the search for deserted uploads. With endpoints killed at 14 moments of a completion, two of the repeats then took over 70 s.
+So a gateway now ends such an upload itself, if a try at its commit has failed and the endpoint then says nothing for 10 s. That helps puts under a condition too.

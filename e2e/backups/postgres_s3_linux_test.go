@@ -75,6 +75,8 @@ func TestTheBarmanRecipeRefusesAClonesWAL(t *testing.T) {
 	r.run("echo real > " + segment + "\n" + archive)
 	r.run(archive) // as after a crash
 	require.Error(t, r.shell("echo clone > "+segment+"\n"+archive).Run())
+	missed := "barman-cloud-wal-restore() { return 1; }\n" // as if the clone had looked just before the segment came
+	require.Error(t, r.shell("bash <<'END'\n"+missed+archive+"\nEND").Run())
 	require.Equal(t, "real", r.run(
 		`aws --endpoint-url "$AWS_ENDPOINT_URL" s3 cp s3://db-records/barman/records/wals/0000000100000000/`+segment+" -"))
 }

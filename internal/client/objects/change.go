@@ -35,7 +35,7 @@ func (b *Bucket) SetHold(ctx context.Context, o *api.StoredObject, on bool) erro
 		action = api.ObjectChange_HOLD
 	}
 	err := b.Change(ctx, o.Backup.Id, &api.ObjectChange{Action: action})
-	if kind := vault.KindOf(err); !b.guarded() && (kind == vault.Failed || kind == vault.NotFound) {
+	if kind := vault.KindOf(err); !b.session.guarded() && (kind == vault.Failed || kind == vault.NotFound) {
 		return b.unlessSoAlready(ctx, o, on, err)
 	}
 	return err
@@ -81,7 +81,7 @@ func (b *Bucket) eraseOrHide(ctx context.Context, id []byte, aborts bool) error 
 // AbortUpload ends a multipart upload, which then never becomes a version. It fails with ErrNoUpload if that has ended already.
 func (b *Bucket) AbortUpload(ctx context.Context, upload []byte) (err error) {
 	_ = pace.Retry(ctx, remote.ElectionPatience, func() error { // err has the outcome
-		err = b.eraseOrHide(ctx, upload, b.guarded())
+		err = b.eraseOrHide(ctx, upload, b.session.guarded())
 		if vault.KindOf(err) == vault.Busy { // a completion is undecided
 			return err
 		}
@@ -156,7 +156,7 @@ func (b *Bucket) DeleteVersion(ctx context.Context, key, version []byte, check C
 func (b *Bucket) Delete(ctx context.Context, key []byte, check Check) (marker *api.StoredObject, _ error) {
 	o := &api.Object{Key: key, DeleteMarker: true}
 	if b.Versioning == api.Bucket_NEVER {
-		_, err := b.eraseUnversioned(ctx, deletion{name: o.Name(), check: check, unlessVersioned: b.guarded()})
+		_, err := b.eraseUnversioned(ctx, deletion{name: o.Name(), check: check, unlessVersioned: b.session.guarded()})
 		if !api.RefusedWith(err, api.ErrVersioned) {
 			return nil, err
 		}

@@ -13,6 +13,15 @@ import (
 // Below vault.GuardLevel the logs know nothing of buckets, and a commit carries no hold. These steps stand in for that
 // until "upgrade finish". They leave a moment in which a rival or a crash can come between.
 
+const levelChecksPerSecond = 1
+
+// watchLevel has an endpoint learn of the end of an upgrade, even if it makes no put.
+func (s *Store) watchLevel(ctx context.Context) {
+	if !s.guarded() && s.levelChecks.Allow() {
+		_, _ = s.config.Cluster.Refresh(ctx) // a later request tries again
+	}
+}
+
 // unlessChanged returns a put's last step before its commit. That fails as Busy if the bucket's settings are no longer
 // those of the put's start. finish may be nil.
 func (b *Bucket) unlessChanged(ctx context.Context, finish func() error) func() error {

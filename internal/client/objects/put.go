@@ -36,7 +36,7 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	o, config := put.Object, b.session.config
 	o.Versioned = o.Kind == api.Object_UPLOAD || o.Kind == api.Object_VERSION && b.Versioning == api.Bucket_ENABLED
 	body := &body{reader: cmp.Or[io.Reader](put.Body, new(bytes.Reader)), finish: put.Finish}
-	if !b.guarded() {
+	if !b.session.guarded() {
 		body.finish = b.unlessChanged(ctx, put.Finish)
 	} else if o.LegalHold {
 		o.KeyName = b.session.Key.Name

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
@@ -37,8 +39,10 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config  Config
-	lookups *batch.Batcher[*api.BucketsRequest, *api.BucketsReply]
+	config Config
+	// levelChecks paces watchLevel.
+	levelChecks *rate.Limiter
+	lookups     *batch.Batcher[*api.BucketsRequest, *api.BucketsReply]
 }
 
 // maxNameBytes is more than any bucket's name or access key has.
@@ -48,7 +52,7 @@ var lookupLimits = batch.Limits{InFlight: 2, BatchWeight: 1024, QueueWeight: 1 <
 
 // New returns a Store.
 func New(config Config) *Store {
-	s := &Store{config: config}
+	s := &Store{config: config, levelChecks: rate.NewLimiter(levelChecksPerSecond, 1)}
 	s.lookups = batch.New(lookupLimits, s.lookUpAll)
 	return s
 }
@@ -67,6 +71,9 @@ func (s *Store) lookUpAll(requests []*api.BucketsRequest) ([]*api.BucketsReply, 
 	ctx, cancel := context.WithTimeout(context.Background(), remote.OverloadPatience)
 	defer cancel()
 	reply, err := s.read(ctx, all)
+	if err == nil {
+		s.watchLevel(ctx)
+	}
 	return slices.Repeat([]*api.BucketsReply{reply}, len(requests)), err
 }
 
@@ -128,7 +135,7 @@ func (s *Session) fetchBucket(ctx context.Context, name string) (*Bucket, error)
 }
 
 // guarded reports whether the cluster's logs judge objects by their buckets and their multipart uploads.
-func (b *Bucket) guarded() bool { return b.session.config.Cluster.Map().Level() >= vault.GuardLevel }
+func (s *Store) guarded() bool { return s.config.Cluster.Map().Level() >= vault.GuardLevel }
 
 // Buckets returns all that the key may use, in the order of their names.
 func (s *Session) Buckets(ctx context.Context) ([]*api.Bucket, error) {

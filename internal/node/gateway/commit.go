@@ -69,11 +69,13 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
 	charged := quota.Backup{Upload: u.Upload, Refs: commit.Refs, ParentRefs: parentRefs, ManifestBytes: request.Manifest.SizeVT()}
+	charged.Completes = commit.Object.Completes()
 	if u.Alone {
 		commit.Ticket = ticket()
 		return g.park(ctx, from, request, commit, charged)
 	}
 	if commit.Object.HasRivals() {
+		defer g.limitReservation(u.id)
 		if commit.Once, err = g.Objects.Judge(ctx, u.Upload, commit.Object); err != nil {
 			return nil, err
 		}

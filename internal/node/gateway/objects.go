@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // overwriting has a Save or a Commit of an object go on to remove the version that it has overwritten.
@@ -29,4 +32,25 @@ func overwriting[Request interface{ GetManifest() *api.Manifest }](
 // ConfirmRepeat is the last step of a repeated commit, for a version that an earlier request has made.
 func (g *Gateway) ConfirmRepeat(ctx context.Context, id vault.BackupID) error {
 	return g.confirmAgain(ctx, id, time.Time{})
+}
+
+// reservationGrace is how long an endpoint has to try a commit again.
+const reservationGrace = 10 * time.Second
+
+// limitReservation follows a try at a commit that has reserved an object's name. Writes to that key at the other site
+// wait until the upload ends. So it is ended if no node hears from its endpoint, which may have died or frozen (R7).
+func (g *Gateway) limitReservation(id vault.BackupID) {
+	var open bool
+	g.Log.View(func(state rsm.Reader) { open = catalog.GetUpload(state, id) != nil })
+	if !open {
+		return
+	}
+	time.AfterFunc(reservationGrace, func() {
+		ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
+		defer cancel()
+		latest, err := g.gatherSightings(ctx, &SightingsRequest{Uploads: [][]byte{id[:]}})
+		if err == nil && time.Duration(latest[string(id[:])].GetAgo()) >= reservationGrace {
+			_ = g.Twin.Abort(ctx, id) // if not, the leader finds it deserted later
+		}
+	})
 }

@@ -34,6 +34,8 @@ type Backup struct {
 	Group            vault.BackupID
 	Refs, ParentRefs refset.Set
 	ManifestBytes    int
+	// Completes is the multipart upload whose parts it takes the place of, if any.
+	Completes []byte
 }
 
 // Charge returns what to record with a backup, or fails as Full if that is over its quota. It gives nil
@@ -104,6 +106,9 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *
 	charge.OnlyCell = elsewhere.Backups == 0
 	needed := elsewhere.Bytes + record + charge.Added
 	now, err = s.refine(ctx, b.Source, func(a *catalog.Account) bool { return a.AtMost+needed <= limit || a.AtLeast+needed > limit })
+	if err == nil && now.AtMost+needed > limit && api.IsBucket(b.Source) {
+		now, limit, err = s.allowForParts(ctx, b, charge, needed, limit)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -27,12 +27,15 @@ type standing struct {
 }
 
 func (s *Service) standingOf(source string) (now standing) {
-	s.config.Log.View(func(r rsm.Reader) {
-		now.Account = catalog.GetAccount(r, source).CloneVT()
-		if newest := catalog.Newest(r, source); newest != nil {
-			now.newest = newest.Position()
-		}
-	})
+	s.config.Log.View(func(r rsm.Reader) { now = standingIn(r, source) })
+	return now
+}
+
+func standingIn(r rsm.Reader, source string) standing {
+	now := standing{Account: catalog.GetAccount(r, source).CloneVT()}
+	if newest := catalog.Newest(r, source); newest != nil {
+		now.newest = newest.Position()
+	}
 	return now
 }
 

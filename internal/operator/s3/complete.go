@@ -95,7 +95,8 @@ func (r *request) join(in *s3.CompleteMultipartUploadInput) (*api.StoredObject, 
 		parts, err = chooseParts(upload, parts, named)
 	}
 	if err != nil {
-		return nil, err
+		_, ended := r.upload(*in.Key, *in.UploadId) // then its parts have gone too
+		return nil, cmp.Or(ended, err)
 	}
 	o, err := joined(upload, parts, etagOfParts(named))
 	if err == nil {
@@ -104,6 +105,7 @@ func (r *request) join(in *s3.CompleteMultipartUploadInput) (*api.StoredObject, 
 	if err != nil {
 		return nil, err
 	}
+	r.obeyOnceTag(o)
 	if o.Condition, err = r.condition(*in.Key); err != nil {
 		return nil, err
 	}

@@ -71,6 +71,14 @@ func (r *request) rangeApplies(o *api.StoredObject) bool {
 	return validator == nil || slices.Equal(validator, entityTags{o.Object.Etag})
 }
 
+// obeyOnceTag takes the tag lockvault=once for "If-None-Match: *". It is for clients such as Barman, which can send tags
+// but no conditions.
+func (r *request) obeyOnceTag(o *api.Object) {
+	if o.Tags["lockvault"] == "once" {
+		r.ifNoneMatch = entityTags{"*"}
+	}
+}
+
 // condition returns what a write asks of its key's present version, or nil. It fails if that does not hold now,
 // which saves reading the body. The cluster judges it again at the commit.
 func (r *request) condition(key string) (*api.Condition, error) {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // leasedConn sends a download's bytes only while its lease runs, so that none waits here for a slow client
@@ -12,6 +14,8 @@ import (
 type leasedConn struct {
 	*net.TCPConn
 	sending atomic.Pointer[sending]
+	// lingering has the listener's places for connections that linger.
+	lingering *semaphore.Weighted
 }
 
 type sending struct {
@@ -51,5 +55,8 @@ func (c *leasedConn) Read(into []byte) (int, error) {
 
 func (c *leasedConn) Close() error {
 	defer c.follow(nil)
-	return c.TCPConn.Close()
+	if c.sending.Load() != nil { // a download's request has no body to wait for
+		return c.TCPConn.Close()
+	}
+	return linger(c.TCPConn, c.lingering)
 }

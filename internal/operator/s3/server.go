@@ -19,6 +19,7 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lockvault/lockvault/internal/client/objects"
 )
@@ -75,21 +76,25 @@ func Serve(ctx context.Context, config Config) error {
 }
 
 func (c Config) wrap(l net.Listener) net.Listener {
+	l = impatientListener{l, semaphore.NewWeighted(maxLingering)}
 	if c.TLS == nil {
-		return impatientListener{l}
+		return l
 	}
-	return tls.NewListener(impatientListener{l}, c.TLS)
+	return tls.NewListener(l, c.TLS)
 }
 
 // impatientListener's connections fail after longestSilence, so that a dead client holds no upload, lease or memory for good.
-type impatientListener struct{ net.Listener }
+type impatientListener struct {
+	net.Listener
+	lingering *semaphore.Weighted
+}
 
 func (l impatientListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return impatientConn{&leasedConn{TCPConn: conn.(*net.TCPConn)}}, nil
+	return impatientConn{&leasedConn{TCPConn: conn.(*net.TCPConn), lingering: l.lingering}}, nil
 }
 
 type impatientConn struct{ net.Conn }

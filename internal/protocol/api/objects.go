@@ -68,7 +68,15 @@ func (o *Object) Name() []byte {
 // HasRivals reports whether the object's commit depends on the other versions of its key: it has a condition, or it
 // completes a multipart upload. Such a commit reserves its name (R22), and so needs an upload of its own. o may be nil.
 func (o *Object) HasRivals() bool {
-	return o.GetCondition() != nil || o.GetKind() == Object_VERSION && len(o.GetUpload()) > 0
+	return o.GetCondition() != nil || len(o.Completes()) > 0
+}
+
+// Completes returns the multipart upload that the object is made of, if any. o may be nil.
+func (o *Object) Completes() []byte {
+	if o.GetKind() != Object_VERSION {
+		return nil
+	}
+	return o.GetUpload()
 }
 
 // PartsOf returns how the names of an upload's parts start.

@@ -27,11 +27,21 @@ func spanLength(what string, span *api.Span) (time.Duration, error) {
 	return time.Duration(years*int64(site.Year) + rest), nil
 }
 
+// lessLeapDays counts the whole calendar years of a real length as mean ones, if that makes it shorter.
+// So a limit of 7 years admits a lock until this date in 7 years, as it admits "7y".
+func lessLeapDays(start time.Time, length time.Duration) time.Duration {
+	years := min(int(length/site.Year), maxYears)
+	mean := time.Duration(years) * site.Year
+	extra := start.AddDate(years, 0, 0).Sub(start) - mean
+	return max(length-max(extra, 0), mean)
+}
+
 // CheckLock returns a lock's length, and refuses one that is past the cluster's limit.
 func (s *Service) CheckLock(span *api.Span) (time.Duration, error) {
 	length, err := spanLength("lock", span)
 	if span.GetUntil() != 0 {
-		length = max(length, time.UnixMilli(span.Until).Sub(time.UnixMilli(s.OwnDate())))
+		today := time.UnixMilli(s.OwnDate()).UTC()
+		length = lessLeapDays(today, max(length, time.UnixMilli(span.Until).Sub(today)))
 		if length <= 0 {
 			return 0, vault.Errorf(vault.Invalid, "the lock's date has passed already")
 		}

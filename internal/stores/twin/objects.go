@@ -110,8 +110,9 @@ func (t *Terms) apply(commit *catalog.Commit, u *catalog.Upload, object *api.Obj
 	}
 	b := commit.Backup
 	commit.BucketFence, commit.Within = &t.Fence, object.Upload
-	if object.Kind == api.Object_VERSION {
-		b.Object.Completes = object.Upload
+	b.Object.Completes = object.Completes()
+	if object.Kind == api.Object_PART {
+		b.Object.PartOf = object.Upload
 	}
 	b.Lock, b.LockedBy = catalog.NewPeriod(b.Created, t.Lock), ""
 	if b.Lock != nil {

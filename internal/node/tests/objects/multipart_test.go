@@ -3,15 +3,22 @@
 package objects_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/objects"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -136,5 +143,38 @@ func TestG2_OneOfTheRequestsThatRaceEndsAnUpload(t *testing.T) {
 			}
 			require.Equal(t, 1, ends, "round %d", round)
 		}
+	})
+}
+
+func TestG2_ACompletionWhoseEndpointHasGoneSoonFreesItsKey(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		u := s.beginUpload("k", "v")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		// The endpoint gives up once west has the reservation, and its word to end the upload is lost.
+		var gone atomic.Bool
+		s.BeforeProposals(func(p *nodetest.Proposal) {
+			var c catalog.Command
+			if p.Machine == rsm.Catalog && c.UnmarshalVT(p.Command[1:]) == nil && c.GetAbort() != nil && !gone.Load() {
+				p.Command = catalog.BatchOf(nil).Encode()
+			}
+		})
+		s.Steer(func(h *nodetest.HeldCall) error {
+			err := h.Send()
+			sent, _ := h.Request.(*catalog.Command)
+			if slices.ContainsFunc(sent.GetBatch().GetCommands(), func(c *catalog.Command) bool { return c.GetReserveName() != nil }) {
+				cancel()
+				return vault.Errorf(vault.Unknown, "the answer is lost")
+			}
+			return err
+		})
+		_, err := s.east.Put(ctx, u.completion())
+		require.Error(t, err)
+		gone.Store(true)
+		s.Steer(nil)
+		began := time.Now()
+		s.mustPut(s.west, u.completion())
+		require.Less(t, time.Since(began), 30*time.Second)
+		s.requireShows("k", "v")
 	})
 }
