@@ -284,8 +284,8 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 	}
 	share.Links = without(share.Links, search.Links)
 	share.After, share.Passed = page.Next, len(page.Next) == 0
-	if share.Passed && request.Close && share.holders() == 0 { // the twin may still list a backup that this search found gone
-		return share, s.Twin.ConfirmRemovals(ctx)
+	if share.Passed && request.Close && share.holders() == 0 { // a backup that this search found gone may still have its key
+		return share, s.Twin.CompleteRemovals(ctx, search.Sources)
 	}
 	return share, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -60,6 +61,21 @@ func (s *Service) ConfirmRemovals(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// CompleteRemovals is ConfirmRemovals that also waits, for the backups of some sources, until both sites have destroyed
+// their keys and stopped their restores (R15).
+func (s *Service) CompleteRemovals(ctx context.Context, sources []string) error {
+	state, release := s.config.Log.Snapshot()
+	unfinished := slices.DeleteFunc(catalog.Unfinished(state), func(id vault.BackupID) bool {
+		source := catalog.GetIntent(state, id).Source // an earlier release's names none
+		return source != "" && !policy.Matches(sources, source)
+	})
+	release()
+	if err := s.ConfirmRemovals(ctx); err != nil {
+		return err
+	}
+	return vault.NoEffect(rsm.InParallel(ctx, site.CallTimeout, unfinished, s.finish))
 }
 
 // serveSettled needs no barrier: a node that lags only says less.
