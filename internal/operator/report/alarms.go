@@ -28,22 +28,19 @@ func (a *Alarm) Change() string {
 
 // seriesWatch follows one series of a source's backups, oldest first.
 type seriesWatch struct {
-	series  uint32
-	normal  *client.Listing
-	alarmed bool // normal is final
+	normal     client.BackupID
+	normalDate time.Time // zero if there is none
+	alarmed    bool      // normal is final
 }
 
-// maxWatched bounds the series that are followed for a source whose every backup has a new name.
-const maxWatched = 64
-
 func (h *history) watchOf(series uint32) *seriesWatch {
-	for i := range h.watched {
-		if h.watched[i].series == series {
-			return &h.watched[i]
-		}
+	if h.watched == nil {
+		h.watched = map[uint32]*seriesWatch{}
 	}
-	h.watched = append(h.watched[max(len(h.watched)+1-maxWatched, 0):], seriesWatch{series: series})
-	return &h.watched[len(h.watched)-1]
+	if h.watched[series] == nil {
+		h.watched[series] = new(seriesWatch)
+	}
+	return h.watched[series]
 }
 
 // watch keeps each source's first unusual backup that is still to be reported, or the next one if that has gone.
@@ -51,7 +48,7 @@ func (t *tally) watch(h *history, l *client.Listing) {
 	w := h.watchOf(l.Series)
 	w.alarmed = w.alarmed || t.Made.Sub(l.Alarmed) <= policy.AlarmWindow
 	if !w.alarmed && l.Whole() {
-		w.normal = l
+		w.normal, w.normalDate = l.ID, l.Created
 	}
 	recent := t.Made.Sub(l.Alarmed) <= alarmLife || !l.Alarmed.Before(t.Window.From)
 	if !w.alarmed || !recent || h.unusual != nil {
@@ -59,7 +56,7 @@ func (t *tally) watch(h *history, l *client.Listing) {
 	}
 	h.unusual = new(describe(h.name, l))
 	h.unusual.Alarm = &Alarm{NewBytes: l.Churn.NewBytes, ChangedFiles: l.Churn.ChangedFiles, Files: l.Files}
-	if w.normal != nil {
-		h.unusual.Alarm.LastNormal, h.unusual.Alarm.LastNormalDate = w.normal.ID.String(), w.normal.Created
+	if !w.normalDate.IsZero() {
+		h.unusual.Alarm.LastNormal, h.unusual.Alarm.LastNormalDate = w.normal.String(), w.normalDate
 	}
 }

@@ -34,7 +34,7 @@ type history struct {
 	newest, before, damaged *client.Listing   // before is the newest that is older than the window
 	inWindow                *client.Listing   // the newest of the window
 	shrunk                  []*client.Listing // since the window began, each the newest of its series so far
-	watched                 []seriesWatch
+	watched                 map[uint32]*seriesWatch
 	unusual                 *Source
 	complete                bool
 	credited, revoked       bool // it has a credential that works; one that was revoked
