@@ -64,6 +64,10 @@ func (s *Service) AttachCopy(ctx context.Context, erasure *catalog.Intent, u *ca
 		return err
 	}
 	erasure.Replacement, erasure.Copy = u.Id, s.record(u, 0, &c)
+	original := view(s, func(r rsm.Reader) *catalog.Backup { return catalog.GetBackup(r, vault.BackupID(u.Replaces.Original)) })
+	if original != nil { // otherwise the erasure finds it gone
+		erasure.Copy = original.RedactedAs(erasure.Copy)
+	}
 	return nil
 }
 
