@@ -80,7 +80,7 @@ func nextChange(backups []Backup, fates []Fate, goes, heirs []time.Duration) tim
 		if len(fates[i].Locks) > 0 {
 			lastHeir = max(lastHeir, heirs[i])
 		}
-		if len(fates[i].Locks) > 0 && goes[i] < heirs[i] || (b.Shrunk || b.Unusual) && goes[i] < lastHeir {
+		if len(fates[i].Locks) > 0 && goes[i] < heirs[i] || (b.Shrunk || b.Unusual || b.Suspect) && goes[i] < lastHeir {
 			next = min(next, goes[i])
 		}
 	}

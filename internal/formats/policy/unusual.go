@@ -1,31 +1,46 @@
 package policy
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // AlarmWindow is how long after an unusual backup the last normal one is kept (R30).
 const AlarmWindow = 30 * day
 
-// spareNormal keeps the last normal backup before each run of unusual ones, and the last with no flaw too, for AlarmWindow.
-// The run's first stays until then too, since nothing else shows why.
+// spareNormal keeps the backup before each unusual or suspect one, and the last with no flaw too, for AlarmWindow.
+// That one stays until then too, since nothing else shows why. It may itself be the last good one before the next.
 func spareNormal(backups []Backup, fates []Fate) {
 	var last []int
-	shown := false
 	for i, b := range backups {
-		switch {
-		case b.Unusual && !shown:
+		var lastSeen *Backup
+		if len(last) > 0 {
+			lastSeen = &backups[last[len(last)-1]]
+		}
+		if alarm, raised := b.alarmSince(lastSeen); raised {
+			window := AlarmWindow - max(b.Created.Sub(alarm), 0)
 			for _, at := range append(slices.Clip(last), i) {
 				earlier := backups[at]
-				fates[at].Age = max(fates[at].Age, AlarmWindow+max(b.Created.Sub(earlier.Created), earlier.Counted-b.Counted, 0))
+				fates[at].Age = max(fates[at].Age, window+max(b.Created.Sub(earlier.Created), earlier.Counted-b.Counted, 0))
 			}
-			shown = b.counts()
-		case !b.Unusual && b.counts():
-			if len(last) > 0 && !shown && b.Alarmed.After(backups[last[len(last)-1]].Created) { // the unusual one has gone
-				for _, at := range append(slices.Clip(last), i) {
-					fates[at].Age = max(fates[at].Age, AlarmWindow+b.Alarmed.Sub(backups[at].Created))
-				}
-			}
-			shown = false
+		}
+		if b.counts() {
 			last = append(slices.DeleteFunc(last, func(at int) bool { return b.Supersedes(backups[at]) }), i)
 		}
+	}
+}
+
+// alarmSince returns the date of an alarm that b has raised, or that it carries on from a backup which came after
+// an earlier one and may have gone. earlier may be nil.
+func (b Backup) alarmSince(earlier *Backup) (date time.Time, raised bool) {
+	switch {
+	case b.Unusual || b.Suspect:
+		return b.Created, true
+	case earlier == nil || b.Alarmed.IsZero():
+		return date, false
+	case b.Series == earlier.Series:
+		return b.Alarmed, !b.Alarmed.Equal(earlier.Alarmed)
+	default:
+		return b.Alarmed, b.Alarmed.After(earlier.Created)
 	}
 }

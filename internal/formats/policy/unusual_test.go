@@ -45,3 +45,16 @@ func keepsLastNormal(t *testing.T, unusualIsErased bool) {
 		}
 	}
 }
+
+func TestR30_EachUnusualBackupSparesTheOneBeforeIt(t *testing.T) {
+	planner, err := NewPlanner([]*Rules{{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*Tier{{}, {}, {}, {}}}})
+	require.NoError(t, err)
+	const lastGood, attack = 2, 3 // after two busy nights
+	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	nights := []Backup{{Created: start}}
+	for night := 1; night <= attack+1; night++ {
+		nights = append(nights, Backup{Created: start.AddDate(0, 0, night), Unusual: night <= attack, Alarmed: start.AddDate(0, 0, min(night, attack))})
+	}
+	require.Equal(t, AlarmWindow+day, planner.Plan("s", nights)[lastGood].Age)
+	require.Equal(t, AlarmWindow+day, planner.Plan("s", slices.Delete(nights, attack, attack+1))[lastGood].Age, "the attack is erased")
+}

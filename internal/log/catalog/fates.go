@@ -63,12 +63,15 @@ func Foresee(r rsm.Reader, planner *policy.Planner, source string, wait time.Dur
 }
 
 func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Backup) {
-	if HoldsObjects(r, source) { // no policy applies to a bucket
+	if isBucket(r, source) { // no policy applies to an object, and there may be millions
 		return nil, nil
 	}
 	now := Now(r)
 	for _, id := range slices.Collect(Listed(r, source, nil)) {
 		b := GetBackup(r, id)
+		if b.Object != nil {
+			continue
+		}
 		fact := b.facts(r)
 		fact.Counted = Since(r, now, b.Made)
 		if b.Unconfirmed && GetIntent(r, id).GetCopy() != nil { // it or its copy will stay, so it keeps its place in its period
@@ -94,17 +97,20 @@ func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (o
 }
 
 func (b *Backup) facts(r rsm.Reader) policy.Backup {
-	var unparked time.Time
-	if b.Unparked != 0 {
-		unparked = time.UnixMilli(b.Unparked)
-	}
 	return policy.Backup{
 		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil,
-		Unusual: b.Churn.GetUnusual(), Alarmed: time.UnixMilli(b.Churn.GetAlarmed()),
-		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series, Unparked: unparked,
+		Unusual: b.Churn.GetUnusual(), Alarmed: dateIfAny(b.Churn.GetAlarmed()),
+		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series, Unparked: dateIfAny(b.Unparked),
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 	}
+}
+
+func dateIfAny(date int64) time.Time {
+	if date == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(date)
 }
 
 // LockOf returns how long a tier locks its backups for.

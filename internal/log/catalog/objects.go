@@ -36,9 +36,12 @@ func (m *machine) announceObject(b *Backup) {
 	}
 }
 
-// HoldsObjects reports whether a source is a bucket's. Earlier releases allowed such names to any source.
-func HoldsObjects(r rsm.Reader, source string) bool {
-	return api.IsBucket(source) && Newest(r, source).GetIndependent()
+// isBucket reports whether a source's oldest and newest backups are objects. Plain backups may have such a source's name too.
+func isBucket(r rsm.Reader, source string) bool {
+	if !api.IsBucket(source) || Newest(r, source).GetObject() == nil {
+		return false
+	}
+	return (&Backup{Source: source}).next(r).GetObject() != nil
 }
 
 // compareTags orders two states of an object's tags. Histories that have parted may have used one revision twice.
