@@ -55,6 +55,9 @@ func NewBackupID(cell CellID, home Site, unixMilli int64, random uint64) BackupI
 // Cell returns the cell whose catalog holds the backup.
 func (id BackupID) Cell() CellID { return CellID(binary.BigEndian.Uint16(id[:])) }
 
+// AskedAt returns the time that the ID was made with, in Unix milliseconds. That is the client's, if it gave one.
+func (id BackupID) AskedAt() int64 { return int64(binary.BigEndian.Uint64(id[:]) & (1<<48 - 1) >> 1) }
+
 // Home returns the site that orders the backup's changes.
 func (id BackupID) Home() Site { return Site(id[7] & 1) }
 

@@ -182,6 +182,7 @@ type run struct {
 	deferred  deferred
 	counts    Counts
 	firstLoss Note
+	deserted  [][]byte                 // as in a CommitRequest
 	review    *source.Review           // of a walk of the disk
 	links     map[[2]uint64]linkedFile // by device and inode
 	// changedLinks holds the latest change times of those that have changed lately. See outdated.
@@ -304,7 +305,7 @@ func (r *run) incomplete() bool { return r.counts.Unreadable+r.counts.Torn > 0 }
 
 // commit sends the root too, unless it has a ref or is the parent's.
 func (r *run) commit(interrupt context.Context, manifest *api.Manifest, plain []byte, ref vault.Ref) (*api.CommitReply, error) {
-	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.incomplete(), AllowEmpty: r.AllowEmpty, Once: r.Once}
+	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.incomplete(), AllowEmpty: r.AllowEmpty, Once: r.Once, Deserted: r.deserted}
 	root := vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}
 	if root.Ref = cmp.Or(ref, r.parent.treeRef(&root.Key)); root.Ref.IsZero() {
 		request.SealedRoot = r.Codec.SealRoot(&root.Key, plain)

@@ -3,9 +3,9 @@ package backup
 import (
 	"context"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // visit takes the walk's next node.
@@ -13,8 +13,9 @@ func (p *pipeline) visit(n *source.Node) error {
 	old := p.parent.find(n.Path)
 	p.markUncovered(n)
 	if path, found := p.emptied(n); found {
-		return turnedEmpty(p.Tree.Locate(path), "is a disk not mounted?")
+		return api.ErrEmptied(p.Tree.Locate(path))
 	}
+	p.noteDeserted(n)
 	if p.review != nil {
 		p.review.Place(n, old)
 	}
@@ -29,10 +30,6 @@ func (p *pipeline) visit(n *source.Node) error {
 		p.addFile(n, old, nil)
 	}
 	return context.Cause(p.ctx)
-}
-
-func turnedEmpty(path, guess string) error {
-	return vault.Errorf(vault.Failed, "no backup was made: %s is empty, but was not at the last backup (%s); if that is right, use --allow-empty", path, guess)
 }
 
 // addFile adds the steps that read a file. handle is the file, if it is open already.

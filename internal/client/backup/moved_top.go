@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -35,15 +34,6 @@ func (r *run) movedParentHad(folder string) bool {
 	if path = filepath.ToSlash(path); path == "." {
 		path = ""
 	}
-	reader := tree.NewReader(r.ctx, r.parent.moved.root, r.parent.fetch)
-	_ = reader.Seek(path) // Next repeats its error
-	for {
-		entry, err := reader.Next()
-		if err != nil {
-			return false
-		}
-		if entry.Path != path && entry.Path != tree.Join(path, source.LostAndFound) {
-			return tree.Within(entry.Path, path)
-		}
-	}
+	had, _ := tree.NewReader(r.ctx, r.parent.moved.root, r.parent.fetch).HasContents(path) // what cannot be read counts as absent
+	return had
 }

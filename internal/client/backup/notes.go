@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -162,7 +163,19 @@ func (r *run) emptied(n *source.Node) (path string, found bool) {
 	// A top that has moved sideways, as to another snapshot, has the same paths under it. One that has moved up or down has not.
 	found = found && r.parent.hadContents(path) ||
 		r.parent.moved != nil && (n.Deserted || n.Formatted) && n.Err == nil && !r.AllowEmpty && r.movedParentHad(path)
-	return path, found && !r.AllowEmpty && (r.review == nil || !r.review.LacksMount(path, r.parent.coverage.GetMounts()))
+	return path, found && !r.mayBeEmpty(path)
+}
+
+func (r *run) mayBeEmpty(folder string) bool {
+	return r.AllowEmpty || r.review != nil && r.review.LacksMount(folder, r.parent.coverage.GetMounts())
+}
+
+// noteDeserted leaves it to the gateway to look for an empty named folder in the last backup of the same paths.
+// The parent may be of other paths.
+func (r *run) noteDeserted(n *source.Node) {
+	if (n.Deserted || n.Formatted) && n.Err == nil && !r.mayBeEmpty(n.Path) && r.Cluster.Map().Level() >= vault.GuardLevel {
+		r.deserted = append(r.deserted, []byte(n.Path))
+	}
 }
 
 // finishReview counts what the walk has missed, and notes in the manifest all that the backup lacks.

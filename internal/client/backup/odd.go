@@ -71,6 +71,8 @@ type linkedFile struct {
 	changed int64  // as saved
 	own     int64  // as found
 	version uint64 // see tree.Entry.Version
+	outline uint64
+	long    bool
 }
 
 // outdated reports whether an earlier name of a file has shown a later change than this one does.
@@ -101,13 +103,15 @@ func (r *run) joinLinks(saved *tree.Entry, n *source.Node) (torn bool) {
 	if r.links == nil {
 		r.links = map[[2]uint64]linkedFile{}
 	}
-	version := n.Version()
+	version, outline, long := n.Version(), n.Outline(), n.Content.Level > 0
 	key := [2]uint64{n.Device, n.Inode}
 	switch first, seen := r.links[key]; {
 	case !seen:
-		r.links[key] = linkedFile{saved.ChangeTime.UnixNano(), n.ChangeTime.UnixNano(), version}
+		r.links[key] = linkedFile{saved.ChangeTime.UnixNano(), n.ChangeTime.UnixNano(), version, outline, long}
+	case !first.long && !long && first.version == version:
+		saved.ChangeTime = time.Unix(0, first.changed)
 	// A long file's version leaves out its bytes. If its change time differed from the start, it is another file.
-	case first.version == version && (n.Content.Level == 0 || first.own == n.ChangeTime.UnixNano() || source.Settled(&n.Entry).After(r.began)):
+	case (first.long || long) && first.outline == outline && (first.own == n.ChangeTime.UnixNano() || source.Settled(&n.Entry).After(r.began)):
 		saved.ChangeTime = time.Unix(0, first.changed)
 	case n.Mappable && first.own == n.ChangeTime.UnixNano(),
 		source.Settled(&n.Entry).After(r.began),

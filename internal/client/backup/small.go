@@ -78,6 +78,7 @@ func (r *run) save(interrupt context.Context, manifest *api.Manifest, root []byt
 	}
 	request := &r.draft.request
 	request.Tree, request.Manifest, request.Incomplete, request.AllowEmpty = root, manifest, r.incomplete(), r.AllowEmpty
+	request.Deserted = r.deserted
 	if len(r.draft.wants) == 0 && !r.parent.treeRef(new(r.Codec.Key(root))).IsZero() {
 		request.Tree = nil
 	}

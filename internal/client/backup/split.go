@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -45,10 +46,12 @@ const (
 const fragmentWeight = 128
 
 // maySplit reports whether a step's file may hold split chunks. A small one is not worth the nodes that they need.
-// The names of a file with several are matched by its entry's extents, so those must not depend on its history.
 func (r *run) maySplit(s *step) bool {
-	return r.splits && !s.node.Linked && (s.file.streamed || s.node.Size > maxBlockBytes)
+	return r.splits && (!s.node.Linked || r.splitsLinked()) && (s.file.streamed || s.node.Size > tree.MaxUnsplitBytes)
 }
+
+// splitsLinked is false while a node may run 0.6.0, which matches the names of a file by how its chunks are stored.
+func (r *run) splitsLinked() bool { return r.Cluster.Map().Level() >= vault.GuardLevel }
 
 // splitter asks about a query's chunks, and splits some of those that the cluster lacks. It is safe for concurrent use.
 type splitter struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // stream adds a root folder with the stream as its one file.
@@ -39,7 +40,7 @@ func (p *pipeline) stream() error {
 			}
 		}
 		if last && offset == 0 && length == 0 && old != nil && old.Size > 0 && !p.AllowEmpty && !p.Once {
-			return turnedEmpty(n.Path, "did its producer fail?")
+			return api.ErrTurnedEmpty(n.Path, "did its producer fail?")
 		}
 		if p.StreamRead != nil {
 			p.StreamRead(p.lastRead.into[:length], last)

@@ -82,3 +82,16 @@ func TestR17_EachSeriesOfASourceIsKeptAndLocked(t *testing.T) {
 	require.Equal(t, map[uint32]int{first: 3, second: 3, once: 1}, kept)
 	require.Equal(t, map[uint32]int{earlier: 1, first: 1, second: 1}, locked)
 }
+
+func TestR17_StrandsAreKeptApartAndLockedTogether(t *testing.T) {
+	planner, err := NewPlanner([]*Rules{{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*Tier{{}, {}, {LockYears: 7}, {}}}})
+	require.NoError(t, err)
+	var backups []Backup
+	for i := range 4 {
+		backups = append(backups, Backup{Created: time.Date(2030, 1, 1+i/2, 10, 2+i%2, 0, 0, time.UTC), Series: 1, Strand: uint32(2 + i%2)})
+	}
+	for i, fate := range planner.Plan("s", backups) {
+		require.Equal(t, i < 2, fate.Expire, i)
+		require.Equal(t, i == 0, len(fate.Locks) > 0, i)
+	}
+}

@@ -136,29 +136,37 @@ var versionSeed = maphash.MakeSeed()
 func (e *Entry) Version() uint64 {
 	var hash maphash.Hash
 	hash.SetSeed(versionSeed)
-	maphash.WriteComparable(&hash, [...]int64{int64(e.Kind), e.Size, e.ModTime.UnixNano(), int64(e.Major), int64(e.Minor)})
-	maphash.WriteComparable(&hash, e.Target)
+	maphash.WriteComparable(&hash, e.Outline())
 	for i := 0; e.Content.Level == 0 && i < len(e.Content.Extents); i++ {
 		hashExtent(&hash, &e.Content.Extents[i])
 	}
 	return hash.Sum64()
 }
 
+// Outline is Version without any file's content.
+func (e *Entry) Outline() uint64 {
+	type outline struct {
+		numbers [5]int64
+		target  string
+	}
+	return maphash.Comparable(versionSeed, outline{[...]int64{int64(e.Kind), e.Size, e.ModTime.UnixNano(), int64(e.Major), int64(e.Minor)}, e.Target})
+}
+
 func hashExtent(hash *maphash.Hash, extent *Extent) {
-	maphash.WriteComparable(hash, extent.Key)
+	maphash.WriteComparable(hash, extent.ChunkKey())
 	maphash.WriteComparable(hash, extent.Length)
 }
 
 // ExactLinkKey is LinkKey, but also tells long files without a change time apart by their bytes. It reads their lists of extents.
 func (e *Entry) ExactLinkKey(ctx context.Context, fetch Fetch) (LinkKey, bool, error) {
 	key, linked := e.LinkKey()
-	if !linked || e.Stamped() || e.Content.Level == 0 {
+	if !linked || e.Stamped() {
 		return key, linked, nil
 	}
 	var hash maphash.Hash
 	hash.SetSeed(versionSeed)
 	maphash.WriteComparable(&hash, key.version)
-	for extent, err := range e.Content.All(ctx, fetch) {
+	for extent, err := range e.Content.Chunks(ctx, fetch) {
 		if err != nil {
 			return key, false, err
 		}
@@ -171,7 +179,11 @@ func (e *Entry) ExactLinkKey(ctx context.Context, fetch Fetch) (LinkKey, bool, e
 // LinkKey returns the entry's key, and false if it had only one name.
 func (e *Entry) LinkKey() (LinkKey, bool) {
 	key := LinkKey{e.Device, e.Inode, e.Kind, e.Size, e.ChangeTime.UnixNano(), 0}
-	if e.Linked && !e.Stamped() {
+	switch {
+	case !e.Linked || e.Stamped():
+	case e.Size > MaxUnsplitBytes: // one name may have a chunk whole that another has split
+		key.version = e.Outline()
+	default:
 		key.version = e.Version()
 	}
 	return key, e.Linked

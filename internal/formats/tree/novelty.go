@@ -1,8 +1,28 @@
 package tree
 
 import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
+
+// Two trees are compared by their chunks' keys, since equal bytes may be stored twice, or whole in one tree and split in
+// the other. Refs only save work: a node or a chunk whose ref both trees reach is not looked at. No file's data is read.
+
+// maxComparedKeys bounds the memory that a comparison takes, to about 40 MB.
+const maxComparedKeys = 1 << 21
+
+// LostAndFound is the folder that a new volume has.
+const LostAndFound = "lost+found"
 
 // Novelty counts what a tree has that an earlier backup lacks. Names, times and modes count for nothing.
 type Novelty struct {
@@ -10,28 +30,199 @@ type Novelty struct {
 	Bytes, Files uint64
 }
 
-// newBytes returns how many bytes those extents stand for that are neither holes nor in a set.
-// A split chunk counts by its fragments, once those are read.
-func newBytes(extents []Extent, earlier refset.Set) (bytes uint64) {
-	var slots refset.Slots
-	for i := range extents {
-		x := &extents[i]
-		if i == 0 || x.Ref.Pack != extents[i-1].Ref.Pack { // neighbours mostly share a pack
-			slots = earlier[x.Ref.Pack]
-		}
-		if !x.IsHole() && !x.IsSplit() && !slots.Has(x.Ref.Slot) {
-			bytes += uint64(x.Length)
-		}
-	}
-	return bytes
+// Surveyed is a tree that is known to be sound.
+type Surveyed struct {
+	Root vault.Pointer
+	// Refs need not have the root, nor a draft's new chunks.
+	Refs  refset.Set
+	Fetch Fetch
+	// Draft, if set, stands for Root.
+	Draft *Draft
 }
 
-// NewSince compares a draft, once it is complete, with an earlier backup's refs.
-func (d *Draft) NewSince(earlier refset.Set) (n Novelty) {
-	for i := range d.entries {
-		if bytes := newBytes(d.entries[i].Content.Extents, earlier); bytes > 0 {
-			n.Bytes, n.Files = n.Bytes+bytes, n.Files+1
+// Within reports whether the tree has no chunk beyond some refs, and so nothing that a tree with those refs lacks.
+func (t Surveyed) Within(refs refset.Set) bool {
+	return (t.Draft == nil || len(t.Draft.blanks) == 0) && refs.Covers(t.Refs)
+}
+
+// NewSince compares a tree with an earlier one.
+func (t Surveyed) NewSince(ctx context.Context, earlier Surveyed) (Novelty, error) {
+	known := &keySample{keys: map[uint64]struct{}{}, highest: math.MaxUint64, most: maxComparedKeys}
+	gone := &difference{ctx: ctx, Surveyed: earlier, other: t.Refs, isNew: known.add}
+	if _, err := gone.count(); err != nil {
+		return Novelty{}, err
+	}
+	added := &difference{ctx: ctx, Surveyed: t, other: earlier.Refs, isNew: known.lacks}
+	return added.count()
+}
+
+// keySample is a set of keys. If they are too many, it keeps the lowest.
+type keySample struct {
+	keys    map[uint64]struct{}
+	highest uint64
+	most    int
+	lacked  bool
+}
+
+func (s *keySample) add(key vault.ChunkKey) bool {
+	if short := binary.BigEndian.Uint64(key[:]); short <= s.highest {
+		s.keys[short] = struct{}{}
+	}
+	if len(s.keys) > s.most {
+		s.highest /= 2
+		maps.DeleteFunc(s.keys, func(short uint64, _ struct{}) bool { return short > s.highest })
+	}
+	return true
+}
+
+// lacks answers for a key outside the sample as it did for the last one inside, which mostly lies in the same file.
+func (s *keySample) lacks(key vault.ChunkKey) bool {
+	if short := binary.BigEndian.Uint64(key[:]); short <= s.highest {
+		_, has := s.keys[short]
+		s.lacked = !has
+	}
+	return s.lacked
+}
+
+// difference goes through the part of a tree that another does not share.
+type difference struct {
+	Surveyed
+	ctx   context.Context
+	other refset.Set
+
+	mu sync.Mutex // guards the rest
+	// isNew is asked about each chunk there. If it says so of a split one, it is asked about the fragments.
+	isNew func(vault.ChunkKey) bool
+	// under has the new bytes under each node of extents that has been read, since files may share those.
+	under map[vault.Ref]uint64
+	total Novelty
+}
+
+func (d *difference) count() (Novelty, error) {
+	d.under = map[vault.Ref]uint64{}
+	if d.Draft != nil {
+		err := d.files(d.Draft.entries)
+		return d.total, err
+	}
+	root, err := loadRoot(d.ctx, d.Fetch, d.Root)
+	if err != nil {
+		return Novelty{}, err
+	}
+	work := newWorkers(d.ctx)
+	err = d.descend(work, root)
+	err = cmp.Or(work.group.Wait(), err)
+	return d.total, err
+}
+
+// descend reads inner nodes itself, and leaves the leaves to the workers.
+func (d *difference) descend(work workers, n *node) error {
+	if n.level == 0 {
+		return d.files(n.entries)
+	}
+	unshared := slices.DeleteFunc(n.children, func(c child) bool { return d.other.Has(c.pointer.Ref) })
+	for len(unshared) > 0 && work.running.Err() == nil {
+		some := nextChildren(unshared)
+		unshared = unshared[len(some):]
+		read := func() error {
+			nodes, err := loadChildren(d.ctx, d.Fetch, some, n.level)
+			for i := 0; i < len(nodes) && err == nil; i++ {
+				err = d.descend(work, nodes[i])
+			}
+			return err
+		}
+		if n.level == 1 {
+			work.start(read)
+		} else if err := read(); err != nil {
+			return err
 		}
 	}
-	return n
+	return d.ctx.Err()
+}
+
+func (d *difference) files(entries []Entry) error {
+	for i := range entries {
+		bytes, err := d.newBytes(entries[i].Content)
+		if err != nil {
+			return err
+		}
+		if bytes > 0 {
+			d.mu.Lock()
+			d.total.Bytes, d.total.Files = d.total.Bytes+bytes, d.total.Files+1
+			d.mu.Unlock()
+		}
+	}
+	return nil
+}
+
+func (d *difference) newBytes(c Content) (uint64, error) {
+	bytes, lists, uses := d.sift(c)
+	for len(lists) > 0 {
+		some := lists[:min(len(lists), maxFetchLists)]
+		if c.Level > 0 {
+			some = nextExtents(lists)
+		}
+		lists = lists[len(some):]
+		parts, err := loadExtents(d.ctx, d.Fetch, some, c.Level)
+		if err != nil {
+			return 0, err
+		}
+		for i, part := range parts {
+			below, err := d.newBytes(part)
+			if err != nil {
+				return 0, err
+			}
+			bytes += below * uses[some[i].Ref]
+			if c.Level > 0 {
+				d.mu.Lock()
+				d.under[some[i].Ref] = below
+				d.mu.Unlock()
+			}
+		}
+	}
+	return bytes, nil
+}
+
+// sift returns the new bytes that some extents are known to stand for, and the extents whose nodes must be read,
+// with how often each occurs.
+func (d *difference) sift(c Content) (bytes uint64, lists []Extent, uses map[vault.Ref]uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i := range c.Extents {
+		x := &c.Extents[i]
+		if x.IsHole() || d.other.Has(x.Ref) || c.Level == 0 && !d.isNew(x.ChunkKey()) {
+			continue
+		}
+		if c.Level == 0 && !x.IsSplit() {
+			bytes += uint64(x.Length)
+		} else if below, read := d.under[x.Ref]; read {
+			bytes += below
+		} else {
+			lists = append(lists, *x)
+		}
+	}
+	if len(lists) > 0 {
+		uses = map[vault.Ref]uint64{}
+		lists = slices.DeleteFunc(lists, func(x Extent) bool {
+			uses[x.Ref]++
+			return uses[x.Ref] > 1
+		})
+	}
+	return bytes, lists, uses
+}
+
+// HasContents reports whether a tree has more in a folder than an empty LostAndFound.
+func (r *Reader) HasContents(folder string) (bool, error) {
+	_ = r.Seek(folder) // Next repeats its error
+	for {
+		entry, err := r.Next()
+		if errors.Is(err, io.EOF) {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		if entry.Path != folder && entry.Path != Join(folder, LostAndFound) {
+			return Within(entry.Path, folder), nil
+		}
+	}
 }

@@ -110,23 +110,3 @@ func TestAResurveyDoesWithoutAnEarlierTreeThatIsLost(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, encoded(want), encoded(got))
 }
-
-func TestR30_AResurveyCountsWhatIsNewAsASurveyDoes(t *testing.T) {
-	s := newStore()
-	entries := manyFiles(t, s, 5000)
-	earlier := build(t, s, entries)
-	summary, err := tree.Survey(t.Context(), earlier, s.Fetch)
-	require.NoError(t, err)
-	long := make([]byte, 100_000)
-	_, _ = rand.NewChaCha8([32]byte{1}).Read(long)
-	last := len(entries) - 1
-	entries[last] = file(t, s, entries[last].Path, long, 20)
-	require.Positive(t, entries[last].Content.Level)
-	root, surveyor := build(t, s, entries), tree.Surveyor{Earlier: summary.Refs.Clone()}
-	whole, err := surveyor.Survey(t.Context(), root, s.Fetch)
-	require.NoError(t, err)
-	part, err := surveyor.Resurvey(t.Context(), root, earlier, summary, s.Fetch)
-	require.NoError(t, err)
-	require.Equal(t, tree.Novelty{Bytes: uint64(len(long)), Files: 1}, whole.New)
-	require.Equal(t, whole.New, part.New)
-}

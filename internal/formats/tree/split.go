@@ -18,6 +18,8 @@ import (
 // So equal files have equal Chunks, however they are stored. Only an X node of level 0 can hold a split chunk.
 
 const (
+	// MaxUnsplitBytes is the size up to which no file but a stream holds split chunks.
+	MaxUnsplitBytes = 3 << 20
 	// maxFragments is the most that one chunk is split into.
 	maxFragments = 64
 	// One call of Fetch asks for at most this many lists of fragments.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -21,19 +20,18 @@ const (
 	leastBytes = 16 << 20
 )
 
-// LastInSeries returns the backup that a series' next one is compared with, or nil.
-func LastInSeries(r rsm.Reader, source string, series uint32) *Backup {
-	newest := Newest(r, source)
-	if newest == nil {
-		return nil
-	}
-	return lastInSeries(r, newest, series)
-}
-
 // Comparison is what a new backup has that the last one of its series lacks.
 type Comparison struct {
-	Last                   *Backup // nil if there is none
+	Last                   *Backup // nil if there is none, or if it could not be read
 	NewBytes, ChangedFiles uint64
+}
+
+// Mark puts the outcome in the record of b, the new backup.
+func (c Comparison) Mark(b *Backup) {
+	b.Churn = c.Churn(b)
+	if b.Tracked && b.Churn != nil {
+		b.ComparedWith = c.Last.firstOrder()
+	}
 }
 
 // Churn returns what the record of b, the new backup, is to say.

@@ -3222,11 +3222,13 @@ func (x *Expect) GetRefs() *Parts {
 
 // Unpark is the intent to commit a parked backup, whose packs and key the twin has.
 type Unpark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Date          int64                  `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
-	TwinsWrap     *Wrap                  `protobuf:"bytes,2,opt,name=twins_wrap,json=twinsWrap,proto3" json:"twins_wrap,omitempty"`
-	Once          *Once                  `protobuf:"bytes,3,opt,name=once,proto3" json:"once,omitempty"`
-	Clashes       bool                   `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Date      int64                  `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	TwinsWrap *Wrap                  `protobuf:"bytes,2,opt,name=twins_wrap,json=twinsWrap,proto3" json:"twins_wrap,omitempty"`
+	Once      *Once                  `protobuf:"bytes,3,opt,name=once,proto3" json:"once,omitempty"`
+	Clashes   bool                   `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
+	// Without this, the backup is placed as releases up to 0.6.0 did.
+	Clocks        *Clocks `protobuf:"bytes,820,opt,name=clocks,proto3" json:"clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3289,6 +3291,66 @@ func (x *Unpark) GetClashes() bool {
 	return false
 }
 
+func (x *Unpark) GetClocks() *Clocks {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+// Clocks says how far the sites' clocks may be apart, and how far they are, in milliseconds.
+type Clocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxSkew       int64                  `protobuf:"varint,1,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
+	Apart         int64                  `protobuf:"varint,2,opt,name=apart,proto3" json:"apart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clocks) Reset() {
+	*x = Clocks{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clocks) ProtoMessage() {}
+
+func (x *Clocks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clocks.ProtoReflect.Descriptor instead.
+func (*Clocks) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Clocks) GetMaxSkew() int64 {
+	if x != nil {
+		return x.MaxSkew
+	}
+	return 0
+}
+
+func (x *Clocks) GetApart() int64 {
+	if x != nil {
+		return x.Apart
+	}
+	return 0
+}
+
 // DropParked deletes the record of a parked backup whose ID has become a backup or a tombstone.
 type DropParked struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3300,7 +3362,7 @@ type DropParked struct {
 
 func (x *DropParked) Reset() {
 	*x = DropParked{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3374,7 @@ func (x *DropParked) String() string {
 func (*DropParked) ProtoMessage() {}
 
 func (x *DropParked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3387,7 @@ func (x *DropParked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropParked.ProtoReflect.Descriptor instead.
 func (*DropParked) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DropParked) GetAborted() *audit.Event {
@@ -3563,13 +3625,17 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\aGoAlone\"N\n" +
 	"\x06Expect\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12,\n" +
-	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\x9b\x01\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xcf\x01\n" +
 	"\x06Unpark\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x126\n" +
 	"\n" +
 	"twins_wrap\x18\x02 \x01(\v2\x17.lockvault.catalog.WrapR\ttwinsWrap\x12+\n" +
 	"\x04once\x18\x03 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\x12\x18\n" +
-	"\aclashes\x18\x04 \x01(\bR\aclashes\">\n" +
+	"\aclashes\x18\x04 \x01(\bR\aclashes\x122\n" +
+	"\x06clocks\x18\xb4\x06 \x01(\v2\x19.lockvault.catalog.ClocksR\x06clocks\"9\n" +
+	"\x06Clocks\x12\x19\n" +
+	"\bmax_skew\x18\x01 \x01(\x03R\amaxSkew\x12\x14\n" +
+	"\x05apart\x18\x02 \x01(\x03R\x05apart\">\n" +
 	"\n" +
 	"DropParked\x120\n" +
 	"\aaborted\x18\x01 \x01(\v2\x16.lockvault.audit.EventR\aabortedB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"
@@ -3586,7 +3652,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),       // 0: lockvault.catalog.Command
 	(*Batch)(nil),         // 1: lockvault.catalog.Batch
@@ -3627,36 +3693,37 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*GoAlone)(nil),       // 36: lockvault.catalog.GoAlone
 	(*Expect)(nil),        // 37: lockvault.catalog.Expect
 	(*Unpark)(nil),        // 38: lockvault.catalog.Unpark
-	(*DropParked)(nil),    // 39: lockvault.catalog.DropParked
-	(*api.Ticket)(nil),    // 40: lockvault.api.Ticket
-	(*Intent)(nil),        // 41: lockvault.catalog.Intent
-	(*Upload)(nil),        // 42: lockvault.catalog.Upload
-	(*Bucket)(nil),        // 43: lockvault.catalog.Bucket
-	(*SourceHolds)(nil),   // 44: lockvault.catalog.SourceHolds
-	(*audit.Event)(nil),   // 45: lockvault.audit.Event
-	(*LoneHold)(nil),      // 46: lockvault.catalog.LoneHold
-	(*LoneHolds)(nil),     // 47: lockvault.catalog.LoneHolds
-	(*Backup)(nil),        // 48: lockvault.catalog.Backup
-	(*Size)(nil),          // 49: lockvault.catalog.Size
-	(*Refusal)(nil),       // 50: lockvault.catalog.Refusal
-	(*History)(nil),       // 51: lockvault.catalog.History
-	(*Wrap)(nil),          // 52: lockvault.catalog.Wrap
-	(*audit.Seal)(nil),    // 53: lockvault.audit.Seal
+	(*Clocks)(nil),        // 39: lockvault.catalog.Clocks
+	(*DropParked)(nil),    // 40: lockvault.catalog.DropParked
+	(*api.Ticket)(nil),    // 41: lockvault.api.Ticket
+	(*Intent)(nil),        // 42: lockvault.catalog.Intent
+	(*Upload)(nil),        // 43: lockvault.catalog.Upload
+	(*Bucket)(nil),        // 44: lockvault.catalog.Bucket
+	(*SourceHolds)(nil),   // 45: lockvault.catalog.SourceHolds
+	(*audit.Event)(nil),   // 46: lockvault.audit.Event
+	(*LoneHold)(nil),      // 47: lockvault.catalog.LoneHold
+	(*LoneHolds)(nil),     // 48: lockvault.catalog.LoneHolds
+	(*Backup)(nil),        // 49: lockvault.catalog.Backup
+	(*Size)(nil),          // 50: lockvault.catalog.Size
+	(*Refusal)(nil),       // 51: lockvault.catalog.Refusal
+	(*History)(nil),       // 52: lockvault.catalog.History
+	(*Wrap)(nil),          // 53: lockvault.catalog.Wrap
+	(*audit.Seal)(nil),    // 54: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	40, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	41, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	41, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	42, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
 	21, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
 	24, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
 	26, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
 	18, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	42, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	43, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
+	43, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	44, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
 	22, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	8,  // 14: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	9,  // 15: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
@@ -3668,7 +3735,7 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	15, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
 	16, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
 	32, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	44, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	45, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
 	12, // 25: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
 	11, // 26: lockvault.catalog.Command.bucket_changed:type_name -> lockvault.catalog.BucketChanged
 	33, // 27: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
@@ -3677,56 +3744,57 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	36, // 30: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
 	10, // 31: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
 	38, // 32: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
-	45, // 33: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
-	39, // 34: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
+	46, // 33: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
+	40, // 34: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
 	37, // 35: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
-	46, // 36: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
-	47, // 37: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
+	47, // 36: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
+	48, // 37: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
 	35, // 38: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
 	0,  // 39: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
 	3,  // 40: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	42, // 41: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	43, // 41: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
 	7,  // 42: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	48, // 43: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	49, // 43: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
 	7,  // 44: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	40, // 45: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	41, // 45: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
 	14, // 46: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
 	13, // 47: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
-	49, // 48: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	50, // 48: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
 	17, // 49: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
 	19, // 50: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
 	10, // 51: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	50, // 52: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	41, // 53: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	50, // 54: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	41, // 55: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	48, // 56: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	51, // 52: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	42, // 53: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	51, // 54: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	42, // 55: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	49, // 56: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
 	7,  // 57: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
 	23, // 58: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	48, // 59: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	48, // 60: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	50, // 61: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	51, // 62: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	48, // 63: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	52, // 64: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	45, // 65: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	49, // 59: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	49, // 60: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	51, // 61: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	52, // 62: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	49, // 63: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	53, // 64: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	46, // 65: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
 	30, // 66: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	53, // 67: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	48, // 68: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	54, // 67: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	49, // 68: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
 	7,  // 69: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	45, // 70: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	41, // 71: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	45, // 72: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	46, // 70: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	42, // 71: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	46, // 72: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
 	34, // 73: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
 	7,  // 74: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
-	52, // 75: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
+	53, // 75: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
 	14, // 76: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
-	45, // 77: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	39, // 77: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
+	46, // 78: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -3793,7 +3861,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,6 +79,7 @@ func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Bac
 		}
 		backups, facts = append(backups, b), append(facts, fact)
 	}
+	markSuspects(r, backups, facts)
 	return backups, facts
 }
 
@@ -101,6 +102,7 @@ func (b *Backup) facts(r rsm.Reader) policy.Backup {
 		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil,
 		Unusual: b.Churn.GetUnusual(), Alarmed: dateIfAny(b.Churn.GetAlarmed()),
 		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series, Unparked: dateIfAny(b.Unparked),
+		Strand: b.Strand, Site: b.ID().Home(), Leeway: time.Duration(b.Placing.GetLeeway()) * time.Millisecond,
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 	}

@@ -152,11 +152,15 @@ func behind(atHome bool, mine *Backup, pending bool, theirs standing) bool {
 
 // changesOf returns all of a record that a change can alter, for the other site.
 func changesOf(r rsm.Reader, b *Backup) *Backup {
-	return &Backup{
+	changes := &Backup{
 		Sequence: b.Sequence, History: b.History, LastRefusal: b.LastRefusal, Gone: b.Gone.shared(), Reinstated: b.Reinstated,
 		Lock: b.Lock.remainder(r, Now(r)), Holds: b.Holds, Released: b.Released, ReplacedBy: b.ReplacedBy,
 		Keep: b.Keep.remainder(r, Now(r)), OpenEnded: b.OpenEnded, Object: b.Object,
 	}
+	if b.Rejudged > 0 {
+		changes.copyMarks(b)
+	}
+	return changes
 }
 
 // level gives a live backup the changes of the other site's record, and drops its intent. It keeps its own lock or keep if that
@@ -166,7 +170,7 @@ func (m *machine) level(b, theirs *Backup) {
 	settled, _ := settledRecord(m, b.ID())
 	own, other := standingOf(settled, false), standingOf(theirs, false)
 	forked := b.Reinstated == theirs.Reinstated && (own.forksFrom(other) || b.History != nil && !theirs.History.includes(own))
-	longer := b.Lock.GetUntil() > theirs.Lock.GetUntil() || m.keptLonger(b, theirs) || b.Object.amendedBeyond(theirs.Object)
+	longer := b.Lock.GetUntil() > theirs.Lock.GetUntil() || m.keptLonger(b, theirs) || b.Object.amendedBeyond(theirs.Object) || b.Rejudged > theirs.Rejudged
 	if forked || theirs.History != nil && longer {
 		theirs = theirs.CloneVT()
 		for _, hold := range b.Holds {

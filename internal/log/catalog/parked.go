@@ -275,11 +275,11 @@ func (m *machine) fileParked(u *Upload, c *Commit) error {
 	b.Id, b.Sequence, b.Made, b.Keep, b.Lock = id[:], FirstSequence, m.meta.now(), nil, nil
 	p := b.Parking
 	p.Keep, p.Lock, p.Began, p.Follows = u.Keep, u.Lock, u.Began, NewestReadable(m, u.Source).GetId()
+	m.noteOrders(b)
 	m.fileRoot(b, parts)
 	m.putParked(b)
 	m.Set(b.positionAfter(parkedOrderTable.key()), present)
 	m.Set(b.bySourceKey(), append(number(b.Charge.whileParked()), b.NameHash...))
-	m.meta.order = b.Order
 	m.changeTotals(func(t *AloneTotals) {
 		t.Parked++
 		t.stamp(b.Created)

@@ -65,7 +65,11 @@ func (m *machine) unpark(id vault.BackupID, c *Unpark) error {
 	}
 	b.Wraps[m.at.Site.Other()], b.Unparked, b.Clashes = c.TwinsWrap, c.Date, c.Clashes
 	b.Keep, b.Lock = NewPeriod(c.Date, b.Parking.Keep), NewPeriod(c.Date, b.Parking.Lock)
-	m.correctDate(b, c.Date)
+	if c.Clocks != nil {
+		m.place(b, c.Date, c.Clocks)
+	} else {
+		m.correctDate(b, c.Date)
+	}
 	m.add(id, b, parts)
 	m.putIntent(id, &Intent{Action: Action_COMMIT, Sequence: FirstSequence})
 	if b.Clashes {
@@ -77,11 +81,7 @@ func (m *machine) unpark(id vault.BackupID, c *Unpark) error {
 	return nil
 }
 
-// dateSlack covers the drift between a clock and the run time, in milliseconds.
-const dateSlack = 5000
-
-// correctDate is for a backup that was parked under fast clocks. Its true date is not known, so it goes right after
-// the backup that it followed, and cannot come after a newer one.
+// correctDate is what releases up to 0.6.0 did instead of place. Their commands must replay as they did.
 func (m *machine) correctDate(b *Backup, today int64) {
 	latest := today - Since(m, m.meta.now(), b.Made).Milliseconds()
 	if b.Created <= latest+dateSlack {

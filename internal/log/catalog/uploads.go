@@ -270,7 +270,8 @@ func (m *machine) admit(way wayIn, u *Upload, c *Commit) (parts [][]byte, err er
 	if err := m.admission(&applicant{way, u, c, parts}); err != nil {
 		return nil, err
 	}
-	b.Source, b.Order = u.Source, max(uint64(max(b.Created, 0))*1000, m.meta.order+1)
+	b.Source = u.Source
+	b.Order = m.nextOrder(b)
 	if u.Replaces != nil {
 		err = b.inherit(m, u.Replaces)
 	}

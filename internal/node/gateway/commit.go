@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -143,9 +144,14 @@ func (g *Gateway) makeDurable(
 	if err != nil {
 		return commit, nil, err
 	}
-	series := g.Keys.Series(u.Source, manifest, g.Clock.Now())
-	last, lastRefs := g.lastInSeries(u.Upload, series, rights.parent, request.Once || manifest.Object != nil)
-	summary, err := g.survey(ctx, u, root, rights, lastRefs)
+	series, strand := g.Keys.Series(u.Source, manifest, g.Clock.Now())
+	var compared catalog.Comparison
+	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed) (err error) {
+		if !request.Once && manifest.Object == nil {
+			compared, err = g.compare(ctx, newcomer{sound, u.Source, series, manifest, request.Deserted})
+		}
+		return err
+	})
 	if err != nil {
 		return commit, nil, err
 	}
@@ -178,7 +184,7 @@ func (g *Gateway) makeDurable(
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
-		Series: series, Compared: catalog.Comparison{Last: last, NewBytes: summary.New.Bytes, ChangedFiles: summary.New.Files},
+		Series: series, Strand: strand, Compared: compared,
 		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameHash: g.Keys.StreamHash(u.Source, manifest),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),

@@ -213,14 +213,17 @@ func (b *batch) confirm(ctx context.Context) error {
 // logCommits logs the members' intents in one entry.
 func (b *batch) logCommits(ctx context.Context) error {
 	each(b.going(), func(m *member) error { return b.judgeName(ctx, m) })
-	today, err := b.Twin.Today(ctx)
+	dates, err := b.Twin.Dates(ctx)
 	if err != nil {
 		return err
 	}
 	var commands []*catalog.Command
 	going := b.going()
 	for _, m := range going {
-		m.unpark.Date = today
+		b.Log.View(func(r rsm.Reader) { m.unpark.Date = dates.For(r, m.Backup) })
+		if current := b.Peers.Map(); current.Level() >= vault.GuardLevel {
+			m.unpark.Clocks = &catalog.Clocks{MaxSkew: time.Duration(current.Settings.MaxSkew).Milliseconds(), Apart: dates.Apart}
+		}
 		commands = append(commands, catalog.ToUnpark(m.ID(), &m.unpark))
 	}
 	entry := catalog.BatchOf(commands)

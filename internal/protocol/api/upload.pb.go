@@ -681,6 +681,9 @@ type CommitRequest struct {
 	Incomplete bool   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Commit although the source has turned empty (R17).
 	AllowEmpty bool `protobuf:"varint,6,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// The paths in the tree of the named folders that hold nothing. The commit is refused if the last backup of
+	// its series had anything in one. It needs level 3.
+	Deserted [][]byte `protobuf:"bytes,820,rep,name=deserted,proto3" json:"deserted,omitempty"`
 	// Commit only if the source has no backup of this stream's name. If it has one with the same
 	// bytes, the reply names that, and the upload stays open. With other bytes it fails as Locked.
 	Once          bool    `protobuf:"varint,210,opt,name=once,proto3" json:"once,omitempty"`
@@ -759,6 +762,13 @@ func (x *CommitRequest) GetAllowEmpty() bool {
 		return x.AllowEmpty
 	}
 	return false
+}
+
+func (x *CommitRequest) GetDeserted() [][]byte {
+	if x != nil {
+		return x.Deserted
+	}
+	return nil
 }
 
 func (x *CommitRequest) GetOnce() bool {
@@ -870,6 +880,7 @@ type SaveRequest struct {
 	Manifest      *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Incomplete    bool      `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	AllowEmpty    bool      `protobuf:"varint,8,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	Deserted      [][]byte  `protobuf:"bytes,820,rep,name=deserted,proto3" json:"deserted,omitempty"`
 	Ticket        *Ticket   `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -959,6 +970,13 @@ func (x *SaveRequest) GetAllowEmpty() bool {
 		return x.AllowEmpty
 	}
 	return false
+}
+
+func (x *SaveRequest) GetDeserted() [][]byte {
+	if x != nil {
+		return x.Deserted
+	}
+	return nil
 }
 
 func (x *SaveRequest) GetTicket() *Ticket {
@@ -1117,7 +1135,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x06grants\x18\x03 \x03(\fR\x06grants\"9\n" +
 	"\n" +
 	"RenewReply\x12+\n" +
-	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xa1\x02\n" +
+	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xbe\x02\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants\x123\n" +
@@ -1128,7 +1146,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x1f\n" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
-	"allowEmpty\x12\x13\n" +
+	"allowEmpty\x12\x1b\n" +
+	"\bdeserted\x18\xb4\x06 \x03(\fR\bdeserted\x12\x13\n" +
 	"\x04once\x18\xd2\x01 \x01(\bR\x04once\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\a\x10\b\"\xc0\x01\n" +
 	"\vCommitReply\x12-\n" +
@@ -1139,7 +1158,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x03(\bR\x05known\x12\"\n" +
 	"\tversioned\x18\xdc\x06 \x01(\bH\x00R\tversioned\x88\x01\x01B\f\n" +
 	"\n" +
-	"_versioned\"\xde\x02\n" +
+	"_versioned\"\xfb\x02\n" +
 	"\vSaveRequest\x121\n" +
 	"\x05begin\x18\x01 \x01(\v2\x1b.lockvault.api.BeginRequestR\x05begin\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\x04R\x06cutOff\x12\x16\n" +
@@ -1151,7 +1170,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"incomplete\x18\a \x01(\bR\n" +
 	"incomplete\x12\x1f\n" +
 	"\vallow_empty\x18\b \x01(\bR\n" +
-	"allowEmpty\x12.\n" +
+	"allowEmpty\x12\x1b\n" +
+	"\bdeserted\x18\xb4\x06 \x03(\fR\bdeserted\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"c\n" +
 	"\fAbortRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12;\n" +

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -11,10 +12,19 @@ import (
 )
 
 // Series returns a number, never 0, that is equal for a source's backups of the same paths. It says nothing without the master secret.
-func (s *Service) Series(source string, manifest *api.Manifest, now time.Time) uint32 {
+// It also returns the tag of the backup's strand, or 0 if that has the series' own name.
+func (s *Service) Series(source string, manifest *api.Manifest, now time.Time) (series, strand uint32) {
+	started := time.Unix(0, manifest.ScanStarted).In(time.FixedZone("", int(manifest.ZoneOffset)))
+	name := policy.SeriesName(manifest.Paths, now, started)
+	if exact := policy.StrandName(manifest.Paths, now); !bytes.Equal(exact, name) {
+		strand = s.seriesTag(source, exact)
+	}
+	return s.seriesTag(source, name), strand
+}
+
+func (s *Service) seriesTag(source string, name []byte) uint32 {
 	mac := hmac.New(sha256.New, s.Master[:])
 	mac.Write([]byte("series\x00" + source + "\x00"))
-	started := time.Unix(0, manifest.ScanStarted).In(time.FixedZone("", int(manifest.ZoneOffset)))
-	mac.Write(policy.SeriesName(manifest.Paths, now, started))
+	mac.Write(name)
 	return max(binary.BigEndian.Uint32(mac.Sum(nil)), 1)
 }

@@ -72,6 +72,11 @@ func New(config Config) *Service {
 
 	tasks := &rsm.Tasks{Logger: config.Logger, LongestSleep: restFor}
 	config.Log.Watch(rsm.Catalog, tasks.Notice)
+	config.Log.Watch(rsm.Catalog, func(event []byte) {
+		if memory := s.memory.Load(); memory != nil && catalog.Reorders(event) {
+			memory.reorderings.Add(1)
+		}
+	})
 	config.Log.Lead(func(ctx context.Context, _ uint64) {
 		memory := new(planned)
 		s.memory.Store(memory)

@@ -191,8 +191,8 @@ type calendar struct {
 
 type dating struct {
 	date int64
-	// behind is how far that is behind the later site's date.
-	behind        int64
+	// behind is how far that is behind the later site's date, and apart how far the earlier site's is.
+	behind, apart int64
 	at            time.Time
 	twinHasParked bool
 }
@@ -209,6 +209,7 @@ func (s *Service) refreshCalendar(waiting []struct{}) ([]*dating, error) {
 	}
 	fresh := &dating{date: catalog.AgreedDate(here.Date, there.Date), at: time.Now(), twinHasParked: there.HasParked}
 	fresh.behind = max(here.Date, there.Date) - fresh.date
+	fresh.apart = max(here.Date-there.Date, there.Date-here.Date)
 	s.calendar.last.Store(fresh)
 	return slices.Repeat([]*dating{fresh}, len(waiting)), nil
 }
@@ -222,11 +223,17 @@ func (s *Service) renewCalendar() {
 
 // Today returns the date that both sites agree on. It fails if the twin did not answer lately, nor does now.
 func (s *Service) Today(ctx context.Context) (date int64, err error) {
+	dates, err := s.Dates(ctx)
+	return dates.Agreed, err
+}
+
+// Dates is Today, with how far the sites' clocks differ.
+func (s *Service) Dates(ctx context.Context) (_ catalog.Dates, err error) {
 	last := s.calendar.last.Load()
 	if !last.youngerThan(calendarLife) || s.calendar.failing.Load() {
 		if last, err = s.calendar.refreshes.Do(ctx, struct{}{}, 1); err != nil {
-			return 0, vault.NoEffect(err)
+			return catalog.Dates{}, vault.NoEffect(err)
 		}
 	}
-	return last.date + time.Since(last.at).Milliseconds(), nil
+	return catalog.Dates{Agreed: last.date + time.Since(last.at).Milliseconds(), Behind: last.behind, Apart: last.apart}, nil
 }

@@ -51,9 +51,11 @@ func (s *Service) Drive(ctx context.Context, id vault.BackupID, in *catalog.Inte
 		switch {
 		case in.Lock != nil && progress.Backup.GetLock().GetUntil() >= in.Lock.Until:
 			return nil, nil
+		case in.Marks != nil && progress.Backup.GetRejudged() >= in.Marks.Rejudged:
+			return nil, nil
 		case refusal != nil:
 		case progress.Step == catalog.StepIntend:
-			in.Sequence, in.EventAtTwin = progress.Sequence, true
+			in.Sequence, in.EventAtTwin = progress.Sequence, in.Marks == nil
 			_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Intend{Intend: in}})
 		case progress.Step == catalog.StepDecide:
 			refusal, err = s.Decide(ctx, id, progress.Sequence, false)

@@ -24,7 +24,9 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error
 	if b.Independent { // it is compared with nothing, and only learns its source's age
 		allowEmpty, series = true, 0
 	}
-	p := view(s, func(r rsm.Reader) *catalog.Precedent { return catalog.PrecedentIn(r, b.Source, series) })
+	state, release := s.config.Log.Snapshot() // the backups of earlier releases are in no index, and may be many
+	p := catalog.PrecedentIn(state, b.Source, series)
+	release()
 	if p == nil {
 		m, suspect := s.config.Peers.Map(), b.Empty(stream) && !allowEmpty
 		cells := m.MayHaveHeld(b.Source)
@@ -40,12 +42,6 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error
 	noteSourceAge(b, p)
 	if b.Independent {
 		return nil
-	}
-	if b.Empty(stream) { // its source's last backup may be one that is parked
-		last := view(s, func(r rsm.Reader) *catalog.Backup { return catalog.NewestReadable(r, b.Source) })
-		if last.GetParking() != nil {
-			p = &catalog.Precedent{Files: last.Files, LogicalBytes: last.LogicalBytes, Baseline: p.GetBaseline()}
-		}
 	}
 	return p.Judge(b, stream, allowEmpty)
 }

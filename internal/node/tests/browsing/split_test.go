@@ -102,7 +102,16 @@ func TestASplitFileIsRolledBackAndMayGainALink(t *testing.T) {
 		require.True(o, bytes.Equal(content, restored))
 
 		require.NoError(o, os.Link(path, path+"-link"))
-		_, levels = save()
-		require.Zero(o, levels, "both names have their extents in their entries, by which they are matched")
+		linked, err := o.Backup(o.Ctx, client.Paths(top), client.BackupOptions{Source: "db", Reread: true})
+		require.NoError(o, err)
+		require.Less(o, linked.NewBytes, uint64(8<<10), "a second name stores no chunk again")
+		target := filepath.Join(t.TempDir(), "restored")
+		_, err = o.Restore(o.Ctx, linked.ID, target, client.RestoreOptions{})
+		require.NoError(o, err)
+		first, err := os.Stat(filepath.Join(target, "db"))
+		require.NoError(o, err)
+		second, err := os.Stat(filepath.Join(target, "db-link"))
+		require.NoError(o, err)
+		require.True(o, os.SameFile(first, second))
 	})
 }

@@ -28,9 +28,11 @@ func TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves(t *testing.T
 		dump("c-" + today.Format(time.DateOnly))
 		dated := dump("c-" + today.AddDate(0, 0, 1).Format(time.DateOnly))
 		ward, otherWard := dump(today.Format("d_20060102_")+"1002"), dump(today.Format("d_20060102_")+"1003")
-		dump(time.Now().Format("e_20060102_150405"))
+		dump(time.Now().Format("e_20060102T150405"))
+		port := dump(time.Now().Format("f_20060102_1504")) // its number is its start, and still may be no time
 		time.Sleep(time.Minute)
-		timed := dump(time.Now().Format("e_20060102_150405"))
+		timed := dump(time.Now().Format("e_20060102T150405"))
+		otherPort := dump(time.Now().Format("f_20060102_1504"))
 		newest := dump("a.dump")
 		folder := save(client.FromFS(fleet.New(1, 0.0001, fleet.Laptops).Machines[0]))
 
@@ -41,7 +43,7 @@ func TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves(t *testing.T
 		for _, listing := range nodetest.Collect(t, admin.List(ctx, "db")) {
 			left = append(left, listing.ID)
 		}
-		require.Equal(t, []client.BackupID{only, dated, ward, otherWard, timed, newest, folder}, left)
+		require.Equal(t, []client.BackupID{only, dated, ward, otherWard, port, timed, otherPort, newest, folder}, left)
 	})
 }
 

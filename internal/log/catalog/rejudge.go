@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// A backup is misjudged if its marks do not come from a comparison with its predecessor. That one could not be read, or
+// was committed at the same time, or was parked at the other site. Each site notes this as it files either backup.
+// Policies then spare the predecessor, and the backup's home compares the two and has both sites log a MARK.
+
+const misjudgedTable table = 'v'
+
+// reorderEvent says that a source's backups have changed in a way that its newest one does not show.
+var reorderEvent = []byte{'r'}
+
+// Reorders reports whether an event may mean that a backup was filed before another, is misjudged, or has new marks.
+func Reorders(event []byte) bool { return len(event) == 0 || bytes.Equal(event, reorderEvent) }
+
+func isMisjudged(r rsm.Reader, id vault.BackupID) bool {
+	return r.Get(keyFor(r, misjudgedTable).id(id)) != nil
+}
+
+func (m *machine) setMisjudged(b *Backup, misjudged bool) {
+	switch {
+	case !b.GetTracked():
+	case misjudged:
+		m.Set(misjudgedTable.key().id(b.ID()), present)
+		m.at.Emit(reorderEvent)
+	case isMisjudged(m, b.ID()):
+		m.Delete(misjudgedTable.key().id(b.ID()))
+	}
+}
+
+// review notes whether a backup is misjudged.
+func (m *machine) review(b *Backup) {
+	last := committedBefore(m, b.Source, b.Series, b)
+	m.setMisjudged(b, last != nil && b.misses(last))
+}
+
+// reviewAround is for a backup that is being filed.
+func (m *machine) reviewAround(b *Backup) {
+	if original := b.Original(m); original != nil {
+		m.setMisjudged(b, isMisjudged(m, original.ID()))
+		return
+	}
+	m.review(b)
+	if b.Order > numberIn(headOf(m, b.Source)) {
+		return
+	}
+	if next := b.nextInSeries(m); next != nil {
+		m.setMisjudged(next, next.misses(b))
+	}
+}
+
+// misses reports whether b has yet to be compared with its predecessor.
+func (b *Backup) misses(last *Backup) bool {
+	if b.Adopted() && last.Adopted() { // those between them may have expired, or be yet to come
+		return b.ComparedWith < last.firstOrder()
+	}
+	return b.ComparedWith != last.firstOrder()
+}
+
+// Misjudged returns the IDs of a home's misjudged backups, from after one, up to a limit.
+func Misjudged(r rsm.Reader, home vault.Site, after vault.BackupID, limit int) (ids []vault.BackupID) {
+	for k := range r.Scan(append(misjudgedTable.key().id(after), 0), rsm.PrefixEnd(misjudgedTable.key())) {
+		if id := idAtEnd(k); id.Home() == home {
+			ids = append(ids, id)
+		}
+		if len(ids) == limit {
+			break
+		}
+	}
+	return ids
+}
+
+// ToCompare returns a misjudged backup and its predecessor. That is nil if there is none, if it is still parked,
+// or if it is too late for an alarm.
+func ToCompare(r rsm.Reader, id vault.BackupID) (b, last *Backup) {
+	b = GetBackup(r, id)
+	if b == nil || !isMisjudged(r, id) || Since(r, Now(r), b.Made) > policy.AlarmWindow {
+		return b, nil
+	}
+	if last = lastBefore(r, b.Source, b.Series, b); last.GetParking() != nil {
+		return b, nil
+	}
+	return b, last
+}
+
+// ToMark returns the intent that gives a misjudged backup the outcome of a new comparison.
+func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
+	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1}
+	if base := baselineAfter(r, c.Last, b.Series); b.Replaces == nil && b.hasShrunkFrom(base) {
+		marks.ShrunkFrom = base
+	}
+	return &Intent{Action: Action_MARK, Marks: marks}
+}
+
+func (b *Backup) copyMarks(from *Backup) {
+	b.Churn, b.ShrunkFrom, b.ComparedWith = from.Churn, from.ShrunkFrom, from.ComparedWith
+	b.Rejudged, b.AlarmWithdrawn = from.Rejudged, from.AlarmWithdrawn
+}
+
+// takeMarks gives a backup later marks than its own, and ends no protection. The caller stores it.
+func (m *machine) takeMarks(b, marks *Backup) {
+	if marks.Rejudged <= b.Rejudged {
+		return
+	}
+	var was Backup
+	was.copyMarks(b)
+	b.copyMarks(marks)
+	b.ShrunkFrom = cmp.Or(was.ShrunkFrom, b.ShrunkFrom)
+	b.AlarmWithdrawn = b.AlarmWithdrawn || was.AlarmWithdrawn || was.Churn.GetUnusual() && !b.Churn.GetUnusual()
+	m.review(b)
+	m.at.Emit(reorderEvent)
+	// The next backup carries on this one's habit, alarm and baseline.
+	if carried(was.Churn) != carried(b.Churn) || was.ShrunkFrom != b.ShrunkFrom {
+		m.setMisjudged(b.nextInSeries(m), true)
+	}
+}
+
+func carried(c *api.Churn) [3]int64 {
+	return [...]int64{int64(c.GetUsualBytes()), int64(c.GetUsualFiles()), c.GetAlarmed()}
+}
+
+// markSuspects tells the policies which of a source's backups may be bad although no mark says so.
+func markSuspects(r rsm.Reader, backups []*Backup, facts []policy.Backup) {
+	lastOf := map[uint32]*Backup{}
+	for i, b := range backups {
+		if !b.standsInSeries() {
+			continue
+		}
+		if last := lastOf[b.Series]; last != nil {
+			facts[i].Suspect = b.isSuspect(r, last)
+		}
+		lastOf[b.Series] = b
+	}
+}
+
+func (b *Backup) isSuspect(r rsm.Reader, last *Backup) bool {
+	switch {
+	case b.Churn == nil || b.AlarmWithdrawn:
+		return true
+	case last.ShrunkFrom != nil && b.ShrunkFrom != nil && underHalf(b.LogicalBytes, last.LogicalBytes):
+		return true // both have the mark, so it does not tell them apart
+	case b.Tracked:
+		return isMisjudged(r, b.ID())
+	default: // release 0.6.0 compared no backup with a parked one
+		return last.Unparked >= b.Created
+	}
+}

@@ -1,0 +1,176 @@
+package away_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+const chartBytes = 100
+
+// charts is a folder that has a small file of noise for each seed.
+type charts []uint64
+
+func chartsFrom(first uint64, count int) (c charts) {
+	for i := range uint64(count) {
+		c = append(c, first+i)
+	}
+	return c
+}
+
+func (c charts) ReadDir(string) (infos []client.FileInfo, err error) {
+	for i, seed := range c {
+		changed := time.Unix(1e6+int64(seed), 0)
+		infos = append(infos, client.FileInfo{
+			Name: fmt.Sprintf("%05d", i), Mode: 0o644, Size: chartBytes, ModTime: changed, ChangeTime: changed, Inode: uint64(i + 1),
+		})
+	}
+	return infos, nil
+}
+
+func (c charts) Open(path string) (io.ReaderAt, error) {
+	i, err := strconv.Atoi(path)
+	return bytes.NewReader(nodetest.NoiseBytes(c[i], chartBytes)), err
+}
+
+func (c charts) writeTo(t *testing.T, folder string) {
+	require.NoError(t, os.MkdirAll(folder, 0o755))
+	for i, seed := range c {
+		require.NoError(t, os.WriteFile(filepath.Join(folder, strconv.Itoa(i)), nodetest.NoiseBytes(seed, chartBytes), 0o644))
+	}
+}
+
+var ofWard = client.BackupOptions{Source: "ward", Reread: true}
+
+func (c twoSites) save(siteName string, input client.Input) *client.BackupResult {
+	c.T.Helper()
+	result, err := c.Client(siteName).Backup(c.ctx, input, ofWard)
+	require.NoError(c.T, err)
+	return result
+}
+
+func (c twoSites) describe(siteName string, id client.BackupID) *client.Listing {
+	c.T.Helper()
+	listing, err := c.Client(siteName).Describe(c.ctx, id)
+	require.NoError(c.T, err)
+	return listing
+}
+
+func TestR30_AParkedBackupIsComparedWithTheLastParkedOne(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.save("east", client.FromFS(chartsFrom(0, 10)))
+		c.cut()
+		park := func(files charts) *client.BackupResult { return c.park("east", client.FromFS(files), ofWard) }
+		files := chartsFrom(0, 200)
+		require.False(t, park(files).Unusual)
+		require.True(t, park(chartsFrom(1000, 200)).Unusual)
+		require.EqualValues(t, 200*chartBytes, park(chartsFrom(1000, 10)).ShrunkFrom)
+	})
+}
+
+func TestR30_ABackupIsJudgedAgainWhenTheOtherSitesParkedOneComesBeforeIt(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.save("east", client.FromFS(chartsFrom(0, 10)))
+		c.cut()
+		good := c.park("east", client.FromFS(chartsFrom(0, 200)), ofWard).ID
+		allow := c.joinWithoutCommits()
+		attack := c.save("west", client.FromFS(chartsFrom(1000, 200)))
+		require.False(t, attack.Unusual, "west knows only of ten files")
+		after := c.save("west", client.FromFS(chartsFrom(1000, 200))).ID
+		allow()
+		for _, at := range nodetest.SiteNames {
+			c.Await("the next backup carries the alarm on", func() bool { return !c.describe(at, after).Alarmed.IsZero() })
+			require.True(t, c.describe(at, attack.ID).Unusual)
+			normal, err := c.Client(at).Resolve(c.ctx, client.LastNormal, "ward")
+			require.NoError(t, err)
+			require.Equal(t, good, normal)
+		}
+	})
+}
+
+func TestR30_ABackupOfOtherPathsInBetweenHidesNoAttack(t *testing.T) {
+	top := t.TempDir()
+	etc, home := filepath.Join(top, "etc"), filepath.Join(top, "home")
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		const files = 5000 // a tree so large is surveyed only where it differs from its parent
+		chartsFrom(0, 1).writeTo(t, etc)
+		chartsFrom(1, files).writeTo(t, home)
+		c.save("east", client.Paths(etc, home))
+		chartsFrom(1+files, files).writeTo(t, home)
+		c.save("east", client.Paths(top))
+		attack := c.save("east", client.Paths(etc, home))
+		require.EqualValues(t, files, c.describe("east", attack.ID).Churn.ChangedFiles)
+		require.True(t, attack.Unusual)
+	})
+}
+
+func TestR17_ABackupOfOtherPathsInBetweenHidesNoEmptiedFolder(t *testing.T) {
+	top := t.TempDir()
+	etc, home := filepath.Join(top, "etc"), filepath.Join(top, "home")
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		chartsFrom(0, 9).writeTo(t, etc)
+		chartsFrom(9, 1).writeTo(t, home)
+		c.save("east", client.Paths(etc, home))
+		c.save("east", nodetest.Text("dump"))
+		require.NoError(t, os.Remove(filepath.Join(home, "0")))
+		for _, options := range []client.BackupOptions{ofWard, {Source: "ward", BytesPerSecond: 1 << 30}} { // without an upload, and with one
+			_, err := c.Client("east").Backup(c.ctx, client.Paths(etc, home), options)
+			require.ErrorContains(t, err, home+" is empty")
+		}
+		_, err := c.Client("east").Backup(c.ctx, client.Paths(etc, home), client.BackupOptions{Source: "ward", AllowEmpty: true})
+		require.NoError(t, err)
+		c.save("east", nodetest.Text("dump"))
+		c.save("east", client.Paths(etc, home))
+	})
+}
+
+func TestR30_ASecondCopyOfTheSameFilesRaisesNoAlarm(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		files := client.FromFS(chartsFrom(0, 200))
+		c.cut()
+		for _, at := range nodetest.SiteNames {
+			c.park(at, files, client.BackupOptions{Source: at})
+		}
+		c.heal()
+		for range 3 { // one of the two gives its copies up
+			c.collectGarbage()
+			time.Sleep(nodetest.SettleTime)
+			for _, at := range nodetest.SiteNames {
+				made, err := c.Client(at).Backup(c.ctx, files, client.BackupOptions{Source: at})
+				require.NoError(t, err)
+				require.Equal(t, new(client.Churn), c.describe(at, made.ID).Churn)
+			}
+		}
+	})
+}
+
+func TestR17_APolicyLocksAParkedBackupThatIsCommittedAfterANewerOne(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		isLocked := func(id client.BackupID) func() bool { // a listing would set the lock itself
+			return func() (locked bool) {
+				c.View(c.at(east)[0], func(r rsm.Reader) { locked = catalog.GetBackup(r, id).GetLock() != nil })
+				return locked
+			}
+		}
+		c.SetPolicy(time.Hour, 7)
+		c.cut()
+		first := c.parkNoise("east", "ward", 1)
+		allow := c.joinWithoutCommits()
+		c.Await("the newer one is locked", isLocked(c.save("east", nodetest.Noise(2, noiseBytes)).ID))
+		time.Sleep(time.Minute) // for the policies to come to rest
+		allow()
+		c.Await("the day's first is locked", isLocked(first))
+	})
+}
