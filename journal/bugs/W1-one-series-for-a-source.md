@@ -27,7 +27,7 @@ Fixed. A policy keeps what it would keep of each set of paths alone.
 | The start, in any zone | It needs no field, but one number in fifteen would pass. |
 | Any time in the hours before the start | It suits a dump that is written to a file first, but 1002 and 1003 collide in every run at noon. |
 
-Two backups whose numbers each equal their own starting time still count as one series. No rule can part them, since a single job that puts the time in its name sends the very same requests.
+Two backups whose numbers each equal their own starting time still count as one series. No rule can part them, since a single job that puts the time in its name sends the very same requests. Since [E9](E9-number-that-equals-the-start.md), policies keep both all the same.
 
 **The mark `shrunk` (W1c).** A backup was compared with its source's last, so the smaller of two series was marked every night, and a real cut in it could not be told from that. It is now compared with the last of its own series. That is found by reading the source's records backward, 1,024 at most; an index would have changed the catalog's state for a mark. A source with one series reads nothing more than before. Listings gained the series, so that the report does not let a whole backup of one hide a shrunk one of another. Tests: `TestR17_ABackupHasShrunkOnlyAgainstItsOwnSeries` and `TestAnotherSeriesDoesNotHideAShrunkBackup`.
 
