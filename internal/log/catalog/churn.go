@@ -24,11 +24,13 @@ const (
 type Comparison struct {
 	Last                   *Backup // nil if there is none, or if it could not be read
 	NewBytes, ChangedFiles uint64
+	// Suspect is as in a Backup.
+	Suspect bool
 }
 
 // Mark puts the outcome in the record of b, the new backup.
 func (c Comparison) Mark(b *Backup) {
-	b.Churn = c.Churn(b)
+	b.Churn, b.Suspect = c.Churn(b), c.Suspect && b.Tracked
 	if b.Tracked && b.Churn != nil {
 		b.ComparedWith = c.Last.firstOrder()
 	}

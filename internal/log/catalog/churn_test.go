@@ -27,7 +27,7 @@ func TestR30_WhichBackupsAreUnusual(t *testing.T) {
 		last := &Backup{Files: c.files, LogicalBytes: size}
 		for i, n := range c.nights {
 			b := &Backup{Files: last.Files + c.files*n.added/100, LogicalBytes: last.LogicalBytes + size*n.added/100}
-			b.Churn = Comparison{last, size * (n.replaced + n.added) / 100, c.files * (n.replaced + n.added) / 100}.Churn(b)
+			b.Churn = Comparison{Last: last, NewBytes: size * (n.replaced + n.added) / 100, ChangedFiles: c.files * (n.replaced + n.added) / 100}.Churn(b)
 			if b.Churn.Unusual {
 				alarms = append(alarms, i)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -66,7 +67,7 @@ func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Bac
 	if isBucket(r, source) { // no policy applies to an object, and there may be millions
 		return nil, nil
 	}
-	now := Now(r)
+	now, losses := Now(r), packdir.ListedLosses(r) > 0
 	for _, id := range slices.Collect(Listed(r, source, nil)) {
 		b := GetBackup(r, id)
 		if b.Object != nil {
@@ -77,6 +78,8 @@ func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Bac
 		if b.Unconfirmed && GetIntent(r, id).GetCopy() != nil { // it or its copy will stay, so it keeps its place in its period
 			fact.Unsound = b.Damaged || b.Original(r) != nil
 		}
+		// A check may not have marked it as damaged yet.
+		fact.Unsound = fact.Unsound || losses && packdir.ReachesLoss(r, b.EncodedRefs(r)...)
 		backups, facts = append(backups, b), append(facts, fact)
 	}
 	markSuspects(r, backups, facts)

@@ -12,7 +12,7 @@ import (
 var (
 	inheritedFields = []protoreflect.Name{
 		"source", "created", "order", "incomplete", "keep", "open_ended", "shrunk_from", "churn", "timing", "series",
-		"independent", "unparked", "clashes", "tracked", "compared_with", "placing", "rejudged", "alarm_withdrawn", "strand",
+		"independent", "unparked", "clashes", "tracked", "compared_with", "placing", "rejudged", "suspect", "strand",
 	}
 	droppedFields = []protoreflect.Name{
 		// The copy has its own contents.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -39,4 +40,12 @@ func TestR3_ChunksKnownToBeLostAreNeitherInheritedNorCommitted(t *testing.T) {
 
 	w.listLost(east, nil)
 	require.NotEmpty(t, w.begin(east, laptop()).Parent, "the pack was found again")
+}
+
+func TestR17_ABackupThatIsKnownToBeLostDisplacesNoneBeforeItIsMarked(t *testing.T) {
+	w := newWorld(t)
+	good := w.backup(east, &Upload{Source: "db"}, refsOf(1))
+	w.backup(east, &Upload{Source: "db"}, refsOf(2))
+	w.listLost(east, refsOf(2))
+	require.Equal(t, policy.Forever, w.keptFor(t, good))
 }

@@ -59,7 +59,7 @@ func (b *Backup) asBaseline(r rsm.Reader) *Baseline {
 // lastUnshrunk falls back on the largest of a series whose backups have all shrunk, as its first may have from another's.
 func lastUnshrunk(r rsm.Reader, last *Backup, series uint32) *Baseline {
 	largest := last
-	for b := last; b != nil; b = lastBefore(r, b.Source, series, b) {
+	for b := last; b != nil; b = LastBefore(r, b.Source, series, b) {
 		if b.ShrunkFrom == nil {
 			return b.asBaseline(r)
 		}

@@ -86,7 +86,7 @@ func ToCompare(r rsm.Reader, id vault.BackupID) (b, last *Backup) {
 	if b == nil || !isMisjudged(r, id) || Since(r, Now(r), b.Made) > policy.AlarmWindow {
 		return b, nil
 	}
-	if last = lastBefore(r, b.Source, b.Series, b); last.GetParking() != nil {
+	if last = LastBefore(r, b.Source, b.Series, b); last.GetParking() != nil {
 		return b, nil
 	}
 	return b, last
@@ -103,7 +103,7 @@ func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
 
 func (b *Backup) copyMarks(from *Backup) {
 	b.Churn, b.ShrunkFrom, b.ComparedWith = from.Churn, from.ShrunkFrom, from.ComparedWith
-	b.Rejudged, b.AlarmWithdrawn = from.Rejudged, from.AlarmWithdrawn
+	b.Rejudged, b.Suspect = from.Rejudged, from.Suspect
 }
 
 // takeMarks gives a backup later marks than its own, and ends no protection. The caller stores it.
@@ -115,7 +115,7 @@ func (m *machine) takeMarks(b, marks *Backup) {
 	was.copyMarks(b)
 	b.copyMarks(marks)
 	b.ShrunkFrom = cmp.Or(was.ShrunkFrom, b.ShrunkFrom)
-	b.AlarmWithdrawn = b.AlarmWithdrawn || was.AlarmWithdrawn || was.Churn.GetUnusual() && !b.Churn.GetUnusual()
+	b.Suspect = b.Suspect || was.Suspect || was.Churn.GetUnusual() && !b.Churn.GetUnusual()
 	m.review(b)
 	m.at.Emit(reorderEvent)
 	// The next backup carries on this one's habit, alarm and baseline.
@@ -144,7 +144,7 @@ func markSuspects(r rsm.Reader, backups []*Backup, facts []policy.Backup) {
 
 func (b *Backup) isSuspect(r rsm.Reader, last *Backup) bool {
 	switch {
-	case b.Churn == nil || b.AlarmWithdrawn:
+	case b.Churn == nil || b.Suspect:
 		return true
 	case last.ShrunkFrom != nil && b.ShrunkFrom != nil && underHalf(b.LogicalBytes, last.LogicalBytes):
 		return true // both have the mark, so it does not tell them apart

@@ -29,11 +29,11 @@ func (b *Backup) standsInSeries() bool { return b.Series != 0 && b.standsIn(b.Se
 
 // LastInSeries returns the predecessor of a series' next backup, or nil.
 func LastInSeries(r rsm.Reader, source string, series uint32) *Backup {
-	return lastBefore(r, source, series, nil)
+	return LastBefore(r, source, series, nil)
 }
 
-// lastBefore returns a series' last backup before another, or with nil its last of all.
-func lastBefore(r rsm.Reader, source string, series uint32, next *Backup) *Backup {
+// LastBefore returns a series' last backup before another, or with nil its last of all.
+func LastBefore(r rsm.Reader, source string, series uint32, next *Backup) *Backup {
 	committed := committedBefore(r, source, series, next)
 	for k := range parkedRows(r, source) {
 		parked := GetParked(r, idAtEnd(k))
@@ -49,7 +49,7 @@ func lastBefore(r rsm.Reader, source string, series uint32, next *Backup) *Backu
 	return committed
 }
 
-// committedBefore is lastBefore without the parked backups.
+// committedBefore is LastBefore without the parked backups.
 func committedBefore(r rsm.Reader, source string, series uint32, next *Backup) *Backup {
 	limit := slices.Clone(headOf(r, source))
 	if limit == nil {

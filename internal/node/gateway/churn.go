@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"iter"
 	"path"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -16,6 +18,9 @@ import (
 // comparePatience is how long a comparison waits for one read of an earlier backup.
 const comparePatience = site.CallTimeout / 2
 
+// The search for an earlier backup that can be read ends after so many, or after so long.
+const mostTries, tryFor = 8, time.Second
+
 // newcomer is a backup that is about to be committed or parked.
 type newcomer struct {
 	tree.Surveyed
@@ -27,25 +32,40 @@ type newcomer struct {
 }
 
 // compare holds a new backup against its predecessor (R30), and refuses it if a folder has been emptied since (R17).
-// A mark is not worth losing a backup for. So if the predecessor cannot be read, the Comparison is empty, and policies spare it.
+// A mark is not worth losing a backup for. If the predecessor cannot be read, an earlier one stands in, and policies spare both.
 func (g *Gateway) compare(ctx context.Context, n newcomer) (none catalog.Comparison, _ error) {
 	if len(n.deserted) > len(n.manifest.Paths)+1 {
 		return none, vault.Errorf(vault.Invalid, "the backup calls more folders empty than it names")
 	}
-	state, release := g.Log.Snapshot()
-	last := catalog.LastInSeries(state, n.source, n.series)
-	release()
-	if last == nil {
-		return none, nil
+	for last := range g.latest(n.source, n.series) {
+		compared, emptied, err := g.compareWith(ctx, n, last)
+		if emptied >= 0 {
+			return none, api.ErrEmptied(path.Join(n.manifest.TopFolder(), string(n.deserted[emptied])))
+		}
+		if err == nil {
+			compared.Suspect = none.Suspect
+			return compared, nil
+		}
+		g.Logger.Debug("a new backup could not be compared with an earlier one", "earlier", last.ID(), "error", err)
+		none.Suspect = len(n.deserted) > 0
 	}
-	compared, emptied, err := g.compareWith(ctx, n, last)
-	if err != nil {
-		g.Logger.Debug("a new backup could not be compared with the one before it", "earlier", last.ID(), "error", err)
+	return none, nil
+}
+
+// latest yields a series' last few backups, the newest first, for a caller that wants one which it can read.
+// It ends early once the tries have been slow.
+func (g *Gateway) latest(source string, series uint32) iter.Seq[*catalog.Backup] {
+	return func(yield func(*catalog.Backup) bool) {
+		var b *catalog.Backup
+		for tries, began := 0, time.Now(); tries < mostTries && time.Since(began) < tryFor; tries++ {
+			state, release := g.Log.Snapshot()
+			b = catalog.LastBefore(state, source, series, b)
+			release()
+			if b == nil || !yield(b) {
+				return
+			}
+		}
 	}
-	if emptied >= 0 {
-		return none, api.ErrEmptied(path.Join(n.manifest.TopFolder(), string(n.deserted[emptied])))
-	}
-	return compared, nil
 }
 
 // compareWith also returns which of the deserted folders had contents, or -1.

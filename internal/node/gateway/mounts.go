@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -19,11 +17,11 @@ func (g *Gateway) withMounts(open opener) opener {
 		if err != nil || reply.ParentManifest != nil {
 			return reply, err
 		}
-		var last *catalog.Backup
-		if g.Log.View(func(state rsm.Reader) { last = catalog.Newest(state, request.Source) }); last != nil {
+		for last := range g.latest(request.Source, 0) {
 			// A key that is lost must not stop the source's backups.
 			if manifest, err := g.Manifest(ctx, last); err == nil {
 				reply.ParentManifest = &api.Manifest{Coverage: manifest.Coverage.OfMounts()}
+				break
 			}
 		}
 		return reply, nil

@@ -24,6 +24,7 @@ func (s *Service) policyGap() time.Duration {
 
 // activatePolicies puts in force the changes whose delay has passed, by date and by countdown.
 // A change whose countdown was in a log that has been lost starts its delay again.
+// Nobody can undo one while the sites are apart, so it also waits out the pause in expiry that follows.
 func (s *Service) activatePolicies(ctx context.Context) (time.Duration, error) {
 	set := s.policies()
 	if !s.timesPolicies() {
@@ -52,6 +53,15 @@ func (s *Service) activatePolicies(ctx context.Context) (time.Duration, error) {
 			}
 		}
 	})
+	if len(due) > 0 {
+		dated, err := s.config.Catalog.ReadClocks(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if dated.Pause > 0 {
+			due = nil
+		}
+	}
 	if len(due)+len(lost) == 0 {
 		return 0, nil
 	}

@@ -113,25 +113,19 @@ func (h *hospital) pass(nights int, park bool, sites ...vault.Site) {
 
 // beginUnderOldRelease gives each folder a backup such as release 0.5.0 stored.
 func (h *hospital) beginUnderOldRelease() {
-	h.BeforeProposals(func(p *nodetest.Proposal) {
-		command := new(catalog.Command)
-		if p.Machine != rsm.Catalog || command.UnmarshalVTUnsafe(p.Command[1:]) != nil || command.GetCommitGroup() == nil {
-			return
-		}
-		for _, member := range command.GetCommitGroup().Members {
-			b := member.Commit.Backup
-			member.Commit.Backup = &catalog.Backup{
-				Source: b.Source, Created: b.Created, LogicalBytes: b.LogicalBytes, Files: b.Files, SealedManifest: b.SealedManifest, Wraps: b.Wraps,
-			}
-		}
-		p.Command = command.Encode()
-	})
-	defer h.BeforeProposals(func(*nodetest.Proposal) {})
-	for _, l := range h.lives {
-		if !l.isDump {
-			require.Zero(h.T, h.describe("east", h.backUp(l, east, false)).Series)
+	asOfOld := func(commit *catalog.Commit) {
+		b := commit.Backup
+		commit.Backup = &catalog.Backup{
+			Source: b.Source, Created: b.Created, LogicalBytes: b.LogicalBytes, Files: b.Files, SealedManifest: b.SealedManifest, Wraps: b.Wraps,
 		}
 	}
+	h.editingRecords(asOfOld, func() {
+		for _, l := range h.lives {
+			if !l.isDump {
+				require.Zero(h.T, h.describe("east", h.backUp(l, east, false)).Series)
+			}
+		}
+	})
 }
 
 // outage parks some nights, and may save one more before those are committed.

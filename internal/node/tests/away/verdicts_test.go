@@ -15,6 +15,8 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -91,7 +93,11 @@ func TestR30_ABackupIsJudgedAgainWhenTheOtherSitesParkedOneComesBeforeIt(t *test
 		after := c.save("west", client.FromFS(chartsFrom(1000, 200))).ID
 		allow()
 		for _, at := range nodetest.SiteNames {
-			c.Await("the next backup carries the alarm on", func() bool { return !c.describe(at, after).Alarmed.IsZero() })
+			reader := c.Client(at)
+			c.Await("the next backup carries the alarm on", func() bool {
+				listing, err := reader.Describe(c.ctx, after)
+				return err == nil && !listing.Alarmed.IsZero()
+			})
 			require.True(t, c.describe(at, attack.ID).Unusual)
 			normal, err := c.Client(at).Resolve(c.ctx, client.LastNormal, "ward")
 			require.NoError(t, err)
@@ -172,5 +178,80 @@ func TestR17_APolicyLocksAParkedBackupThatIsCommittedAfterANewerOne(t *testing.T
 		time.Sleep(time.Minute) // for the policies to come to rest
 		allow()
 		c.Await("the day's first is locked", isLocked(first))
+	})
+}
+
+// editingRecords changes the record of each backup that is committed while something runs.
+func (c twoSites) editingRecords(edit func(*catalog.Commit), run func()) {
+	c.BeforeProposals(func(p *nodetest.Proposal) {
+		command := new(catalog.Command)
+		if p.Machine != rsm.Catalog || command.UnmarshalVTUnsafe(p.Command[1:]) != nil {
+			return
+		}
+		if command.GetCommit() != nil {
+			edit(command.GetCommit())
+		}
+		for _, member := range command.GetCommitGroup().GetMembers() {
+			edit(member.Commit)
+		}
+		p.Command = command.Encode()
+	})
+	defer c.BeforeProposals(func(*nodetest.Proposal) {})
+	run()
+}
+
+// spoilManifests makes backups that cannot be opened, as if their keys were lost.
+func (c twoSites) spoilManifests(run func()) {
+	c.editingRecords(func(commit *catalog.Commit) { commit.Backup.SealedManifest = make([]byte, 100) }, run)
+}
+
+func TestR17_ADamagedBackupHidesNoEmptiedFolder(t *testing.T) {
+	top := t.TempDir()
+	etc, home := filepath.Join(top, "etc"), filepath.Join(top, "home")
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		chartsFrom(0, 9).writeTo(t, etc)
+		chartsFrom(9, 1).writeTo(t, home)
+		c.save("east", client.Paths(etc, home))
+		c.spoilManifests(func() { c.save("east", client.Paths(etc, home)) })
+		require.NoError(t, os.Remove(filepath.Join(home, "0")))
+		_, err := c.Client("east").Backup(c.ctx, client.Paths(etc, home), ofWard)
+		require.ErrorContains(t, err, home+" is empty")
+	})
+}
+
+func TestR17_ASourcesMountsOutlastABackupThatCannotBeOpened(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.ctx}.ByHand(nodetest.MachineNamed("ward"))
+		defer done()
+		save := func() {
+			h.Begin()
+			manifest := &api.Manifest{Paths: [][]byte{[]byte("/srv")}, Coverage: &api.Coverage{Mounts: []*api.Mount{{}}}}
+			_, err := h.Commit(manifest, nodetest.FileOf("scan", 0, nodetest.WholeChunk(h.Put([]byte("scan")))))
+			require.NoError(t, err)
+		}
+		save()
+		c.spoilManifests(save)
+		h.Begin()
+		require.Len(t, h.Begun.ParentManifest.GetCoverage().GetMounts(), 1)
+	})
+}
+
+func TestR17_APolicyCanBeUndoneAfterTheSitesWereApartForAllOfItsDelay(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.PolicyDelay = int64(20 * time.Second) }, func(t *testing.T, s *nodetest.Steered) {
+		c := twoSites{s, t.Context()}
+		admin, id := c.Client(""), c.Save("east", "ward")
+		seen, err := admin.Policies(c.ctx)
+		require.NoError(t, err)
+		mistake := &client.PolicyRules{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*client.PolicyTier{{LockYears: 7}, {}, {}, {}}}
+		seen, err = admin.SetPolicy(c.ctx, seen, "p", mistake)
+		require.NoError(t, err)
+		c.cut()
+		time.Sleep(time.Minute)
+		c.heal()
+		time.Sleep(30 * time.Second)
+		_, err = admin.UndoPolicy(c.ctx, seen, "p")
+		require.NoError(t, err)
+		require.Zero(t, c.describe("east", id).LockedUntil)
 	})
 }
