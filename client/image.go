@@ -97,7 +97,7 @@ func (c *Client) RestoreImage(ctx context.Context, id BackupID, dest string, opt
 			return disk.Fill(s.Context(), target, content.(disk.Content), size, progress)
 		})
 	})
-	return size, err
+	return size, withKind(err)
 }
 
 func onlyFile(s *snapshot.Snapshot, selection snapshot.Selection) (file *Entry, err error) {

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
+	"syscall"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
@@ -64,11 +66,22 @@ func (c *Client) WriteFile(ctx context.Context, w io.Writer, id BackupID, path s
 	options.Paths = []string{path}
 	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
 		out := s.Output(w)
-		return s.Stream(onlyFiles(s.Entries(selection, false)), func(_ *Entry, content io.Reader) error {
+		return withKind(s.Stream(onlyFiles(s.Entries(selection, false)), func(_ *Entry, content io.Reader) error {
 			_, err := io.Copy(out, content)
 			return err
-		})
+		}))
 	})
+}
+
+// withKind gives a kind to an error of a destination, which comes from the system and has none.
+func withKind(err error) error {
+	switch {
+	case err == nil || errors.Is(err, KindOf(err)):
+		return err
+	case errors.Is(err, syscall.ENOSPC):
+		return vault.Errorf(Full, "%w", err)
+	}
+	return vault.Errorf(Failed, "%w", err)
 }
 
 func onlyFiles(entries iter.Seq2[*Entry, error]) iter.Seq2[*Entry, error] {
@@ -87,7 +100,7 @@ func onlyFiles(entries iter.Seq2[*Entry, error]) iter.Seq2[*Entry, error] {
 // WriteTar writes a backup to w as a POSIX (pax) archive. progress may be nil.
 func (c *Client) WriteTar(ctx context.Context, w io.Writer, id BackupID, options ReadOptions, progress func(done, total uint64)) error {
 	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
-		return s.WriteTar(w, selection, progress)
+		return withKind(s.WriteTar(w, selection, progress))
 	})
 }
 

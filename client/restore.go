@@ -74,12 +74,13 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 		return Restored{}, err
 	}
 	defer s.Close()
-	return restore.Run(s, dest, restore.Options{
+	result, err := restore.Run(s, dest, restore.Options{
 		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed,
 		OnlyAlike: options.onlyAlike, OnlyAdd: options.onlyAdd,
 		Delete: options.Delete, Confirm: options.Confirm, DryRun: options.DryRun, NumericOwners: options.NumericOwners, Changed: options.Changed,
 		Keep: options.keep,
 	})
+	return result, withKind(err)
 }
 
 // DiscardErased removes from dest what interrupted restores have left of backups that

@@ -42,10 +42,11 @@ func (j *job) checkFit(dest string) error {
 	if blank, err := f.look(); blank || err != nil {
 		return err
 	}
-	if root := f.lookup(""); root != nil && root.Implied && slices.Contains(origin.Named, f.top) {
-		f.top, _ = tree.Split(f.top)
-		f.oneFile = true
+	layout, err := j.snapshot.Layout()
+	if err != nil && vault.KindOf(err) != vault.Damaged {
+		return j.snapshot.Finish(err)
 	}
+	f.top, f.oneFile = layout.Top, layout.Top != origin.Top
 	for _, name := range j.Paths {
 		if name, absolute := strings.CutPrefix(path.Clean(api.Slashed([]byte(name))), "/"); absolute {
 			if f.rooted = true; tree.Within(name, f.top) || tree.Within(f.top, name) {
@@ -103,42 +104,77 @@ func (f *fitting) aboveTop() string {
 			return meant
 		}
 	}
+	// A link may lead to the top from outside the destination.
+	if _, under := pathFrom(f.found, localPath(f.top)); under {
+		return localPath(f.top)
+	}
 	return ""
 }
 
-// belowTop returns the top, if the destination is a folder of the backup that was to be rolled back.
+// belowTop returns the top, if the destination is a folder under it that was to be rolled back.
 func (f *fitting) belowTop() string {
-	absolute, _ := filepath.Abs(f.dest)
-	resolved, _ := filepath.EvalSymlinks(absolute)
-	for _, dest := range []string{absolute, resolved} {
-		dest = strings.Trim(api.Slashed([]byte(dest)), "/")
+	for _, dest := range f.spellings() {
 		if dest == "" || !tree.Within(dest, f.top) {
 			continue
 		}
 		chosen := slices.ContainsFunc(f.absolute, func(name string) bool { return tree.Within(name, dest) })
-		if folder := strings.TrimPrefix(dest[len(f.top):], "/"); (f.Delete || chosen) && f.holdsUnder(folder) || f.Delete && f.wasLeftOut(folder) {
+		if folder := strings.TrimPrefix(dest[len(f.top):], "/"); (f.Delete || chosen) && f.holdsUnder(folder) || f.Delete && f.isNoCopy(folder) {
 			return localPath(f.top)
 		}
 	}
 	return ""
 }
 
-// wasLeftOut reports whether the destination, a folder under the top, holds what the backup left out there and is no earlier copy of the top.
-func (f *fitting) wasLeftOut(folder string) bool {
-	scope := f.reach.scope
-	if scope == nil || !slices.ContainsFunc(f.names, func(name string) bool { return scope.Spares(tree.Join(folder, name), true) }) {
+// spellings returns the paths that the destination may have had in the backup, whatever links or bind mounts lead to it.
+func (f *fitting) spellings() (paths []string) {
+	absolute, _ := filepath.Abs(f.dest)
+	resolved, _ := filepath.EvalSymlinks(absolute)
+	paths = []string{api.Slashed([]byte(absolute)), api.Slashed([]byte(resolved))}
+	for _, start := range slices.Concat([]string{f.top}, f.reach.origin.Named, f.snapshot.Manifest.Detours().Followed()) {
+		start = strings.TrimPrefix(start, "/")
+		if folder, err := os.Stat(localPath(start)); err == nil && folder.IsDir() {
+			if rest, under := pathFrom(folder, resolved); under {
+				paths = append(paths, tree.Join(start, rest))
+			}
+		}
+	}
+	for i, path := range paths {
+		paths[i] = strings.Trim(path, "/")
+	}
+	return slices.Compact(slices.Sorted(slices.Values(paths)))
+}
+
+// pathFrom returns the way from a folder down to where an absolute path leads, if that lies in it.
+func pathFrom(folder os.FileInfo, absolute string) (rest string, under bool) {
+	at, err := filepath.EvalSymlinks(absolute)
+	for below := ""; err == nil && at != below; at, below = filepath.Dir(at), at {
+		if found, err := os.Stat(at); err == nil && os.SameFile(found, folder) {
+			return rest, true
+		}
+		rest = path.Join(filepath.Base(at), rest)
+	}
+	return "", false
+}
+
+// isNoCopy reports whether the destination, a folder under the top, holds files of its own and is no earlier copy of the top.
+// The backup has none of them if it left them out, if their volume was not mounted, or if they are newer.
+func (f *fitting) isNoCopy(folder string) bool {
+	spared := func(path string) bool { return f.reach.scope != nil && f.reach.scope.Spares(path, true) }
+	leftOut := slices.ContainsFunc(f.names, func(name string) bool { return spared(tree.Join(folder, name)) })
+	if !leftOut && (f.oneFile || !f.selection.Contains("")) { // a few files may be wanted anywhere
 		return false
 	}
-	lacking := 0
+	shared, lacking := 0, 0
 	for _, name := range f.names {
 		// What the top's own patterns leave out says nothing either way.
 		if f.lookup(name) != nil {
-			lacking--
-		} else if !scope.Spares(name, true) {
+			shared++
+		} else if !spared(name) {
 			lacking++
 		}
 	}
-	return lacking > 0
+	// A folder that is newer than the backup was probably made for a copy, so one shared name is enough there.
+	return lacking > shared && (shared == 0 || leftOut || f.lookup(folder) != nil)
 }
 
 // otherThanChosen covers an absolute path that stands for the whole backup. It promises that

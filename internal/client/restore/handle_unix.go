@@ -448,15 +448,15 @@ func (t target) setXattr(xattr tree.Xattr) (err error) {
 	return fmt.Errorf("set %s: %w", xattr.Name, err)
 }
 
-// nearlyFullBytes is more than a file system sets aside in order to store one attribute.
-const nearlyFullBytes = 1 << 20
+// These are more than a file system sets aside in order to store one attribute. A tmpfs takes an inode for each KiB of it.
+const nearlyFullBytes, nearlyFullInodes = 1 << 20, 66
 
 func (h handle) hasRoom() bool {
 	var found unix.Statfs_t
-	if h.at(func(fd int) error { return unix.Fstatfs(fd, &found) }) != nil || found.Blocks == 0 {
+	if h.at(func(fd int) error { return unix.Fstatfs(fd, &found) }) != nil {
 		return true
 	}
-	return found.Bavail*uint64(found.Bsize) >= nearlyFullBytes
+	return (found.Blocks == 0 || found.Bavail*uint64(found.Bsize) >= nearlyFullBytes) && (found.Files == 0 || found.Ffree >= nearlyFullInodes)
 }
 
 // mayChange says why names could not be added to a folder or taken out, even once it is unlocked.

@@ -62,8 +62,10 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	if !fresh && e.Kind == tree.Dir && !j.lacksAttributes(e) {
 		keep(t.self.removeXattrs(func(name string) bool { return xattrIndex(e, name) < 0 }))
 	}
-	keep(t.setModTime(e.ModTime))
-	keep(t.checkModTime(e.ModTime))
+	if !e.ModTime.IsZero() { // a program's own FS may give none
+		keep(t.setModTime(e.ModTime))
+		keep(t.checkModTime(e.ModTime))
+	}
 	for _, xattr := range xattrs {
 		if xattr.Name != tree.AccessACL && !xattr.IsReserved() {
 			keep(t.setXattr(xattr))
@@ -119,7 +121,8 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *target) bool {
 	if isRoot() && (owner.stranger || group.stranger) { // each try is to report it
 		return false
 	}
-	if found.uid != owner.id || found.gid != group.id || !found.modified.Equal(e.ModTime) || found.mode != e.Mode && e.Kind != tree.Symlink {
+	sameTime := e.ModTime.IsZero() || found.modified.Equal(e.ModTime)
+	if found.uid != owner.id || found.gid != group.id || !sameTime || found.mode != e.Mode && e.Kind != tree.Symlink {
 		return false
 	}
 	if self == nil {

@@ -36,8 +36,8 @@ func (d *destination) unplaced(staged handle) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, d.prefix) }), err
 }
 
-// writeNote does not fail: without a note, a kill only makes the next try need Overwrite.
-func (j *job) writeNote() {
+// writeNote must succeed before the first rename, or a try that stops could not be resumed.
+func (j *job) writeNote() error {
 	r := &j.result
 	counts := note{noteVersion, r.Files, r.Bytes, r.Missed, r.Owners.Count, r.Attributes.Count, j.firstFlaw != nil}
 	raw, _ := binary.Append(nil, binary.BigEndian, counts)
@@ -45,11 +45,15 @@ func (j *job) writeNote() {
 		raw = append(append(raw, path...), 0)
 	}
 	name := j.prefix + noteSuffix
-	if file, err := j.staging.createFile(name+".new", false); err == nil {
-		if errors.Join(file.writeAt(raw, 0), file.close()) == nil {
-			_ = j.staging.rename(name+".new", j.staging, name)
-		}
+	_ = j.staging.unlink(name + ".new") // an earlier try may have left it
+	file, err := j.staging.createFile(name+".new", false)
+	if err != nil {
+		return err
 	}
+	if err := errors.Join(file.writeAt(raw, 0), file.close()); err != nil {
+		return err
+	}
+	return j.staging.rename(name+".new", j.staging, name)
 }
 
 // toRename adds the paths of what is staged for a folder of an empty destination, and for the volumes and their own folders in it.

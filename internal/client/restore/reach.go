@@ -31,17 +31,26 @@ type reach struct {
 	doubted    map[string]bool
 	// keyless holds the folders that such a backup may have listed without their keys. Those are doubted too.
 	keyless map[string]bool
+	// followed holds the links that the backup saved as what they led to. A redaction may have removed the named path behind one.
+	followed map[string]bool
+	partial  bool
 }
 
 func newReach(manifest *api.Manifest) *reach {
 	r := &reach{
 		origin: manifest.Origin(), recorded: source.ScopeOf(manifest) != nil,
 		scope: source.KnownScope(manifest, nil), folded: source.KnownScope(manifest, Fold),
-		hidesLinks: manifest.GetCoverage().GetRules() == 0, doubted: map[string]bool{}, keyless: map[string]bool{},
+		hidesLinks: manifest.GetCoverage().MatchRules() == 0, doubted: map[string]bool{}, keyless: map[string]bool{},
 	}
 	for _, path := range manifest.GetCoverage().GetLeftOut() {
 		for above, name := tree.Split(string(path)); r.hidesLinks && source.MayBeScrambled(name); above, name = tree.Split(above) {
 			r.keyless[above] = true
+		}
+	}
+	r.followed, r.partial = map[string]bool{}, manifest.GetCoverage().GetPartial()
+	for _, link := range manifest.Detours().Followed() {
+		if place, inTree := r.origin.Place(link); inTree {
+			r.followed[place] = true
 		}
 	}
 	r.setTop(impliedFolder(""))
@@ -146,7 +155,12 @@ func (r *reach) noteFolding(in handle, names []string) {
 // followedLinkAt reports whether a path was named, or leads to one that was. The backup saves what a link there leads to.
 func (r *reach) followedLinkAt(path string) bool {
 	at, _ := slices.BinarySearchFunc(r.named, path, tree.Compare)
-	return at < len(r.named) && tree.Within(r.named[at], path)
+	return r.followed[path] || at < len(r.named) && tree.Within(r.named[at], path)
+}
+
+// ledToRedacted reports whether a folder of the backup lies in no named path, and so was on the way to one.
+func (r *reach) ledToRedacted(folder string) bool {
+	return r.partial && r.origin.Named != nil && !r.held.Contains(folder)
 }
 
 // noteSaved takes the names that the backup has in a folder, before doubts is asked about others.
@@ -180,7 +194,7 @@ var (
 // obstacle says why what stands at a path must not give way to the backup's entry. folder is that entry, if it is one.
 func (j *job) obstacle(in handle, name, path string, present status, folder *tree.Entry) error {
 	switch {
-	case present.kind == tree.Symlink && j.reach.followedLinkAt(path):
+	case present.kind == tree.Symlink && (j.reach.followedLinkAt(path) || folder != nil && j.reach.ledToRedacted(path)):
 		return errFollowed
 	case folder != nil && !present.isDir() && (folder.Implied || !j.selection.Contains(path)):
 		return errOnlyLeads

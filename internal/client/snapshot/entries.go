@@ -33,6 +33,9 @@ func (s *Snapshot) locate(reader *tree.Reader, name string) (string, error) {
 	return l.Select(name), nil
 }
 
+// Layout says what a path means in the backup.
+func (s *Snapshot) Layout() (api.Layout, error) { return s.Manifest.Layout(s.reader()) }
+
 // Select checks that the paths are in the backup. No paths means all of it.
 func (s *Snapshot) Select(paths ...string) (Selection, error) {
 	if len(paths) == 0 {

@@ -12,36 +12,73 @@ import (
 // stagingName matches a restore's hidden folder. Any other name that stands in it does so by chance.
 var stagingName = regexp.MustCompile("^" + regexp.QuoteMeta(tree.StagingMark) + "[0-9a-f]{32}-[0-9a-f]+$")
 
+// maxCopyBytes is just under the gateway's limit for a manifest. Blurred patterns may be longer than their originals.
+const maxCopyBytes = 64<<10 - 512
+
+// forget takes the redacted paths out of a manifest, so that all else in it means what it did. It keeps the top, by which
+// later cases find their way, unless all of the backup lies in one of the paths.
+func forget(manifest *api.Manifest, paths []string) {
+	manifest.Object = nil // it describes the only file
+	before, detours := manifest.Origin(), manifest.Detours()
+	gone := slices.Clone(paths)
+	for _, path := range paths {
+		if before.Named != nil && !strings.HasPrefix(path, "/") {
+			path = "/" + tree.Join(before.Top, path)
+		}
+		gone = append(gone, path, detours.Real(path))
+	}
+	isGone := func(named []byte) bool {
+		return slices.ContainsFunc(gone, func(path string) bool { return tree.Within(api.Slashed(named), path) })
+	}
+	everything := before.Named != nil && slices.Contains(before.Places(paths), "")
+	manifest.Paths = slices.DeleteFunc(manifest.NamedPaths(), isGone)
+	if everything {
+		manifest.Paths = nil
+	} else if before.Named != nil {
+		manifest.KeepTop(before.Top)
+	}
+	c := manifest.Coverage
+	if c == nil {
+		return
+	}
+	c.Mounts = slices.DeleteFunc(c.Mounts, func(m *api.Mount) bool { return isGone(m.Point) })
+	var named []string
+	for _, path := range manifest.Paths {
+		named = append(named, api.Slashed(path))
+	}
+	kept := blurred(c, paths, before.Places(named))
+	if everything {
+		kept.Volumes = nil
+	} else {
+		kept.Symlinks = symlinksLeft(c.Symlinks, detours, gone)
+	}
+	if manifest.Coverage = kept; manifest.SizeVT() > maxCopyBytes {
+		kept.Exclude = [][]byte{[]byte(api.Blur)}
+	}
+}
+
 // blurred returns what a redacted copy keeps of the record of what its backup left out. No path or pattern in it has the last
-// name of one of the paths. It covers all that the record did, so a rollback to the copy spares no less.
-func blurred(c *api.Coverage, paths []string) *api.Coverage {
-	names := make([]string, len(paths))
+// name of one of the paths, but for the places that are still named. It covers all that the record did, so a rollback to
+// the copy spares no less.
+func blurred(c *api.Coverage, paths, named []string) *api.Coverage {
+	names := make(hiddenNames, len(paths))
 	for i, path := range paths {
 		_, names[i] = tree.Split(path)
 	}
-	tells := func(part string) bool {
-		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(part, name) })
-	}
-	kept := &api.Coverage{Partial: true, TopBytes: c.TopBytes, Mounts: c.Mounts} // it lacks the paths too
-	if v := c.Volumes; v != nil {                                                // a guess of a name could be checked against the digests of the mounts under the top
+	// It is partial for lack of the paths. For lack of Grounds, the next backup reads every file.
+	kept := &api.Coverage{Partial: true, TopBytes: c.TopBytes, Mounts: c.Mounts, Rules: c.MatchRules(), IgnoredInodes: c.IgnoredInodes}
+	if v := c.Volumes; v != nil { // a guess of a name could be checked against the digests of the mounts under the top
 		kept.Volumes = &api.Volumes{Top: v.Top, Above: v.Above, System: v.System}
 	}
-	for _, pattern := range c.Exclude {
-		parts := strings.Split(string(pattern), "/")
-		if strings.HasPrefix(parts[0], "!") && slices.ContainsFunc(parts, tells) {
-			continue
+	for _, pattern := range c.Patterns() {
+		for _, text := range names.patterns(pattern) {
+			kept.Exclude = append(kept.Exclude, []byte(text))
 		}
-		for i, part := range parts {
-			if part != "." && part != "**" && tells(part) {
-				parts[i] = "*"
-			}
-		}
-		kept.Exclude = append(kept.Exclude, []byte(strings.Join(parts, "/")))
 	}
 	kept.AclAccounts = c.AclAccounts
 	for _, sums := range c.MountSums {
 		parts := strings.Split(string(sums.Folder), "/")
-		if at := slices.IndexFunc(parts, tells); at >= 0 {
+		if at := slices.IndexFunc(parts, names.standIn); at >= 0 {
 			parts = parts[:at]
 		}
 		kept.MountSums = append(kept.MountSums, &api.MountSums{Folder: []byte(strings.Join(parts, "/")), Groups: sums.Groups})
@@ -49,7 +86,7 @@ func blurred(c *api.Coverage, paths []string) *api.Coverage {
 	kept.StopsAtNamed = c.StopsAtNamed
 	for _, path := range c.LeftOut {
 		parts := strings.Split(string(path), "/")
-		at, name := slices.IndexFunc(parts, tells), parts[len(parts)-1]
+		at, name := slices.IndexFunc(parts, names.standIn), parts[len(parts)-1]
 		if at >= 0 && stagingName.MatchString(name) && !slices.Contains(names, name) {
 			// A restore refuses to resume from a backup of its own unfinished work, which it knows by this name at any depth.
 			kept.LeftOut = append(kept.LeftOut, []byte(strings.Join(append(parts[:at:at], name), "/")))
@@ -57,8 +94,13 @@ func blurred(c *api.Coverage, paths []string) *api.Coverage {
 				continue
 			}
 		}
-		if at >= 0 {
-			parts, kept.StopsAtNamed = parts[:at], false
+		switch {
+		case at < 0 || slices.Contains(named, string(path)):
+		case c.StopsAtNamed: // as a pattern does
+			kept.Exclude = append(kept.Exclude, []byte(names.leftOut(string(path))))
+			continue
+		default:
+			parts = parts[:at]
 		}
 		kept.LeftOut = append(kept.LeftOut, []byte(strings.Join(parts, "/")))
 	}

@@ -38,7 +38,7 @@ func TestARedactedCopyStillNamesARestoresHiddenFolder(t *testing.T) {
 		{"patients/ana", "share/" + tree.StagingMark + "ana", []string{"share"}},
 	} {
 		var kept []string
-		for _, path := range blurred(&api.Coverage{LeftOut: [][]byte{[]byte(c.leftOut)}}, []string{c.redacted}).LeftOut {
+		for _, path := range blurred(&api.Coverage{LeftOut: [][]byte{[]byte(c.leftOut)}}, []string{c.redacted}, nil).LeftOut {
 			kept = append(kept, string(path))
 		}
 		require.Equal(t, c.kept, kept, c.redacted)

@@ -37,6 +37,14 @@ func (m *Manifest) Detours() (d Detours) {
 	return d
 }
 
+// Followed returns the paths of the symlinks in whose place the backup has what they led to.
+func (d Detours) Followed() (paths []string) {
+	for _, link := range d.followed {
+		paths = append(paths, link.path)
+	}
+	return paths
+}
+
 // Real returns a path without the symlinks on its way. Its last name may still be one.
 func (d Detours) Real(path string) string {
 	if len(d.leadsTo) == 0 || !strings.HasPrefix(path, "/") {

@@ -29,10 +29,11 @@ var ErrAddress = errors.New("an NBD address reads nbd://HOST[:PORT]/EXPORT or nb
 
 var errMalformed = errors.New("the NBD server sent a malformed reply")
 
-// IsAddress reports whether a name is meant as an NBD address, and not as a path.
+// IsAddress reports whether a name is meant as an NBD address, and not as a path. That goes for QEMU's nbd:HOST:PORT too, which Dial refuses.
 func IsAddress(name string) bool {
+	name = strings.ToLower(name)
 	scheme, _, found := strings.Cut(name, "://")
-	return found && strings.HasPrefix(scheme, "nbd")
+	return found && strings.HasPrefix(scheme, "nbd") || strings.HasPrefix(name, "nbd:") || strings.HasPrefix(name, "nbd+unix:")
 }
 
 func parseAddress(text string) (network, address, export string, err error) {

@@ -1,0 +1,13 @@
+# F12: A rollback wiped a folder under the top of which the backup had nothing
+
+Fixed.
+
+**Found by** a tester of the clients (a model), as a lead without a script.
+
+**How it showed.** A backup of `/` was made while `/home` was not mounted. `restore latest /home --delete` then replaced all of `/home` by a copy of `/`. So did a rollback of a folder that was newer than the backup.
+
+**Cause.** A folder under the top was refused only if the backup held or had left out something in it.
+
+**Fix.** Any such folder is refused unless it looks like a copy of the top. The first try asked that most of its names be the top's, and refused an existing test's copy of `/`. So in a folder that the backup lacks altogether, one shared name is enough.
+
+**Test.** `TestF2_ADestinationIsJudgedWhateverLeadsToIt`.
