@@ -30,7 +30,12 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string) err
 		return err
 	}
 	r := rollback{own: own, dest: dest, toDisk: IsDisk(dest)}
-	r.replacesAnything = r.toDisk || !own.isStream() && restore.HoldsFiles(dest)
+	staged, advice := restore.Staged(dest), ""
+	resumes := slices.Contains(staged, l.ID) // the files there may be the first try's own
+	if len(staged) > 0 {
+		advice = "; a restore into this folder is unfinished: name " + staged[0].String() + " to resume that"
+	}
+	r.replacesAnything = r.toDisk || !own.isStream() && !resumes && restore.HoldsFiles(dest)
 	for _, other := range c.othersBeside(ctx, all, l) {
 		if !r.mayMean(other) {
 			continue
@@ -40,7 +45,7 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string) err
 			what = strconv.Quote(other.Details.Top)
 		}
 		return vault.Errorf(Failed, "the newest backup is of %q, but the source has also saved %s, so nothing was changed: "+
-			`give an ID, such as %s for the first or %s for the second, or "saved" in a plan`, own.Top, what, l.ID, other.ID)
+			`give an ID, such as %s for the first or %s for the second, or "saved" in a plan%s`, own.Top, what, l.ID, other.ID, advice)
 	}
 	return nil
 }
@@ -70,8 +75,9 @@ func (r rollback) mayMean(other otherSeries) bool {
 	case r.toDisk:
 		return details.image != nil
 	}
-	return details.liesIn(r.dest) ||
-		r.replacesAnything && slices.ContainsFunc(details.Paths, func(path string) bool { return liesIn(r.dest, path) })
+	return slices.ContainsFunc(details.Paths, func(path string) bool {
+		return filepath.IsAbs(path) && (liesIn(path, r.dest) || r.replacesAnything && liesIn(r.dest, path))
+	})
 }
 
 func (d *Details) isStream() bool { return d.Top != "" && !strings.ContainsAny(d.Top, `/\`) }

@@ -75,6 +75,13 @@ func TestF1_LatestOverwritesNoPlaceThatMayBeAnotherJobs(t *testing.T) {
 		saveUnder(c, "grown", root, "share www etc")
 		c.OK("restore", "latest", folders(t, "share"), "--source", "grown", "--overwrite")
 	})
+	t.Run("a restore into an empty folder is resumed", func(t *testing.T) {
+		root := folders(t, "share", "etc")
+		saveUnder(c, "resumed", root, "share")
+		id, dest := saveUnder(c, "resumed", root, "etc"), folders(t, "etc")+"/etc"
+		require.NoError(t, os.Mkdir(dest+"/.lockvault-restore-"+id+"-0", 0o700))
+		c.OK("restore", "latest", dest, "--source", "resumed", "--overwrite")
+	})
 	t.Run("a dump over a disk", func(t *testing.T) {
 		root := folders(t, "disk")
 		c.OK("backup", "--image", root+"/disk/disk.txt", "--name", "disk.img", "--source", "vm")

@@ -12,6 +12,8 @@ Fixed.
 
 **Rejected.** The tester proposed comparing `DEST` with the paths of every series. That misses the same mistake on a rescue system, where the share is `/mnt/root/srv/share`, and any disk. Counting backups of any age against any place would let one locked backup on the side break a recovery plan for seven years.
 
+**What the first fix broke.** Its refusal came before the one that names an unfinished restore, which an existing test caught. It would also have refused to resume a restore that had placed some files. The check now looks for the hidden folder.
+
 **Cost.** For 65 days after a source has changed its top, `latest` needs an ID to overwrite a copy elsewhere. The check lists all of the source's backups, and reads the details of 1,000 series at most.
 
-**Test.** `TestF1_LatestOverwritesNoPlaceThatMayBeAnotherJobs`. Seven of its eight cases failed before; the eighth is one that must stay allowed.
+**Test.** `TestF1_LatestOverwritesNoPlaceThatMayBeAnotherJobs`. Seven of its cases failed before; the others must stay allowed.

@@ -27,7 +27,7 @@ func TestF3_ABlurredPatternHidesTheNameAndMatchesNoLess(t *testing.T) {
 		if !doublestar.ValidatePattern(pattern) {
 			continue
 		}
-		kept := blurred(&api.Coverage{Exclude: [][]byte{[]byte(pattern)}}, []string{"patients/ann"}, nil).Patterns()
+		kept := blurred(&api.Coverage{Rules: 3, Exclude: [][]byte{[]byte(pattern)}}, []string{"patients/ann"}, nil).Patterns()
 		require.NotContains(t, strings.Join(kept, " "), "ann")
 		for i := range 200 {
 			path := some("ann", "x", "/", "[", ",", "x/x")
