@@ -12,6 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // Roles is a set of the roles that a credential holds.
@@ -167,8 +168,7 @@ func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, e
 	return c.credentialsOf(records), nil
 }
 
-func listAt(ctx context.Context, at remote.Route, match string) (records []*api.Credential, err error) {
-	at.Retry.NoEffect = true
+func listAt(ctx context.Context, at wire.Caller, match string) (records []*api.Credential, err error) {
 	for request := (&api.ListCredentialsRequest{Match: match}); ; {
 		page, err := api.ListCredentials.Call(ctx, at, request)
 		if err != nil {
@@ -211,7 +211,14 @@ func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Cre
 	var live []*api.Credential // beforehand, as any site knew them
 	var answered [vault.Sites]bool
 	records, failures := c.atEachSite(false, func(issuer vault.Site, at remote.Route) ([]*api.Credential, error) {
-		known, err := listAt(ctx, at, nameOrSerial)
+		var known []*api.Credential
+		reading := at
+		reading.Retry.NoEffect = true
+		// A node is asked directly, since even a site that is behind knows its own recovery credentials.
+		err := reading.Do(ctx, func(_ vault.Site, node wire.Caller) (err error) {
+			known, err = listAt(ctx, node, nameOrSerial)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}

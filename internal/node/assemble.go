@@ -63,6 +63,7 @@ const settingsDir = "settings"
 type services struct {
 	settings *settings.Service
 	replica  *recordstore.Replica
+	spare    *recordstore.Replica
 	records  *recordstore.Store
 	// oldQuotas has those that a map of 0.5.0 still holds.
 	oldQuotas quota.Old
@@ -84,7 +85,7 @@ func (n *node) assemble() error {
 	for _, step := range []func() error{
 		n.stampDataFolder, n.openCell, n.tagDataFolder, // the log says whose an untagged folder is
 		n.keepMountNote, n.placeKeys, n.openState,
-		n.openReplica, n.openSettings, n.openRebuild, n.openRecords, n.openApprovals,
+		n.openReplica, n.openSpare, n.openSettings, n.openRebuild, n.openRecords, n.openApprovals,
 		n.openStorage, n.openCatalog, n.openEnrolment, n.openGateway,
 	} {
 		if err := step(); err != nil {
@@ -151,6 +152,16 @@ func (n *node) openReplica() (err error) {
 	if err == nil {
 		n.start(n.replica.Run)
 		n.closers = append(n.closers, n.replica.Close)
+	}
+	return err
+}
+
+func (n *node) openSpare() (err error) {
+	config := recordstore.ReplicaConfig{Server: n.server, Log: n.cell, Logger: n.logger, FS: n.host.FS, Dirs: []string{n.stateDir()}}
+	n.spare, err = recordstore.OpenSpare(config, func() vault.Level { return n.peers.Map().Level() })
+	if err == nil && n.peers.Self().Cell == 0 {
+		n.start(n.spare.Run)
+		n.closers = append(n.closers, n.spare.Close)
 	}
 	return err
 }
@@ -231,7 +242,8 @@ func (n *node) openRebuild() error {
 		Peers: n.peers, Afresh: n.peers.Afresh, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings,
 		Mark: n.mark, Audit: func(ctx context.Context, event *catalog.Event) error { return n.twin.Audit(ctx, event) },
 		Credential: n.config.Credential, Trust: n.config.Trust,
-		KeptRecords: n.replica.Vector,
+		KeptRecords: n.replica.Vector, KeepSpare: n.spare.TakeLog,
+		CopySpare: func(ctx context.Context, from wire.Caller) error { return n.records.CopySpare(ctx, from) },
 		CopyRecords: func(ctx context.Context, from wire.Caller, barrier bool) error {
 			return n.records.Copy(ctx, from, barrier)
 		},
@@ -358,6 +370,7 @@ func (n *node) openEnrolment() error {
 		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
 		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
 		Guard: n.guard, HasBackups: n.twin.HasBackups, TwinAway: n.twin.TwinAway, Mark: n.twin.MarkProtections,
+		ParkedBy: parking.Finder{Peers: n.gated}.ParkedBy, AdmitAgain: n.twin.AdmitAgain,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
@@ -407,7 +420,7 @@ func (n *node) openGateway() error {
 	n.gateway.Store(door)
 	parked := parking.New(parking.Config{
 		Peers: n.gated, Log: n.rebuild.Opened(), Logger: n.logger, Twin: n.twin, Keys: n.keys, Claims: claims, Names: door.Names,
-		GiveTwin: n.rebuild.GiveTwin, HearRevocations: n.settings.ConfirmAtBothSites, RevokedAlone: n.revocations().RevokedAlone,
+		GiveTwin: n.rebuild.GiveTwin, HearRevocations: n.settings.ConfirmAtBothSites, Doubts: n.revocations().Doubts, Server: n.server,
 		ReopenCases: cases.ParkedReopener(n.gated, n.cell),
 	})
 	n.reporters = append(n.reporters, parked.Report)

@@ -29,6 +29,6 @@ It costs ten bytes and one lookup for each batch of commands, and no round trip.
 Changes to the map and to keyed records judge the credential again too, once they have brought the sites level. Without that, a person whom the other site had suspended could release a hold on a source, or set a quota, as the link came back.
 The first test of that had the thief revoke someone, and failed: a site that still takes its twin for away rightly revokes alone.
 
-**What is left.** A request to open, change or close a case is judged only as it arrives, so one that began before its site had heard may still be carried out. It removes nothing.
+**What is left.** A request to open, change or close a case is judged only as it arrives, so one that began before its site had heard may still be carried out. [H10](H10-revoked-credential-changes-a-case.md) mended that.
 
 **Tests.** Those in `away/reunite_test.go` refuse the calls by which a site could hand anything over, so they depend on no timing.

@@ -381,13 +381,15 @@ func backupsIn(reply answer) (ids [][]byte) {
 	return ids
 }
 
-// protectsOtherwise reports whether a current site's answer has later locks, or other holds or cases, which no count shows.
+// protectsOtherwise reports whether a current site's answer has later locks, or other holds, cases or credentials, which no count shows.
 func protectsOtherwise(reply, current answer) bool {
 	switch ours := reply.(type) {
 	case *api.ListReply:
 		return listsOtherwise(ours, current.(*api.ListReply))
 	case *api.SourceHoldsReply:
 		return !slices.EqualFunc(ours.Holds, current.(*api.SourceHoldsReply).Holds, sameHold)
+	case *api.CredentialList:
+		return lacksCredentials(ours, current.(*api.CredentialList))
 	case *api.CasesInReply:
 		return !slices.Equal(ours.References, current.(*api.CasesInReply).References)
 	case *api.CasesReply:
@@ -396,6 +398,18 @@ func protectsOtherwise(reply, current answer) bool {
 		})
 	}
 	return false
+}
+
+// lacksCredentials reports whether a page lacks a credential, or its enrolment, that both sites should have. Either may have met others alone.
+func lacksCredentials(ours, theirs *api.CredentialList) bool {
+	known := map[string]*api.Credential{}
+	for _, r := range ours.Credentials {
+		known[r.Serial] = r
+	}
+	return slices.ContainsFunc(theirs.Credentials, func(r *api.Credential) bool {
+		onPage, own := ours.Next == "" || r.Serial <= ours.Next, known[r.Serial]
+		return onPage && r.Created != 0 && r.Recovery == nil && (own == nil || len(own.PublicKey) < len(r.PublicKey))
+	})
 }
 
 func sameHold(x, y *api.Hold) bool { return x.Name == y.Name && x.Sources == y.Sources }

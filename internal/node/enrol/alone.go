@@ -25,12 +25,6 @@ func (r Revocations) suspends(name, serial string, made int64) bool {
 	return covering(r.suspensionOf, name, serial, made) != nil
 }
 
-// RevokedAlone returns the date at which a site revoked or suspended a credential without the other, or 0.
-func (r Revocations) RevokedAlone(at vault.Site, id *vault.Identity) int64 {
-	all := covering(r.of, id.Name, id.Serial, id.Made).With(covering(r.suspensionOf, id.Name, id.Serial, id.Made))
-	return all.GetMadeAlone()[uint32(at)]
-}
-
 // mayBePeople reports whether any of some credentials has another role than a machine's, or is not on record.
 func mayBePeople(matched []*api.Credential) bool {
 	return len(matched) == 0 || slices.ContainsFunc(matched, func(r *api.Credential) bool { return vault.Roles(r.Roles) != vault.RoleSource })
@@ -97,7 +91,7 @@ func endSuspension(tx *records.Tx, key string) *site.Revocation {
 	return suspension
 }
 
-// addAll revokes. A revocation that takes the place of a suspension keeps its date, by which parked backups are judged.
+// addAll revokes. A revocation that takes the place of a suspension spares no backup that was parked since.
 func (r Revocations) addAll(tx *records.Tx, asked *revoking) error {
 	for _, revocation := range asked.revocations {
 		if err := r.add(tx, revocation.With(endSuspension(tx, revocation.Serial)), asked.endless); err != nil {

@@ -55,6 +55,10 @@ type Config struct {
 	Revocations Revocations
 	Guard       api.Guard
 	HasBackups  func(ctx context.Context, source string) (bool, error)
+	// ParkedBy returns the IDs of the backups that a name or a serial has parked at some sites, as far as their cells answer.
+	ParkedBy func(ctx context.Context, sites []vault.Site, match string) [][]byte
+	// AdmitAgain judges a request's credential by both sites' revocations.
+	AdmitAgain func(context.Context, *requests.Request) error
 	// TwinAway reports whether this cell is without the other site.
 	TwinAway func(context.Context) bool
 	// Mark returns once the twin has this site's audit trail, and both sites' marks cover it.

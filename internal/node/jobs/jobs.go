@@ -123,13 +123,31 @@ func (s *service) allow(ctx context.Context, from *vault.Identity, request *requ
 	switch {
 	case at < 0 && len(all) >= api.MaxJobs:
 		return vault.Errorf(vault.Failed, "there are already %d jobs, which is the limit: use patterns", api.MaxJobs)
-	case job.Keep == "", at >= 0 && all[at].Keep == job.Keep && slices.Equal(all[at].Sources, job.Sources):
+	case job.Keep == "", at >= 0 && describeKeep(all[at]) == describeKeep(job):
 		return nil
 	}
 	return s.Guard.Check(ctx, &api.GuardedAct{
 		By: api.CallerOf(from), FromOfficers: 2, Ticket: request.Ticket, Digest: request.Digest,
-		Text: fmt.Sprintf("have the job %q keep new backups of %q for %s, whatever their policies say", job.Name, job.Sources, job.Keep),
+		Text: describeKeep(job),
 	})
+}
+
+// describeKeep is what an officer approves. It names all that the job saves, or a short keep for scratch files would serve for any.
+func describeKeep(job *api.Job) string {
+	saved := fmt.Sprintf("the paths %q", job.Paths)
+	switch {
+	case job.Image != "":
+		saved = fmt.Sprintf("the disk %q", job.Image)
+	case job.Command != "":
+		saved = fmt.Sprintf("the output of %q", job.Command)
+	}
+	if len(job.Exclude) > 0 {
+		saved += fmt.Sprintf(" without %q", job.Exclude)
+	}
+	if job.OneFileSystem {
+		saved += " within one file system"
+	}
+	return fmt.Sprintf("have the job %q keep new backups of %q for %s, whatever their policies say: %s", job.Name, job.Sources, job.Keep, saved)
 }
 
 // set returns what the audit trail says of the job. The trail holds no paths, so a sum stands for the rest.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -126,24 +125,6 @@ func (b *batch) reopenCases(ctx context.Context) error {
 		parked = append(parked, m.Backup)
 	}
 	return b.ReopenCases(ctx, parked)
-}
-
-// judgeCredentials sets aside the members that may have been parked after the other site had revoked their credentials.
-func (b *batch) judgeCredentials(ctx context.Context) error {
-	if err := b.HearRevocations(ctx); err != nil {
-		return err
-	}
-	skew := time.Duration(b.Peers.Map().Settings.MaxSkew).Milliseconds()
-	each(b.going(), func(m *member) error {
-		revoked := b.RevokedAlone(m.ID().Home().Other(), m.Parking.Caller.Identity())
-		if revoked == 0 || revoked > m.Created+skew || m.Parking.Clearance == catalog.Clearance_ADMITTED {
-			return nil
-		}
-		why := b.event(m, "awaits-officer", "it was parked after the other site had revoked its credential")
-		_, err := b.Log.Propose(ctx, rsm.Catalog, catalog.ToAwaitOfficer(m.ID(), why).Encode())
-		return cmp.Or(err, errors.New(why.Detail))
-	})
-	return nil
 }
 
 // copyChunks gives the twin the members' chunks.

@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/names"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/claim"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/twin"
@@ -41,7 +42,8 @@ const (
 
 // Config is what a Service needs.
 type Config struct {
-	Peers site.Peers
+	Peers  site.Peers
+	Server wire.Registrar
 	// Log runs a leader's jobs only once the cell has compared itself with its twin.
 	Log    rsm.Log
 	Logger *slog.Logger
@@ -55,8 +57,8 @@ type Config struct {
 	ReopenCases func(context.Context, []*catalog.Backup) error
 	// HearRevocations returns once this node has all that either site has made.
 	HearRevocations func(context.Context) error
-	// RevokedAlone returns the date at which a site revoked a credential without the other, or 0.
-	RevokedAlone func(vault.Site, *vault.Identity) int64
+	// Doubts reports whether a credential may have parked a backup after it was revoked.
+	Doubts func(*vault.Identity, vault.BackupID) bool
 }
 
 // Service is one node's part. Only a leader has work.
@@ -90,6 +92,7 @@ func New(config Config) *Service {
 			s.changed.Ring()
 		}
 	})
+	byCredentialCall.Handle(s.Server, s.serveByCredential)
 	s.Log.Lead(s.lead)
 	return s
 }

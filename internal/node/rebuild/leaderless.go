@@ -85,7 +85,7 @@ func (st *starter) readAlone(ctx context.Context) error {
 	if err := st.checkMarks(ctx); err != nil || st.Stage() == Stage_READING {
 		return err
 	}
-	if err := st.takeUpKeptHolds(ctx); err != nil {
+	if err := st.takeUpKept(ctx); err != nil {
 		return err
 	}
 	if len(st.keyless()) > 0 {

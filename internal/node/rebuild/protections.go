@@ -145,6 +145,7 @@ func (s *Service) serveRaise(ctx context.Context, _ *vault.Identity, marks *Mark
 		return nil, err
 	}
 	s.nameRaised(ctx, level)
+	s.KeepSpare()
 	return new(Nothing), nil
 }
 

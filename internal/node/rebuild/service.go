@@ -52,7 +52,10 @@ type Config struct {
 	KeptRecords func() *record.Vector
 	// CopyRecords logs the keyed records that the twin, or without barrier one of its nodes, has and this cell lacks.
 	CopyRecords func(ctx context.Context, from wire.Caller, barrier bool) error
-	Settings    interface {
+	// KeepSpare brings this node's spare copy of cell 0's records up to date, and CopySpare logs what only a node's copy has.
+	KeepSpare func()
+	CopySpare func(ctx context.Context, from wire.Caller) error
+	Settings  interface {
 		Refresh(ctx context.Context, from wire.Caller) error
 		Made(d *escrow.Deposit) bool
 		Void(ctx context.Context, deposits []*escrow.Deposit) (command []byte, err error)

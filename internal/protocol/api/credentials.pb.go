@@ -289,7 +289,9 @@ type CredentialList struct {
 	// Its logged run time. That lags by up to half a minute, unless the request has tick.
 	RunTime int64 `protobuf:"varint,271,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
 	// If asked for: how many names have ever had the compliance role.
-	Officers      uint32 `protobuf:"varint,700,opt,name=officers,proto3" json:"officers,omitempty"`
+	Officers uint32 `protobuf:"varint,700,opt,name=officers,proto3" json:"officers,omitempty"`
+	// As in ListReply.
+	Alone         bool `protobuf:"varint,840,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *CredentialList) GetOfficers() uint32 {
 		return x.Officers
 	}
 	return 0
+}
+
+func (x *CredentialList) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 type IssueRequest struct {
@@ -856,13 +865,14 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +
-	"\x04used\x18\x03 \x01(\x03R\x04used\"\xaf\x01\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\"\xc6\x01\n" +
 	"\x0eCredentialList\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x13\n" +
 	"\x04life\x18\x8e\x02 \x01(\x06R\x04life\x12\x1a\n" +
 	"\brun_time\x18\x8f\x02 \x01(\x03R\arunTime\x12\x1b\n" +
-	"\bofficers\x18\xbc\x05 \x01(\rR\bofficers\"\xcb\x01\n" +
+	"\bofficers\x18\xbc\x05 \x01(\rR\bofficers\x12\x15\n" +
+	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\"\xcb\x01\n" +
 	"\fIssueRequest\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12#\n" +
 	"\rtoken_seconds\x18\x02 \x01(\x03R\ftokenSeconds\x12)\n" +

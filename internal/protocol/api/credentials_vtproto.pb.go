@@ -100,6 +100,7 @@ func (m *CredentialList) CloneVT() *CredentialList {
 	r.Life = m.Life
 	r.RunTime = m.RunTime
 	r.Officers = m.Officers
+	r.Alone = m.Alone
 	if rhs := m.Credentials; rhs != nil {
 		tmpContainer := make([]*Credential, len(rhs))
 		for k, v := range rhs {
@@ -567,6 +568,18 @@ func (m *CredentialList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Alone {
+		i--
+		if m.Alone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Officers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Officers))
@@ -1194,6 +1207,9 @@ func (m *CredentialList) SizeVT() (n int) {
 	}
 	if m.Officers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Officers))
+	}
+	if m.Alone {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2185,6 +2201,26 @@ func (m *CredentialList) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Alone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4042,6 +4078,26 @@ func (m *CredentialList) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Alone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

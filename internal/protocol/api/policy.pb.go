@@ -168,7 +168,9 @@ type PreviewReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Effects []*Effect              `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"`
 	// Empty on the last page.
-	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// As in ListReply.
+	Alone         bool `protobuf:"varint,840,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *PreviewReply) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *PreviewReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 type Effect struct {
@@ -293,10 +302,11 @@ const file_internal_protocol_api_policy_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"U\n" +
 	"\x0ePreviewRequest\x12-\n" +
 	"\x05rules\x18\x01 \x03(\v2\x17.lockvault.policy.RulesR\x05rules\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"S\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"j\n" +
 	"\fPreviewReply\x12/\n" +
 	"\aeffects\x18\x01 \x03(\v2\x15.lockvault.api.EffectR\aeffects\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"t\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x15\n" +
+	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\"t\n" +
 	"\x06Effect\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12!\n" +

@@ -763,8 +763,10 @@ type Revocation struct {
 	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
 	// For a name: it ends the credentials made up to this time, in Unix milliseconds.
 	Before int64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
-	// By site: when that one first made it alone, in Unix milliseconds.
-	MadeAlone     map[uint32]int64 `protobuf:"bytes,460,rep,name=made_alone,json=madeAlone,proto3" json:"made_alone,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By site: when that one first made it alone, in Unix milliseconds. Only release 0.6.0 goes by it.
+	MadeAlone map[uint32]int64 `protobuf:"bytes,460,rep,name=made_alone,json=madeAlone,proto3" json:"made_alone,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The IDs, in order, of the backups that its credentials had parked at the revoking sites by then (level 3). Any other awaits an officer.
+	Spares        [][]byte `protobuf:"bytes,840,rep,name=spares,proto3" json:"spares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +825,13 @@ func (x *Revocation) GetBefore() int64 {
 func (x *Revocation) GetMadeAlone() map[uint32]int64 {
 	if x != nil {
 		return x.MadeAlone
+	}
+	return nil
+}
+
+func (x *Revocation) GetSpares() [][]byte {
+	if x != nil {
+		return x.Spares
 	}
 	return nil
 }
@@ -946,14 +955,15 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x10erasures_per_day\x18\xbc\x05 \x01(\rR\x0eerasuresPerDay\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
-	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"\xdb\x01\n" +
+	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"\xf4\x01\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x03R\x06before\x12I\n" +
 	"\n" +
-	"made_alone\x18\xcc\x03 \x03(\v2).lockvault.site.Revocation.MadeAloneEntryR\tmadeAlone\x1a<\n" +
+	"made_alone\x18\xcc\x03 \x03(\v2).lockvault.site.Revocation.MadeAloneEntryR\tmadeAlone\x12\x17\n" +
+	"\x06spares\x18\xc8\x06 \x03(\fR\x06spares\x1a<\n" +
 	"\x0eMadeAloneEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"7\n" +

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
@@ -24,7 +25,7 @@ func (c *Credentials) RevocationOf(key string) *Revocation {
 	return c.Revoked[at]
 }
 
-// With returns a revocation that covers all that two do, for as long as either. Both may be nil.
+// With returns a revocation that covers all that two do, for as long as either, and spares only what both do. Both may be nil.
 func (r *Revocation) With(other *Revocation) *Revocation {
 	if r == nil || other == nil {
 		return cmp.Or(r, other)
@@ -40,5 +41,12 @@ func (r *Revocation) With(other *Revocation) *Revocation {
 	if r.Until != 0 && other.Until != 0 {
 		both.Until = max(r.Until, other.Until)
 	}
+	both.Spares = slices.DeleteFunc(slices.Clone(r.Spares), func(backup []byte) bool { return !other.SparesBackup(backup) })
 	return both
+}
+
+// SparesBackup reports whether a backup is known to have been parked before the revocation.
+func (r *Revocation) SparesBackup(id []byte) bool {
+	_, found := slices.BinarySearchFunc(r.Spares, id, bytes.Compare)
+	return found
 }

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	fileName = "records"
 	// fileVersion is the file's first byte. A record.Delta with every record follows.
 	fileVersion  = 1
 	maxFileBytes = 1 << 30
@@ -28,7 +27,14 @@ const (
 	saveAgainAfter = 5 * time.Second
 )
 
-var pullReplicaCall = wire.NewMethod[PullRequest, PullReply]("records.pull", vault.RoleNode, wire.Always)
+// scope is what one of a node's copies holds, the name of its file, and the call by which others read it.
+type scope struct {
+	kinds func(record.Kind) bool
+	file  string
+	pull  wire.Method[PullRequest, PullReply]
+}
+
+var onNodes = scope{record.Kind.OnNodes, "records", wire.NewMethod[PullRequest, PullReply]("records.pull", vault.RoleNode, wire.Always)}
 
 // ReplicaConfig is what a Replica needs.
 type ReplicaConfig struct {
@@ -36,13 +42,14 @@ type ReplicaConfig struct {
 	Log    rsm.Log // only that of a cell 0 has records
 	Logger *slog.Logger
 	FS     vfs.FS
-	// Dirs each get a copy. One lies outside the data folder, and so outlasts an old or empty disk (R16).
+	// Dirs each get a copy. The last lies outside the data folder, and so outlasts an old or empty disk (R16).
 	Dirs []string
 }
 
 // Replica is a node's own copy of the kinds by which it judges clients. It only ever gains writes.
 // The messages that keep the map fresh carry its vector, and package settings has it pull what it lacks (R20).
 type Replica struct {
+	scope
 	config  ReplicaConfig
 	current atomic.Pointer[replicaState]
 	watch   atomic.Pointer[func()]
@@ -51,6 +58,8 @@ type Replica struct {
 	taking  pace.Lock
 	store   rsm.Mem
 	unsaved bool
+	// exposed says that the copy outside the data folder is out of date.
+	exposed atomic.Bool
 }
 
 // replicaState is a frozen copy of the store.
@@ -60,11 +69,13 @@ type replicaState struct {
 }
 
 // OpenReplica merges the files that it finds. A damaged one counts as none, since other nodes have the records too.
-func OpenReplica(config ReplicaConfig) (*Replica, error) {
-	r := &Replica{config: config, wake: pace.NewBell()}
+func OpenReplica(config ReplicaConfig) (*Replica, error) { return open(config, onNodes) }
+
+func open(config ReplicaConfig, of scope) (*Replica, error) {
+	r := &Replica{scope: of, config: config, wake: pace.NewBell()}
 	var found []*record.Vector
 	for _, dir := range config.Dirs {
-		delta, err := readFile(config.FS, dir)
+		delta, err := readFile(config.FS, dir, r.file)
 		if errors.Is(err, rsm.ErrNewerFormat) {
 			return nil, err
 		} else if err != nil {
@@ -76,9 +87,10 @@ func OpenReplica(config ReplicaConfig) (*Replica, error) {
 	r.publish()
 	for _, vector := range found {
 		r.unsaved = r.unsaved || !vector.Covers(r.Vector())
+		r.exposed.Store(!vector.Covers(r.Vector()))
 	}
-	pullReplicaCall.Handle(config.Server, func(_ context.Context, _ *vault.Identity, request *PullRequest) (*PullReply, error) {
-		return pageOf(r.State(), record.Kind.OnNodes, request), nil
+	r.pull.Handle(config.Server, func(_ context.Context, _ *vault.Identity, request *PullRequest) (*PullReply, error) {
+		return pageOf(r.State(), r.kinds, request), nil
 	})
 	config.Log.Watch(rsm.Records, func([]byte) { r.wake.Ring() })
 	return r, nil
@@ -89,6 +101,14 @@ func (r *Replica) State() rsm.Reader { return r.current.Load() }
 
 // Vector returns the writes that the replica has.
 func (r *Replica) Vector() *record.Vector { return r.current.Load().vector }
+
+// Lasting reports whether all that Vector has returned would outlast the data folder. If not, it tries again to make it so.
+func (r *Replica) Lasting() bool {
+	if r.exposed.Load() {
+		r.Take()
+	}
+	return !r.exposed.Load()
+}
 
 // OnChange has changed called whenever the replica has gained a write. It must not block.
 func (r *Replica) OnChange(changed func()) { r.watch.Store(&changed) }
@@ -113,13 +133,13 @@ func (r *Replica) TakeLog() {
 	state, release := r.config.Log.Snapshot()
 	defer release()
 	_ = r.takeFrom(func(request *PullRequest) (*PullReply, error) { // one snapshot cannot fail
-		return pageOf(state, record.Kind.OnNodes, request), nil
+		return pageOf(state, r.kinds, request), nil
 	})
 }
 
 // Pull takes up what another node's replica has.
 func (r *Replica) Pull(ctx context.Context, from wire.Caller) error {
-	return r.takeFrom(func(request *PullRequest) (*PullReply, error) { return call(ctx, pullReplicaCall, from, request) })
+	return r.takeFrom(func(request *PullRequest) (*PullReply, error) { return call(ctx, r.pull, from, request) })
 }
 
 // takeFrom reads all the pages first, so that readers see a change whole and a silent source holds up no other.
@@ -137,7 +157,7 @@ func (r *Replica) takeFrom(from source) error {
 
 // NewsFor returns the first page of what a replica with some vector lacks.
 func (r *Replica) NewsFor(theirs *record.Vector) *record.Delta {
-	page := pageOf(r.State(), record.Kind.OnNodes, &PullRequest{Since: theirs})
+	page := pageOf(r.State(), r.kinds, &PullRequest{Since: theirs})
 	news := &record.Delta{Records: page.Records}
 	if len(page.Next) == 0 {
 		news.Since, news.UpTo = theirs, page.Vector
@@ -168,8 +188,7 @@ func (r *Replica) publish() {
 	}
 }
 
-// save comes before a change is published, so a node that shows a vector has it on disk. A full disk does not keep
-// the change from being used.
+// save comes before a change is published. A full disk keeps the change from being confirmed, and not from being used.
 func (r *Replica) save() {
 	all := &record.Delta{UpTo: records.VectorOf(&r.store)}
 	for page, next := records.Changes(&r.store, record.AnyKind, nil, nil); ; {
@@ -179,9 +198,12 @@ func (r *Replica) save() {
 		page, next = records.Changes(&r.store, record.AnyKind, nil, next)
 	}
 	raw, err := all.MarshalVT()
+	var last error
 	for _, dir := range r.config.Dirs {
-		err = errors.Join(err, summed.Write(r.config.FS, dir, fileName, append([]byte{fileVersion}, raw...)))
+		last = summed.Write(r.config.FS, dir, r.file, append([]byte{fileVersion}, raw...))
+		err = errors.Join(err, last)
 	}
+	r.exposed.Store(last != nil)
 	if err != nil && !r.unsaved {
 		r.config.Logger.Warn("a copy of the records is out of date", "error", err)
 	}
@@ -189,8 +211,8 @@ func (r *Replica) save() {
 }
 
 // readFile returns nil if there is none.
-func readFile(disk vfs.FS, dir string) (*record.Delta, error) {
-	body, err := summed.Read(disk, dir, fileName, maxFileBytes)
+func readFile(disk vfs.FS, dir, name string) (*record.Delta, error) {
+	body, err := summed.Read(disk, dir, name, maxFileBytes)
 	if body == nil {
 		return nil, err
 	}

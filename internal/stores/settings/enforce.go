@@ -41,8 +41,9 @@ func (s *Service) spreadAt(ctx context.Context, sites ...vault.Site) error {
 		notice  = s.notice()
 		m       = s.Map()
 		asking  sync.WaitGroup
-		mu      sync.Mutex // guards lacking
+		mu      sync.Mutex // guards lacking and cause
 		lacking []string
+		cause   error
 	)
 	for _, cell := range m.OpenCells() {
 		for _, at := range sites {
@@ -54,6 +55,7 @@ func (s *Service) spreadAt(ctx context.Context, sites ...vault.Site) error {
 				if err != nil {
 					mu.Lock()
 					defer mu.Unlock()
+					cause = err
 					lacking = append(lacking, fmt.Sprintf("cell %d of %s", cell, m.Sites[at].Name))
 				}
 			})
@@ -61,7 +63,8 @@ func (s *Service) spreadAt(ctx context.Context, sites ...vault.Site) error {
 	}
 	if asking.Wait(); len(lacking) > 0 {
 		slices.Sort(lacking)
-		return vault.Errorf(vault.Unknown, "the change is recorded, but may not yet be in force in %s: repeat the command to finish it", strings.Join(lacking, ", "))
+		return vault.Errorf(vault.Unknown, "the change is recorded, but may not yet be in force in %s: repeat the command to finish it (%v)",
+			strings.Join(lacking, ", "), cause.Error())
 	}
 	return nil
 }
@@ -94,15 +97,18 @@ func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice 
 	peers := s.config.Peers
 	var members errgroup.Group
 	var missed atomic.Bool
-	var informed atomic.Int64 // voters
+	var informed, saved atomic.Int64 // voters
 	voters := s.config.Log.Voters()
 	for _, member := range peers.Members() {
 		members.Go(func() error {
-			down, err := s.bringUp(ctx, member, notice)
-			if down {
+			reply, err := s.bringUp(ctx, member, notice)
+			if reply == nil {
 				missed.Store(true)
 			} else if slices.Contains(voters, member.NodeID()) {
 				informed.Add(1)
+				if !reply.Unsaved {
+					saved.Add(1)
+				}
 			}
 			return err
 		})
@@ -112,6 +118,9 @@ func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice 
 	}
 	if informed.Load() <= int64(len(voters)/2) {
 		return nil, vault.Errorf(vault.Unavailable, "%s cannot reach most of its cell", peers.Self().Name)
+	}
+	if saved.Load() <= int64(len(voters)/2) { // old data folders would undo the change (R16)
+		return nil, vault.Errorf(vault.Unavailable, "most nodes of %s's cell cannot write to their state folders", peers.Self().Name)
 	}
 	if missed.Load() && !pace.Sleep(ctx, leaseWait) {
 		return nil, vault.Errorf(vault.Unavailable, "a node of %s's cell may still go by its old map", peers.Self().Name)
@@ -125,17 +134,19 @@ func (s *Service) serveInform(ctx context.Context, from *vault.Identity, notice 
 	return &Noted{}, nil
 }
 
-// bringUp succeeds once a member has a map, or is down.
-func (s *Service) bringUp(ctx context.Context, member *site.Node, notice *Notice) (down bool, _ error) {
+// bringUp returns a member's reply once it has a map, or nil if it is down.
+func (s *Service) bringUp(ctx context.Context, member *site.Node, notice *Notice) (*FetchReply, error) {
 	to := s.config.Peers.Node(member.NodeID())
 	for offered := false; ; offered = true {
 		switch reply, err := fetchMethod.Call(ctx, to, &FetchRequest{OnlyAsk: true}); {
-		case err != nil && wire.Down(to), err == nil && !notice.isNewsTo(reply.Version, reply.Lineage) && reply.Records.Covers(notice.Records):
-			return err != nil, nil
+		case err != nil && wire.Down(to):
+			return nil, nil
+		case err == nil && !notice.isNewsTo(reply.Version, reply.Lineage) && reply.Records.Covers(notice.Records):
+			return reply, nil
 		case err != nil:
-			return false, err
+			return nil, err
 		case offered:
-			return false, vault.Errorf(vault.Unavailable, "%s has not taken up the map", member.Name)
+			return nil, vault.Errorf(vault.Unavailable, "%s has not taken up the map", member.Name)
 		}
 		_, _ = offerMethod.Call(ctx, to, &Offer{Map: s.Map(), Records: notice.Records}) // a node whose disk is full fails, and uses the map all the same
 	}

@@ -244,8 +244,10 @@ type FetchReply struct {
 	Life   uint64       `protobuf:"fixed64,182,opt,name=life,proto3" json:"life,omitempty"`
 	Lodged []*site.Step `protobuf:"bytes,183,rep,name=lodged,proto3" json:"lodged,omitempty"`
 	// What the node's copy of the records has, and which node that is.
-	Records       *record.Vector `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
-	Node          uint32         `protobuf:"varint,271,opt,name=node,proto3" json:"node,omitempty"`
+	Records *record.Vector `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
+	Node    uint32         `protobuf:"varint,271,opt,name=node,proto3" json:"node,omitempty"`
+	// With only_ask, from level 3: its state folder has not taken those records.
+	Unsaved       bool `protobuf:"varint,840,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *FetchReply) GetNode() uint32 {
 		return x.Node
 	}
 	return 0
+}
+
+func (x *FetchReply) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
+	}
+	return false
 }
 
 // Offer is a map for a node that has an older one, or word of records that it lacks.
@@ -522,7 +531,7 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\arequest\x18\x96\x01 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x17\n" +
 	"\x06change\x18\xaa\x01 \x01(\x04R\x06change\x122\n" +
 	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\x12\x1a\n" +
-	"\bonly_ask\x18\xb5\x01 \x01(\bR\aonlyAsk\"\xc3\x02\n" +
+	"\bonly_ask\x18\xb5\x01 \x01(\bR\aonlyAsk\"\xde\x02\n" +
 	"\n" +
 	"FetchReply\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x12\x18\n" +
@@ -533,7 +542,8 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\x04life\x18\xb6\x01 \x01(\x06R\x04life\x12-\n" +
 	"\x06lodged\x18\xb7\x01 \x03(\v2\x14.lockvault.site.StepR\x06lodged\x123\n" +
 	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12\x13\n" +
-	"\x04node\x18\x8f\x02 \x01(\rR\x04nodeJ\x04\bn\x10o\"\x91\x01\n" +
+	"\x04node\x18\x8f\x02 \x01(\rR\x04node\x12\x19\n" +
+	"\aunsaved\x18\xc8\x06 \x01(\bR\aunsavedJ\x04\bn\x10o\"\x91\x01\n" +
 	"\x05Offer\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x123\n" +
 	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12,\n" +

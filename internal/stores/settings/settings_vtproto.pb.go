@@ -116,6 +116,7 @@ func (m *FetchReply) CloneVT() *FetchReply {
 	r.Change = m.Change
 	r.Life = m.Life
 	r.Node = m.Node
+	r.Unsaved = m.Unsaved
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *site.Map }); ok {
 			r.Map = vtpb.CloneVT()
@@ -520,6 +521,18 @@ func (m *FetchReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unsaved {
+		i--
+		if m.Unsaved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Node != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Node))
@@ -1035,6 +1048,9 @@ func (m *FetchReply) SizeVT() (n int) {
 	}
 	if m.Node != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Node))
+	}
+	if m.Unsaved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1860,6 +1876,26 @@ func (m *FetchReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3011,6 +3047,26 @@ func (m *FetchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

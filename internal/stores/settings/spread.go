@@ -163,6 +163,7 @@ func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *Fe
 			})
 		}
 	}
+	reply.Unsaved = request.OnlyAsk && m.Level() >= vault.GuardLevel && !s.config.Records.Lasting()
 	if request.OnlyAsk || !request.lacks(reply.Map) {
 		reply.Map = nil
 	}

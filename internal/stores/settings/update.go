@@ -114,7 +114,7 @@ func (s *Service) swap(ctx context.Context, sites []vault.Site, request *request
 		}
 		next = base.CloneVT()
 		if err := change(next); err != nil {
-			return nil, err
+			return nil, unlessForgotten(request, judge, err)
 		}
 		if err := checkChange(base, next); err != nil {
 			return nil, err
@@ -134,6 +134,15 @@ func (s *Service) swap(ctx context.Context, sites []vault.Site, request *request
 		}
 	}
 	return nil, vault.Errorf(vault.Busy, "the settings keep being changed by others")
+}
+
+// unlessForgotten lets a refusal stand only if the log would know that a copy of the request had acted. One that has restarted
+// may have lost that, and got the map back from its twin. The change may then be refused just because it was made (R18).
+func unlessForgotten(request *requests.Request, judge *FetchReply, refusal error) error {
+	if t := request.GetTicket(); t != nil && t.Token != judge.Life {
+		return vault.Errorf(vault.Stale, "the request's cell has restarted since it was sent")
+	}
+	return refusal
 }
 
 // lodge makes next follow base, and leaves it at the second site.

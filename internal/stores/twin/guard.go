@@ -29,6 +29,9 @@ func (s *Service) serveReinstate(ctx context.Context, from *vault.Identity, requ
 	if _, err := s.probeTwin(ctx, &ProbeRequest{Quorum: true}); err != nil {
 		return nil, vault.NoEffect(err)
 	}
+	if err := s.config.Admit(from); err != nil { // the probe has brought the twin's revocations (R26)
+		return nil, err
+	}
 	request.By = from.Name
 	reply, err := s.reinstate(ctx, from, request)
 	if vault.KindOf(err) == vault.NotFound {

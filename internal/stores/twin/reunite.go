@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -103,4 +104,16 @@ func (s *Service) Reunite(ctx context.Context) {
 	if _, err := s.probeTwin(ctx, &ProbeRequest{Quorum: true}); err == nil {
 		s.reunitedAfter.Store(missed)
 	}
+}
+
+// AdmitAgain judges the credential behind a request, which may be nil, once the sites have exchanged their revocations.
+// It is for a change at both sites that sends no command to the twin's catalog.
+func (s *Service) AdmitAgain(ctx context.Context, request *requests.Request) error {
+	if request == nil {
+		return nil
+	}
+	if _, err := s.probeTwin(ctx, &ProbeRequest{Quorum: true}); err != nil {
+		return err
+	}
+	return request.AdmitAgain(ctx)
 }

@@ -183,3 +183,20 @@ func TestKnownBug_H5_AKeptTokenReadsASourcesLaterBackups(t *testing.T) {
 		knowntest.Expect(o.T, err != nil || read(with(o, kept), id) != nil, "an administrator alone reads no source")
 	})
 }
+
+func TestH12_AJobsKeepIsApprovedOnlyForWhatItSaves(t *testing.T) {
+	t.Parallel()
+	nodetest.InOffice(t, func(o office) {
+		admin, alice := person(o, "root", client.RoleAdmin), person(o, "alice", client.RoleCompliance)
+		person(o, "bob", client.RoleCompliance)
+		set := func(path string, exclude ...string) error {
+			job := &client.Job{Name: "j", Sources: []string{"*"}, Paths: []string{path}, Exclude: exclude, Window: "22:00-06:00", Keep: "1h"}
+			return admin.SetJob(o.Ctx, job)
+		}
+		approve(alice, set("/scratch", "*.dcm"))
+		waiting(o, set("/home", "*.dcm"))
+		require.NoError(o, set("/scratch", "*.dcm"))
+		waiting(o, set("/home", "*.dcm"))
+		waiting(o, set("/scratch"))
+	})
+}

@@ -3,6 +3,7 @@ package away_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,6 +98,14 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 		"quota": func(c twoSites, thief *client.Client, _ client.BackupID) error {
 			return thief.SetQuota(c.ctx, client.Quota{Sources: "server", Bytes: 1})
 		},
+		"case": func(c twoSites, thief *client.Client, _ client.BackupID) error {
+			_, err := thief.OpenCase(c.ctx, "DSR-1", []string{"patients/7"}, []string{"*"}, time.Time{})
+			return err
+		},
+		"credential": func(c twoSites, thief *client.Client, _ client.BackupID) error {
+			_, err := thief.Issue(c.ctx, []client.Grant{{Name: "heir", Roles: client.RoleAdmin}})
+			return err
+		},
 		"release": func(c twoSites, thief *client.Client, id client.BackupID) error {
 			return holdKinds["backup"].release(c.ctx, thief, id)
 		},
@@ -105,9 +114,9 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withSites(t, 1, func(t *testing.T, c twoSites) {
 				role := client.RoleSource
-				if strings.HasPrefix(name, "release") {
+				if strings.HasPrefix(name, "release") || name == "case" {
 					role = client.RoleCompliance
-				} else if name == "quota" {
+				} else if name == "quota" || name == "credential" {
 					role = client.RoleAdmin
 				}
 				thief, id := c.issue("laptop", role)[east], c.Save("east", "records")
