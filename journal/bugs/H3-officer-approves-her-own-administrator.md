@@ -14,6 +14,8 @@ Reading the code showed one more way: the client chooses the serial, so it could
 
 **The option that was dropped.** Treating every record of 0.5.0 as unknown would have made each such cluster replace its administrators from the secrets file. The trail has had the answer since the first release.
 
+**A mistake on the way.** The trail also names a development cluster's own credential as a maker, which then could not approve. The simulator found that in 5 of 160 seeds. That credential needs no second person, so it is exempt.
+
 **Cost.** Granting a request reads the registry, and for a record without a list it reads cell 0's trail up to that entry. No format changes.
 
 **What is left.** Each name with the compliance role counts as a person, whoever made it. The manual has an auditor check those that were made without approval.

@@ -163,6 +163,9 @@ func (s *Service) checkSecondPerson(officer *vault.Identity, requester *api.Call
 	if officer.Name == requester.GetName() {
 		return vault.Errorf(vault.Denied, "%q made this request, so another officer must approve it", officer.Name)
 	}
+	if officer.ActsAlone() { // it could do the act itself
+		return nil
+	}
 	state, release := s.Log.Snapshot()
 	defer release()
 	switch makers, known := s.People.Makers(state, requester); {

@@ -200,3 +200,11 @@ func TestH12_AJobsKeepIsApprovedOnlyForWhatItSaves(t *testing.T) {
 		waiting(o, set("/scratch"))
 	})
 }
+
+func TestR29_ADevelopmentClustersOwnCredentialApprovesThoseWhomItMade(t *testing.T) {
+	t.Parallel()
+	nodetest.InOffice(t, func(o office) {
+		person(o, "alice", client.RoleCompliance)
+		approve(o, issue(person(o, "root", client.RoleAdmin), reader))
+	})
+}
