@@ -166,9 +166,10 @@ func TestOneFindIsOneEntryInTheTrail(t *testing.T) {
 		}
 		o.Save(client.Paths(top), client.BackupOptions{Source: "one"})
 		officer := o.As(vault.Identity{Name: "carol", Roles: vault.RoleCompliance})
-		require.Equal(o, map[string]int{"read": 2}, o.Actions(), "without a cache, a backup reads its parent")
+		require.NoError(o, officer.Register(o.Ctx))
+		require.Equal(o, map[string]int{"officer": 1, "read": 2}, o.Actions(), "without a cache, a backup reads its parent")
 		require.Len(o, found(officer, "x.txt", ""), 8)
-		require.Equal(o, map[string]int{"read": 2, "search": 1}, o.Actions())
+		require.Equal(o, map[string]int{"officer": 1, "read": 2, "search": 1}, o.Actions())
 		for pattern, want := range map[string][]string{
 			"a/x.txt": {"a/x.txt"}, "/a/*.txt": {"a/x.txt"}, top + "/a/deep": {"a/deep"}, "*/x.txt": {"a/x.txt"}, "a/y/z": nil,
 			"a/**/x.*": {"a/deep/x.txt", "a/x.txt"}, "{a/deep,a}/x.txt": {"a/deep/x.txt", "a/x.txt"}, "b/*": many, "/**/a.txt": {"a.txt"},
