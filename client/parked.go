@@ -90,10 +90,15 @@ func (c *Client) fromEachSite(ctx context.Context, list func(*Client) iter.Seq2[
 }
 
 // unheardSites says why a search has not covered the parked backups of both sites.
-type unheardSites struct{ away, failed error }
+type unheardSites struct {
+	away, failed error
+	// failedAt has the sites that are not to be waited for again.
+	failedAt [vault.Sites]bool
+}
 
 // parkedAtBothSites yields each site's parked backups that a request matches. It asks even a site that the
-// client may not read from, and leaves its errors in unheard.
+// client may not read from, and leaves its errors in unheard. Call it before listing the saved backups,
+// or one that is committed in between is in neither list.
 func (c *Client) parkedAtBothSites(ctx context.Context, request *api.ListRequest, unheard *unheardSites) iter.Seq[*Listing] {
 	return func(yield func(*Listing) bool) {
 		sites := c.inReach(ctx, 0, 1)
@@ -101,11 +106,14 @@ func (c *Client) parkedAtBothSites(ctx context.Context, request *api.ListRequest
 			unheard.away = errors.New("one of the sites does not answer")
 		}
 		for _, there := range sites {
+			if unheard.failedAt[*there.only] {
+				continue
+			}
 			asked := request.CloneVT()
 			asked.Parked = true
 			for l, err := range there.list(ctx, asked) {
 				if err != nil {
-					unheard.failed = err
+					unheard.failed, unheard.failedAt[*there.only] = err, true
 				} else if !yield(l) {
 					return
 				}

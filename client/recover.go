@@ -81,6 +81,8 @@ type Recovery struct {
 	Left time.Duration
 	// Unremembered says why the journal could not be kept.
 	Unremembered error
+	// Unsearched says why a site that answers could not list its parked backups. A pattern may then have missed a source that has no others.
+	Unsearched error
 }
 
 // RecoverOptions adjust Recover and Rehearse. The functions are never called at the same time.
@@ -110,6 +112,7 @@ type recoverer struct {
 	tasks   []*task
 	journal *recovery.Journal
 	began   time.Time
+	unheard unheardSites
 
 	mu      sync.Mutex // guards the tasks and the functions of RecoverOptions
 	dueTook time.Duration
@@ -136,7 +139,7 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options Recove
 	r.namePlaces(ctx)
 	c.chooseBackups(ctx, r.tasks, r.journal)
 	result, err := r.run(ctx, func(t *task) (Restored, error) { return r.restoreUnlessBack(ctx, c, t) })
-	result.Unremembered = r.journal.Close(err == nil)
+	result.Unremembered, result.Unsearched = r.journal.Close(err == nil), r.unheard.failed
 	return result, err
 }
 
@@ -151,7 +154,7 @@ func (c *Client) newRecoverer(ctx context.Context, plan *RecoveryPlan, options R
 		}
 	}
 	r = &recoverer{RecoverOptions: options, plan: plan, began: time.Now()}
-	r.tasks, err = c.tasksOf(ctx, plan, options.Only)
+	r.tasks, err = c.tasksOf(ctx, plan, options.Only, &r.unheard)
 	return r, err
 }
 

@@ -31,7 +31,7 @@ func (t *task) fail(err error) { t.State, t.Err = NotRecovered, err }
 
 // tasksOf finds the plan's sources. One that is named goes by the steps that name it. Any
 // other goes by the first critical step whose pattern matches, or else by the first of any.
-func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string) (tasks []*task, err error) {
+func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string, unheard *unheardSites) (tasks []*task, err error) {
 	taken := map[string][]string{} // for each source, the Saved of its steps
 	add := func(i int, source string) *task {
 		step := &plan.Steps[i]
@@ -55,7 +55,7 @@ func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string)
 				if step.Critical != critical || !api.IsSourcePattern(pattern) {
 					continue
 				}
-				names, err := c.sourcesLike(ctx, pattern, only)
+				names, err := c.sourcesLike(ctx, pattern, only, unheard)
 				if err != nil {
 					return nil, err
 				}
@@ -86,21 +86,20 @@ func isLeft(taken []string, saved string) bool {
 	return len(taken) == 0 || saved != "" && !slices.Contains(taken, "") && !slices.Contains(taken, saved)
 }
 
-func (c *Client) sourcesLike(ctx context.Context, pattern string, among []string) ([]string, error) {
+func (c *Client) sourcesLike(ctx context.Context, pattern string, among []string, unheard *unheardSites) ([]string, error) {
 	if among != nil {
 		return slices.DeleteFunc(slices.Clone(among), func(name string) bool { return name != pattern && !api.MatchSource(pattern, name) }), nil
 	}
 	names := map[string]bool{}
 	// A listing takes the name before the pattern. A plan means both.
 	for _, request := range []*api.ListRequest{{SourcePattern: pattern}, {Source: pattern}} {
+		for l := range c.parkedAtBothSites(ctx, request, unheard) {
+			names[l.Source] = true
+		}
 		for l, err := range c.list(ctx, request) {
 			if err != nil {
 				return nil, fmt.Errorf("find the sources that match %q: %w", pattern, err)
 			}
-			names[l.Source] = true
-		}
-		// A site that cannot list what it has parked must not hold up the recovery of what is saved.
-		for l := range c.parkedAtBothSites(ctx, request, new(unheardSites)) {
 			names[l.Source] = true
 		}
 	}

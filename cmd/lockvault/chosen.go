@@ -43,7 +43,11 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 		return nil, id, err
 	}
 	if byID {
-		id, err = c.Resolve(ctx, text, of.Source)
+		resolve := c.Resolve
+		if of.ToErase {
+			resolve = c.ResolveToErase
+		}
+		id, err = resolve(ctx, text, of.Source)
 		return c, id, err
 	}
 	newest, err := c.Newest(ctx, of.NewestOptions)

@@ -133,6 +133,9 @@ func (a *app) recover(ctx context.Context, c *client.Client, plan *client.Recove
 	if stop(); result == nil {
 		return err
 	}
+	if result.Unsearched != nil {
+		a.note("sources that have only parked backups may be missing, since a site cannot list those: %v", result.Unsearched)
+	}
 	if result.Unremembered != nil {
 		a.note("warning: the journal of this recovery could not be kept: %v", result.Unremembered)
 	}

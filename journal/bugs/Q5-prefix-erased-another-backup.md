@@ -10,6 +10,8 @@ Fixed. A start is compared with the parked backups of both sites.
 
 **Fix.** Both sites are always asked. An erasure or a redaction refuses a start unless both have answered. A restore needs only one site, so it goes on.
 
+**What failed.** The first fix added the stricter search to the Go package, and the command never called it. Its test did not go through the command. A tester of the fix (a model) erased the wrong backup by freezing a site for five seconds.
+
 **Cost.** While a site is silent, a command that is given the start of an ID waits two seconds for it.
 
-**Test.** `TestQ5_TheStartOfAParkedIDNamesNoSavedBackup`.
+**Test.** `TestQ5_TheStartOfAParkedIDNamesNoSavedBackup`, and `TestQ5_NoErasureGoesByTheStartOfAnIDWhileASiteIsSilent` for the command.

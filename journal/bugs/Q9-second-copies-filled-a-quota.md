@@ -10,6 +10,8 @@ Fixed. A source is told to give them up only as far as half of its quota has roo
 
 **Options.** Not charging them would break the quota's bound, since the source keeps both copies alive until its older backups go. Falling back in the client would not mend clients of 0.6.0.
 
+**What failed.** The first fix offered all that fitted in half of the quota. A tester of the fix (a model) had a source grow by over half of its quota in the same night, and it was refused for good. The offer is now a sixteenth of the quota at most, and a node that has refused the source offers nothing. So a backup that leaps from under half to the last sixteenth can still be refused, once by each node.
+
 **Cost.** A source that uses over half of its quota keeps its second copies until it uses less. Only space is lost.
 
 **Test.** `TestQ9_GivingUpSecondCopiesTakesNoSourceOverItsQuota`.

@@ -123,17 +123,21 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *
 }
 
 // Affordable returns those of a parent's second copies that its child may give up for the first ones. The child is charged
-// for them as for new chunks, and that must never be why a backup is refused. So they may only fill half of the quota.
+// for them as for new chunks, and that should not be why a backup is refused. So they take only a slight part of the quota
+// at a time, only within its first half, and nothing after a refusal.
 func (s *Service) Affordable(source string, duplicates refset.Set) refset.Set {
 	limit := s.config.Limits.Of(source)
 	if limit == 0 {
 		return duplicates
 	}
 	some, now := refset.Set{}, s.standingOf(source)
-	used := now.AtMost
+	if last, refused := s.refused.Peek(source); refused && s.noNewerBackup(source, last) {
+		return some
+	}
+	used, most := now.AtMost, min(limit/2, now.AtMost+limit/slightPart)
 	for id, slots := range duplicates {
 		size, _ := s.boundHere(context.Background(), refset.Set{id: slots}) // it makes no call
-		if now.Complete && now.Unknown == 0 && used+size <= limit/2 {
+		if now.Complete && now.Unknown == 0 && used+size <= most {
 			some[id], used = slots, used+size
 		}
 	}

@@ -190,6 +190,12 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 		t.Parked += site.Parked
 	}
 	t.expect(credentials)
+	// These come first, since they may be committed meanwhile.
+	if err := t.readParked(ctx, cluster); catalogue != nil {
+		catalogue.noteUnread("The parked backups", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("list the parked backups: %w", err)
+	}
 	if err := EachBackup(ctx, cluster, "", t.Made, t.add); err != nil {
 		return nil, fmt.Errorf("list the backups: %w", err)
 	}
@@ -200,11 +206,6 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	t.expectLapsed(lapsed)
 	if catalogue != nil {
 		catalogue.readWaiting(ctx, cluster)
-	}
-	if err := t.readParked(ctx, cluster); catalogue != nil {
-		catalogue.noteUnread("The parked backups", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("list the parked backups: %w", err)
 	}
 	t.readMachines(ctx, cluster)
 	r := t.finish()

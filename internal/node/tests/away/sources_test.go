@@ -3,6 +3,8 @@
 package away_test
 
 import (
+	"context"
+	"iter"
 	"testing"
 	"time"
 
@@ -33,25 +35,60 @@ func TestQ7_ASourceThatIsOnlyParkedIsNamedByARecoveryAndTheReport(t *testing.T) 
 	})
 }
 
-func TestQ9_GivingUpSecondCopiesTakesNoSourceOverItsQuota(t *testing.T) {
+// committing has all that is parked committed as soon as a report has listed either kind of backup.
+type committing struct {
+	*client.Client
+	commit func()
+}
+
+func (c committing) then(listings iter.Seq2[*client.Listing, error]) iter.Seq2[*client.Listing, error] {
+	return func(yield func(*client.Listing, error) bool) {
+		listings(yield)
+		c.commit()
+	}
+}
+
+func (c committing) List(ctx context.Context, source string) iter.Seq2[*client.Listing, error] {
+	return c.then(c.Client.List(ctx, source))
+}
+
+func (c committing) Backups(ctx context.Context, options client.ListOptions) iter.Seq2[*client.Listing, error] {
+	return c.then(c.Client.Backups(ctx, options))
+}
+
+func TestQ7_TheReportMissesNoBackupThatIsCommittedWhileItIsMade(t *testing.T) {
 	withSites(t, 1, func(t *testing.T, c twoSites) {
-		const size = 4 << 20
-		require.NoError(t, c.Client("").SetQuota(c.ctx, client.Quota{Sources: "*", Bytes: size * 5 / 4}))
 		c.cut()
-		for _, name := range nodetest.SiteNames {
-			c.park(name, nodetest.Noise(1, size), client.BackupOptions{Source: name})
-		}
-		c.heal()
-		for range 2 {
-			c.collectGarbage()
-			time.Sleep(10 * time.Second)
-			c.collectGarbage()
-			for _, name := range nodetest.SiteNames {
-				_, err := c.Client(name).Backup(c.ctx, nodetest.Noise(1, size), client.BackupOptions{Source: name})
-				require.NoError(t, err)
-			}
-		}
+		c.parkNoise("east", "web", 1)
+		made, err := report.Make(c.ctx, committing{c.Client(""), c.heal}, report.LastDay, time.UTC)
+		require.NoError(t, err)
+		require.Equal(t, 1, made.Sources)
 	})
+}
+
+func TestQ9_GivingUpSecondCopiesTakesNoSourceOverItsQuota(t *testing.T) {
+	const parked = 4 << 20
+	for name, size := range map[string]int{"unchanged": parked, "grown": 3 * parked} {
+		t.Run(name, func(t *testing.T) {
+			withSites(t, 1, func(t *testing.T, c twoSites) {
+				require.NoError(t, c.Client("").SetQuota(c.ctx, client.Quota{Sources: "*", Bytes: uint64(size + parked/4)}))
+				c.cut()
+				for _, name := range nodetest.SiteNames {
+					c.park(name, nodetest.Noise(1, parked), client.BackupOptions{Source: name})
+				}
+				c.heal()
+				for range 2 {
+					c.collectGarbage()
+					time.Sleep(10 * time.Second)
+					c.collectGarbage()
+					for _, name := range nodetest.SiteNames {
+						_, err := c.Client(name).Backup(c.ctx, nodetest.Noise(1, size), client.BackupOptions{Source: name})
+						require.NoError(t, err)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestQ10_TheQuotaCountsWhatTheOtherSiteHasParked(t *testing.T) {
