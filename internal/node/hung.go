@@ -13,6 +13,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -33,14 +34,12 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 	if n.config.KeyDir != "" {
 		pulses[n.keyDir()] = func() { _ = n.pulse(n.keyDir()) }
 	}
-	var stateFault atomic.Pointer[string]
-	pulses[n.stateDir()] = func() {
-		problem := n.checkState()
-		stateFault.Store(&problem)
-	}
+	var found atomic.Pointer[stateFault]
+	pulses[n.stateDir()] = func() { found.Store(n.checkState()) }
 	n.reporters = append(n.reporters, func(report *api.NodeReport) {
-		if problem := *stateFault.Load(); problem != "" {
-			report.Problems = append(report.Problems, problem)
+		if fault := found.Load(); fault != nil {
+			report.Problems = append(report.Problems, fault.problem)
+			report.Unmarked = fault.ofMark && n.peers.Map().Level() >= vault.GuardLevel
 		}
 	})
 	for dir, pulse := range pulses {
@@ -59,18 +58,24 @@ func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
 	return nil
 }
 
+// stateFault is what is wrong with the state folder.
+type stateFault struct {
+	problem string
+	ofMark  bool // even the high-water mark cannot be written
+}
+
 // checkState returns what is wrong with the state folder, if anything.
-func (n *node) checkState() (problem string) {
+func (n *node) checkState() *stateFault {
 	if err := n.mark.Check(); err != nil {
 		if errors.Is(err, folder.ErrDisplaced) {
 			n.abandon(err) // all that is kept there must be read afresh
 		}
-		return "It cannot write its state folder, so it confirms no erasure: " + err.Error()
+		return &stateFault{problem: "It cannot write its state folder, so it confirms no erasure: " + err.Error(), ofMark: true}
 	}
 	if err := n.mark.CheckAnnexes(); err != nil {
-		return "Its state folder takes no new files, so what it keeps there against old disks is out of date: " + err.Error()
+		return &stateFault{problem: "Its state folder takes no new files, so what it keeps there against old disks is out of date: " + err.Error()}
 	}
-	return ""
+	return nil
 }
 
 // awaitPulse fails if a write to a folder hangs.

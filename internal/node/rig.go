@@ -50,6 +50,7 @@ type Cell interface {
 	Confirm() error
 	Life() uint64
 	EndLife()
+	Seated() []vault.NodeID
 	Depose(slow vault.NodeID)
 	HandOver(heirs []vault.NodeID)
 	Report(*api.NodeReport)

@@ -268,6 +268,14 @@ func (c *Cell) Voters() (nodes []vault.NodeID) {
 	return nodes
 }
 
+// Seated returns the voters and the learners. A node that has never run is neither.
+func (c *Cell) Seated() (nodes []vault.NodeID) {
+	for _, id := range charterOf(c.disk.state.Point()).GetRoster().all() {
+		nodes = append(nodes, nodeOf(id))
+	}
+	return nodes
+}
+
 // Lead implements rsm.Log. Run waits for running jobs before it returns.
 func (c *Cell) Lead(job func(ctx context.Context, term uint64)) {
 	c.mu.Lock()

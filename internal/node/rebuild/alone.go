@@ -25,7 +25,7 @@ const (
 var takeCall = wire.NewMethod[Page, Nothing]("rebuild.take", vault.RoleNode, wire.NeedsLeader)
 
 // MarkAlone returns once all but two nodes of the cell have synced a mark that covers all such changes which this node
-// has applied. With more of them down, as many as make a quorum will do.
+// has applied. With more of them down, half of them will do.
 func (s *Service) MarkAlone(ctx context.Context) error {
 	_, err := s.aloneMarks.Do(ctx, struct{}{}, 1)
 	return err

@@ -79,7 +79,7 @@ type commitMarker struct {
 }
 
 // MarkCommit returns once all but two nodes at each site have synced a mark that covers a commit which this home has
-// settled, and all that were logged with it. With more of them down, as many as make a quorum will do.
+// settled, and all that were logged with it. With more of them down, half of them will do.
 func (s *Service) MarkCommit(ctx context.Context, id vault.BackupID) error {
 	here, atTwin := s.commits.here.Add(id, 1), s.commits.atTwin.Add(id, 1)
 	if _, err := here.Wait(ctx); err != nil {

@@ -91,7 +91,7 @@ func (s *Service) takeUpKeptHolds(ctx context.Context) error {
 	if len(answers) <= vault.CellFailures {
 		return vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their copies of holds", len(answers))
 	}
-	for _, kept := range answers {
+	for _, kept := range inOrder(answers) {
 		if err := s.restoreHolds(ctx, kept.Holds); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -18,8 +19,8 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/highwater"
 )
 
-// An erasure is acknowledged only after all but two of the cell's nodes have raised their high-water
-// marks. So any three nodes can tell a cell that it has forgotten one, unless their marks went back too.
+// A change is acknowledged only after enough of the cell's nodes have raised their high-water marks (see witnesses.go).
+// So they can tell a cell that it has forgotten one, unless their marks went back too.
 //
 // A cell becomes current in one of two ways. Its log, with all of the twin's, reaches the marks of both.
 // Or it copies from a twin that has become current so, and has run ever since.
@@ -38,7 +39,10 @@ var (
 func (s *Service) registerMarks() {
 	markCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Marks, error) {
 		// Key shards may outlive both the data folder and the state folder.
-		return marksAt(s.Mark.Value().Max(highwater.Level{Founded: s.keys.InUse()})).withNames(s.Mark.Names()).withMilestones(s.Mark.Milestones()), nil
+		kept := s.Mark.Value()
+		marks := marksAt(kept.Max(highwater.Level{Founded: s.keys.InUse()}))
+		marks.Unsure = !kept.Founded && s.Peers.Map().Level() >= vault.GuardLevel
+		return marks.withNames(s.Mark.Names()).withMilestones(s.Mark.Milestones()), nil
 	})
 	keptHoldsCall.Handle(s.Server, s.serveKeptHolds)
 	raiseCall.Handle(s.Server, s.serveRaise)
@@ -48,10 +52,12 @@ func (s *Service) registerMarks() {
 		if s.Compared() {
 			return &Marks{Current: true, Fence: catalog.Fence(state)}, nil
 		}
-		level, members, err := s.cellsMarks(ctx)
+		found, err := s.cellsMarks(ctx)
+		level, members := found.level, found.members
 		level.Packs, level.Alone = level.Beyond(view(s, levelOf)).Packs, 0
 		marks := marksAt(level).withNames(s.wantedNames(members))
 		marks.Fence, marks.Milestones = catalog.Fence(state), view(s, members.missedIn)
+		marks.Unsure = !found.sure && s.Peers.Map().Level() >= vault.GuardLevel
 		return marks, err
 	})
 	s.Log.Watch(rsm.Catalog, func(event []byte) {
@@ -102,13 +108,21 @@ func (all shown) highest() (level highwater.Level) {
 func askMarks[Request any](
 	ctx context.Context, s *Service, nodes []*site.Node, method wire.Method[Request, Marks], request *Request,
 ) shown {
-	return askEach(ctx, s, nodes, method, request)
+	return inOrder(askEach(ctx, s, nodes, method, request))
+}
+
+func inOrder[Reply any](answers map[vault.NodeID]*Reply) (all []*Reply) {
+	for _, id := range slices.Sorted(maps.Keys(answers)) {
+		all = append(all, answers[id])
+	}
+	return all
 }
 
 // askEach returns the answers that come in time.
 func askEach[Request, Reply any](
 	ctx context.Context, s *Service, nodes []*site.Node, method wire.Method[Request, Reply], request *Request,
-) (answers []*Reply) {
+) map[vault.NodeID]*Reply {
+	answers := map[vault.NodeID]*Reply{}
 	ctx, cancel := context.WithTimeout(ctx, leaderlessPatience)
 	defer cancel()
 	var mu sync.Mutex
@@ -118,7 +132,7 @@ func askEach[Request, Reply any](
 			if answer, err := method.Call(ctx, s.Peers.Node(node.NodeID()), request); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				answers = append(answers, answer)
+				answers[node.NodeID()] = answer
 			}
 		})
 	}
@@ -134,17 +148,25 @@ func (s *Service) membersMarks(ctx context.Context) shown {
 	return askMarks(ctx, s, s.livingMembers(), markCall, &Nothing{})
 }
 
-// cellsMarks returns how far this cell is known to have come, by all that lies outside its log.
-func (s *Service) cellsMarks(ctx context.Context) (highwater.Level, shown, error) {
-	members := s.membersMarks(ctx)
-	level := members.highest()
-	if len(members) <= vault.CellFailures {
-		return level, members, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", len(members))
+// marksFound is how far a cell is known to have come, by all that lies outside its log.
+type marksFound struct {
+	level   highwater.Level
+	members shown
+	sure    bool // no silent node's mark can cover an acknowledged change that these do not
+}
+
+func (s *Service) cellsMarks(ctx context.Context) (marksFound, error) {
+	answers := askEach(ctx, s, s.livingMembers(), markCall, &Nothing{})
+	found := marksFound{members: inOrder(answers)}
+	found.level = found.members.highest()
+	if len(answers) <= vault.CellFailures {
+		return found, vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their high-water marks", len(answers))
 	}
-	if !level.Founded && !view(s, established) {
-		level.Founded = s.recalled(ctx)
+	if !found.level.Founded && !view(s, established) {
+		found.level.Founded = s.recalled(ctx)
 	}
-	return level, members, nil
+	found.sure = s.suffice(answers, found.level.Committed)
+	return found, nil
 }
 
 // recalled reports whether another cell of the site knows that this one has served.
@@ -169,12 +191,14 @@ func (s *Service) serveRecall(_ context.Context, _ *vault.Identity, request *Rec
 }
 
 // shortfall returns the highest of this cell's marks and its twin's, which may be nil, and what the log
-// lacks by them that no operator has pardoned.
-func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished bool) (marks, lack highwater.Level, err error) {
-	own, members, err := s.cellsMarks(ctx)
+// lacks by them that no operator has pardoned. Unless it is sure, silent nodes may have higher marks.
+func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished bool) (marks, lack highwater.Level, sure bool, err error) {
+	found, err := s.cellsMarks(ctx)
 	if err != nil {
-		return marks, lack, err
+		return marks, lack, false, err
 	}
+	// Both sites mark each change, so the marks of either will do.
+	own, members, sure := found.level, found.members, found.sure || theirs != nil && !theirs.Unsure
 	lacking := func() highwater.Level {
 		state, release := s.Log.Snapshot()
 		defer release()
@@ -195,32 +219,35 @@ func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished 
 		return lack
 	}
 	if marks = own.Max(theirs.level()); lacking() == lack {
-		return marks, lack, nil
+		return marks, lack, sure, nil
 	}
 	if err := s.Log.Barrier(ctx); err != nil {
-		return marks, lack, vault.Rekind(vault.Unavailable, err)
+		return marks, lack, false, vault.Rekind(vault.Unavailable, err)
 	}
-	return marks, lacking(), nil
+	return marks, lacking(), sure, nil
 }
 
 // checkMarks closes a cell that has forgotten backups, removals or protections. One that has only forgotten packs may serve
 // what it has, but is no whole copy.
 func (s *Service) checkMarks(ctx context.Context) error {
-	_, lack, err := s.shortfall(ctx, nil, false)
+	_, lack, sure, err := s.shortfall(ctx, nil, false)
 	if lack.Packs > 0 && lack == (highwater.Level{Packs: lack.Packs}) {
-		return s.noteIncomplete(ctx)
+		lack, err = highwater.Level{}, s.noteIncomplete(ctx)
 	}
-	return cmp.Or(err, s.closeIfShort(lack))
+	return cmp.Or(err, s.closeIfShort(lack, sure))
 }
 
 // checkBothMarks closes a cell that is behind its own marks or its twin's, though it has the twin's records.
 func (s *Service) checkBothMarks(ctx context.Context, theirs *Marks, twinEstablished bool) error {
-	_, lack, err := s.shortfall(ctx, theirs, twinEstablished)
-	return cmp.Or(err, s.closeIfShort(lack))
+	_, lack, sure, err := s.shortfall(ctx, theirs, twinEstablished)
+	return cmp.Or(err, s.closeIfShort(lack, sure))
 }
 
-func (s *Service) closeIfShort(lack highwater.Level) error {
+func (s *Service) closeIfShort(lack highwater.Level, sure bool) error {
 	if lack == (highwater.Level{}) {
+		if !sure {
+			return errTooFewWitnesses
+		}
 		return nil
 	}
 	s.setStage(Stage_CLOSED)

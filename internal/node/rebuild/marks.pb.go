@@ -44,7 +44,9 @@ type Marks struct {
 	// Only between the nodes of one cell.
 	Alone uint64 `protobuf:"varint,460,opt,name=alone,proto3" json:"alone,omitempty"`
 	// Only in a request to raise them, in place of all else: a hold for the node to keep beside its mark (level 3).
-	KeepHold      *catalog.LoneHold `protobuf:"bytes,840,opt,name=keep_hold,json=keepHold,proto3" json:"keep_hold,omitempty"`
+	KeepHold *catalog.LoneHold `protobuf:"bytes,840,opt,name=keep_hold,json=keepHold,proto3" json:"keep_hold,omitempty"`
+	// A node's mark is missing or rotten, or too few of a cell's nodes have shown one (level 3).
+	Unsure        bool `protobuf:"varint,940,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,59 @@ func (x *Marks) GetKeepHold() *catalog.LoneHold {
 	return nil
 }
 
+func (x *Marks) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
+// Raised is the answer of a node that has raised its mark.
+type Raised struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many nodes of its cell must do so (level 3).
+	Needed        uint32 `protobuf:"varint,940,opt,name=needed,proto3" json:"needed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Raised) Reset() {
+	*x = Raised{}
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Raised) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Raised) ProtoMessage() {}
+
+func (x *Raised) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Raised.ProtoReflect.Descriptor instead.
+func (*Raised) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Raised) GetNeeded() uint32 {
+	if x != nil {
+		return x.Needed
+	}
+	return 0
+}
+
 // Milestone is a highwater.Milestone.
 type Milestone struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -177,7 +232,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +244,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[1]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +257,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Milestone) GetBackup() []byte {
@@ -245,7 +300,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +312,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[2]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +325,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Name) GetNumber() uint64 {
@@ -307,7 +362,7 @@ type Backing struct {
 
 func (x *Backing) Reset() {
 	*x = Backing{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +374,7 @@ func (x *Backing) String() string {
 func (*Backing) ProtoMessage() {}
 
 func (x *Backing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[3]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +387,7 @@ func (x *Backing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backing.ProtoReflect.Descriptor instead.
 func (*Backing) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Backing) GetSerial() uint64 {
@@ -364,7 +419,7 @@ type Backed struct {
 
 func (x *Backed) Reset() {
 	*x = Backed{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +431,7 @@ func (x *Backed) String() string {
 func (*Backed) ProtoMessage() {}
 
 func (x *Backed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[4]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +444,7 @@ func (x *Backed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backed.ProtoReflect.Descriptor instead.
 func (*Backed) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Backed) GetUpTo() uint64 {
@@ -423,7 +478,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[5]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +490,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_marks_proto_msgTypes[5]
+	mi := &file_internal_node_rebuild_marks_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +503,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_rebuild_marks_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recall) GetCell() uint32 {
@@ -462,7 +517,7 @@ var File_internal_node_rebuild_marks_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\x1a\"internal/log/catalog/records.proto\"\x8f\x03\n" +
+	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\x1a\"internal/log/catalog/records.proto\"\xa8\x03\n" +
 	"\x05Marks\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\x04R\aremoved\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -477,7 +532,10 @@ const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"milestones\x18\xf0\x01 \x03(\v2\x1c.lockvault.rebuild.MilestoneR\n" +
 	"milestones\x12\x15\n" +
 	"\x05alone\x18\xcc\x03 \x01(\x04R\x05alone\x129\n" +
-	"\tkeep_hold\x18\xc8\x06 \x01(\v2\x1b.lockvault.catalog.LoneHoldR\bkeepHold\"c\n" +
+	"\tkeep_hold\x18\xc8\x06 \x01(\v2\x1b.lockvault.catalog.LoneHoldR\bkeepHold\x12\x17\n" +
+	"\x06unsure\x18\xac\a \x01(\bR\x06unsure\"!\n" +
+	"\x06Raised\x12\x17\n" +
+	"\x06needed\x18\xac\a \x01(\rR\x06needed\"c\n" +
 	"\tMilestone\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x16\n" +
@@ -509,22 +567,23 @@ func file_internal_node_rebuild_marks_proto_rawDescGZIP() []byte {
 	return file_internal_node_rebuild_marks_proto_rawDescData
 }
 
-var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_node_rebuild_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_node_rebuild_marks_proto_goTypes = []any{
 	(*Marks)(nil),            // 0: lockvault.rebuild.Marks
-	(*Milestone)(nil),        // 1: lockvault.rebuild.Milestone
-	(*Name)(nil),             // 2: lockvault.rebuild.Name
-	(*Backing)(nil),          // 3: lockvault.rebuild.Backing
-	(*Backed)(nil),           // 4: lockvault.rebuild.Backed
-	(*Recall)(nil),           // 5: lockvault.rebuild.Recall
-	(*catalog.LoneHold)(nil), // 6: lockvault.catalog.LoneHold
+	(*Raised)(nil),           // 1: lockvault.rebuild.Raised
+	(*Milestone)(nil),        // 2: lockvault.rebuild.Milestone
+	(*Name)(nil),             // 3: lockvault.rebuild.Name
+	(*Backing)(nil),          // 4: lockvault.rebuild.Backing
+	(*Backed)(nil),           // 5: lockvault.rebuild.Backed
+	(*Recall)(nil),           // 6: lockvault.rebuild.Recall
+	(*catalog.LoneHold)(nil), // 7: lockvault.catalog.LoneHold
 }
 var file_internal_node_rebuild_marks_proto_depIdxs = []int32{
-	2, // 0: lockvault.rebuild.Marks.names:type_name -> lockvault.rebuild.Name
-	1, // 1: lockvault.rebuild.Marks.milestones:type_name -> lockvault.rebuild.Milestone
-	6, // 2: lockvault.rebuild.Marks.keep_hold:type_name -> lockvault.catalog.LoneHold
-	4, // 3: lockvault.rebuild.Backing.trails:type_name -> lockvault.rebuild.Backed
-	2, // 4: lockvault.rebuild.Backed.moved:type_name -> lockvault.rebuild.Name
+	3, // 0: lockvault.rebuild.Marks.names:type_name -> lockvault.rebuild.Name
+	2, // 1: lockvault.rebuild.Marks.milestones:type_name -> lockvault.rebuild.Milestone
+	7, // 2: lockvault.rebuild.Marks.keep_hold:type_name -> lockvault.catalog.LoneHold
+	5, // 3: lockvault.rebuild.Backing.trails:type_name -> lockvault.rebuild.Backed
+	3, // 4: lockvault.rebuild.Backed.moved:type_name -> lockvault.rebuild.Name
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -543,7 +602,7 @@ func file_internal_node_rebuild_marks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_marks_proto_rawDesc), len(file_internal_node_rebuild_marks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,7 @@ func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *
 	if twinErr == nil {
 		twin, twinErr = call(ctx, leaderlessCalls.outline, s.twin(), &Nothing{})
 	}
-	marks, lack, err := s.shortfall(ctx, theirs, twin.GetEstablished())
+	marks, lack, sure, err := s.shortfall(ctx, theirs, twin.GetEstablished())
 	action, finding := acceptOldAction, describeLack(lack)
 	forgotten := cmp.Or(lack.Removed+lack.Committed, lack.Packs, 1)
 	switch {
@@ -52,6 +52,9 @@ func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *
 		return &api.AcceptOldReply{}, nil
 	case lack == highwater.Level{}:
 		marks, finding, forgotten = highwater.Level{}, "is without its twin, and knows of no loss", 0
+		if !sure {
+			finding = "knows of no loss, but has too few high-water marks to be sure"
+		}
 	case lack.Founded && twinErr != nil:
 		return nil, vault.Errorf(vault.Unavailable, "it is empty, and its twin, which may have everything, does not answer: %v", twinErr.Error())
 	case lack.Founded && !request.Afresh:
@@ -93,7 +96,8 @@ func checkSeen(marks highwater.Level, raw []byte) error {
 func (s *Service) endPardon(ctx context.Context, _ uint64) {
 	for view(s, hasPardon) {
 		self := s.Peers.Self()
-		own, members, err := s.cellsMarks(ctx)
+		found, err := s.cellsMarks(ctx)
+		own, members := found.level, found.members
 		twins := askMarks(ctx, s, s.Peers.Map().Members(self.SiteID().Other(), self.CellID()), markCall, &Nothing{})
 		theirs := twins.highest()
 		theirs.Packs, theirs.Alone = 0, 0

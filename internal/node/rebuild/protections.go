@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ const (
 )
 
 var (
-	raiseCall      = wire.NewMethod[Marks, Nothing]("rebuild.raise", vault.RoleNode, wire.OnceJoined)
+	raiseCall      = wire.NewMethod[Marks, Raised]("rebuild.raise", vault.RoleNode, wire.OnceJoined)
 	errTooFewMarks = vault.Errorf(vault.Unavailable, "too few nodes have raised their high-water marks")
 )
 
@@ -77,7 +78,7 @@ func (s *Service) markProtections() error {
 }
 
 // RaiseMarks has all but two nodes at each site mark the protections among those entries of this site's trail that the twin has copied.
-// With more of them down, as many as make a quorum will do.
+// With more of them down, half of them will do.
 func (s *Service) RaiseMarks(ctx context.Context, copied uint64) error {
 	if s.Stage() < Stage_OPEN {
 		return nil
@@ -108,45 +109,52 @@ func (s *Service) RaiseMarks(ctx context.Context, copied uint64) error {
 func (s *Service) raiseAt(ctx context.Context, nodes []*site.Node, marks *Marks) (done bool) {
 	ctx, cancel := context.WithTimeout(ctx, raisePatience)
 	defer cancel()
-	results := make(chan error, len(nodes))
+	results := make(chan *Raised, len(nodes)) // nil for a node that has failed
 	for _, node := range nodes {
 		go func() {
-			_, err := raiseCall.Call(ctx, s.Peers.Node(node.NodeID()), marks)
-			results <- err
+			reply, err := raiseCall.Call(ctx, s.Peers.Node(node.NodeID()), marks)
+			if err != nil {
+				reply = nil
+			}
+			results <- reply
 		}()
 	}
-	missing := len(nodes)
+	raised, needed := 0, 0
 	for range nodes {
-		if <-results == nil {
-			missing--
+		if reply := <-results; reply != nil {
+			raised, needed = raised+1, max(needed, int(reply.Needed))
 		}
-		if missing <= vault.CellFailures {
+		if len(nodes)-raised <= vault.CellFailures {
 			return true
 		}
 	}
-	return len(nodes)-missing > vault.Voters/2
+	return raised >= cmp.Or(needed, marksNeededByMap(nodes))
 }
 
-func (s *Service) serveRaise(ctx context.Context, _ *vault.Identity, marks *Marks) (*Nothing, error) {
+func (s *Service) serveRaise(ctx context.Context, _ *vault.Identity, marks *Marks) (*Raised, error) {
+	return &Raised{Needed: s.marksNeededHere()}, s.raise(ctx, marks)
+}
+
+func (s *Service) raise(ctx context.Context, marks *Marks) error {
 	if marks.KeepHold != nil {
-		return new(Nothing), s.keepHold(marks.KeepHold)
+		return s.keepHold(marks.KeepHold)
 	}
 	if marks.Alone > 0 && s.Stage() >= Stage_READING {
-		return new(Nothing), s.Mark.Raise(highwater.Level{Alone: marks.Alone})
+		return s.Mark.Raise(highwater.Level{Alone: marks.Alone})
 	}
 	if s.Stage() < Stage_OPEN {
-		return nil, s.errCatchingUp()
+		return s.errCatchingUp()
 	}
 	if len(marks.Milestones) > 0 {
-		return new(Nothing), s.raiseCommit(marks)
+		return s.raiseCommit(marks)
 	}
 	level := highwater.Level{Protected: marks.level().Protected}
 	if err := s.Mark.Raise(level); err != nil {
-		return nil, err
+		return err
 	}
 	s.nameRaised(ctx, level)
 	s.KeepSpare()
-	return new(Nothing), nil
+	return nil
 }
 
 func (s *Service) errCatchingUp() error {

@@ -95,6 +95,7 @@ type Service struct {
 
 	stage     atomic.Int32
 	joined    atomic.Bool            // the node has caught up with its own cell
+	hasServed atomic.Bool            // in this life, so enough marks were shown
 	wasBehind atomic.Bool            // as leader, it found the twin ahead
 	spare     atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
 	progress  atomic.Pointer[string] // what the leader is doing or waiting for
@@ -187,6 +188,9 @@ func (s *Service) Report(report *api.NodeReport) {
 		report.Problems = append(report.Problems, *doing)
 	} else if report.Leader && s.joined.Load() && (stage < Stage_SETTLED || !view(s, packdir.SiteWhole)) {
 		report.Problems = append(report.Problems, "Its site is catching up with the other.")
+	}
+	if report.Cell != nil {
+		report.Cell.MarksNeeded = s.marksNeededHere()
 	}
 	if problem := s.unadopted.Load(); problem != nil {
 		report.Problems = append(report.Problems, *problem)

@@ -63,8 +63,10 @@ type NodeReport struct {
 	KnownLevel uint32 `protobuf:"varint,321,opt,name=known_level,json=knownLevel,proto3" json:"known_level,omitempty"`
 	// The sources whose last backups it has refused for their quotas.
 	RefusedSources []string `protobuf:"bytes,210,rep,name=refused_sources,json=refusedSources,proto3" json:"refused_sources,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It cannot write its high-water mark (level 3).
+	Unmarked      bool `protobuf:"varint,940,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -286,6 +288,13 @@ func (x *NodeReport) GetRefusedSources() []string {
 	return nil
 }
 
+func (x *NodeReport) GetUnmarked() bool {
+	if x != nil {
+		return x.Unmarked
+	}
+	return false
+}
+
 // CellReport is a leader's account of its cell.
 type CellReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +341,9 @@ type CellReport struct {
 	// The holds that it took alone, and that its twin may lack.
 	LoneHolds uint64 `protobuf:"varint,463,opt,name=lone_holds,json=loneHolds,proto3" json:"lone_holds,omitempty"`
 	// Only from cell 0: the names of the credentials from the secrets file that it first met in the last day.
-	FromSecrets   []string `protobuf:"bytes,700,rep,name=from_secrets,json=fromSecrets,proto3" json:"from_secrets,omitempty"`
+	FromSecrets []string `protobuf:"bytes,700,rep,name=from_secrets,json=fromSecrets,proto3" json:"from_secrets,omitempty"`
+	// How many of its nodes must mark a change before that is acknowledged (level 3).
+	MarksNeeded   uint32 `protobuf:"varint,940,opt,name=marks_needed,json=marksNeeded,proto3" json:"marks_needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,11 +574,18 @@ func (x *CellReport) GetFromSecrets() []string {
 	return nil
 }
 
+func (x *CellReport) GetMarksNeeded() uint32 {
+	if x != nil {
+		return x.MarksNeeded
+	}
+	return 0
+}
+
 var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xf6\x06\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x93\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -605,7 +623,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\arelease\x18\xc0\x02 \x01(\tR\arelease\x12 \n" +
 	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
 	"knownLevel\x12(\n" +
-	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\"\xd7\a\n" +
+	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\x12\x1b\n" +
+	"\bunmarked\x18\xac\a \x01(\bR\bunmarked\"\xfb\a\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -641,7 +660,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\roldest_parked\x18\xce\x03 \x01(\x03R\foldestParked\x12\x1e\n" +
 	"\n" +
 	"lone_holds\x18\xcf\x03 \x01(\x04R\tloneHolds\x12\"\n" +
-	"\ffrom_secrets\x18\xbc\x05 \x03(\tR\vfromSecretsB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\ffrom_secrets\x18\xbc\x05 \x03(\tR\vfromSecrets\x12\"\n" +
+	"\fmarks_needed\x18\xac\a \x01(\rR\vmarksNeededB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_status_proto_rawDescOnce sync.Once

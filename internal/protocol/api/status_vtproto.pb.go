@@ -48,6 +48,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.OldDisks = m.OldDisks
 	r.Release = m.Release
 	r.KnownLevel = m.KnownLevel
+	r.Unmarked = m.Unmarked
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -111,6 +112,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.AwaitingOfficer = m.AwaitingOfficer
 	r.OldestParked = m.OldestParked
 	r.LoneHolds = m.LoneHolds
+	r.MarksNeeded = m.MarksNeeded
 	if rhs := m.FromSecrets; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -156,6 +158,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unmarked {
+		i--
+		if m.Unmarked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.KnownLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownLevel))
@@ -412,6 +426,13 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MarksNeeded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarksNeeded))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.FromSecrets) > 0 {
 		for iNdEx := len(m.FromSecrets) - 1; iNdEx >= 0; iNdEx-- {
@@ -703,6 +724,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.KnownLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownLevel))
 	}
+	if m.Unmarked {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -800,6 +824,9 @@ func (m *CellReport) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MarksNeeded != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarksNeeded))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1479,6 +1506,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmarked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2094,6 +2141,25 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FromSecrets = append(m.FromSecrets, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksNeeded", wireType)
+			}
+			m.MarksNeeded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarksNeeded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2806,6 +2872,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmarked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3425,6 +3511,25 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FromSecrets = append(m.FromSecrets, stringValue)
 			iNdEx = postIndex
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksNeeded", wireType)
+			}
+			m.MarksNeeded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarksNeeded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -169,6 +169,7 @@ func (j *judge) steps() (steps []string) {
 	step(full && !j.hasRoom(), `Erase what is not needed and run "lockvault gc --wait", or add nodes or a cell.`)
 	step(full && j.hasRoom(), "A full cell gets room again as its backups go, or if nodes are added to it.")
 	step(j.unwritable, "Mend or replace the disks of the nodes that cannot store shards or keys.")
+	step(j.unmarked, "Mend the disks of the state folders that cannot be written. Backups need them on half of a cell's nodes.")
 	step(len(steps) == 0, `Wait: nodes catch up and repair by themselves. If a problem stays, read the log of the node that it names.`)
 	return steps
 }

@@ -29,6 +29,7 @@ type judge struct {
 	cutOff       bool // some cell does not reach its twin
 	linked       bool // some node reaches the other site, and no cell is cut off from a twin that runs
 	unwritable   bool // some node's disk fails its writes
+	unmarked     bool // some node cannot write its high-water mark
 	oldDisks     bool // some cell is closed until it gets its right disks, its twin or an operator's word
 	erasuresWait bool // some cell with backups has too many nodes down to destroy a key
 	nodeProblems []string
@@ -84,10 +85,13 @@ func (j *judge) site(status *api.SiteStatus) Site {
 	for id, cell := range status.Cells {
 		var lead *api.CellReport
 		var leader string
-		ready, full, failing, downBefore := 0, 0, 0, len(s.Down)
+		ready, full, failing, marking, downBefore := 0, 0, 0, 0, len(s.Down)
 		for _, node := range cell.Nodes {
 			if j.node(&s, node); node.Report.GetUnwritable() {
 				failing++
+			}
+			if node.Report.GetCaughtUp() && !node.Report.Unmarked {
+				marking++
 			}
 			if node.Report.Works() {
 				if ready++; node.Report.Full() {
@@ -108,7 +112,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		j.cutOff = j.cutOff || !cell.TwinAnswers
-		j.Writable = j.Writable && lead != nil && ready >= vault.LeastWriters && cell.TwinAnswers
+		j.Writable = j.Writable && lead != nil && ready >= vault.LeastWriters && marking >= int(lead.MarksNeeded) && cell.TwinAnswers
 		if ready-full >= vault.LeastWriters {
 			j.roomy[id]++
 		} else if ready >= vault.LeastWriters {
@@ -153,6 +157,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 	}
 	s.NodesUp++
 	j.unwritable, j.oldDisks = j.unwritable || r.Unwritable, j.oldDisks || r.OldDisks
+	j.unmarked = j.unmarked || r.Unmarked
 	if !r.CaughtUp {
 		s.NodesCatchingUp = append(s.NodesCatchingUp, node.Name)
 	}

@@ -17,6 +17,17 @@ import (
 // ApartKeyDir is the key folder of a machine that keeps its keys outside its data.
 const ApartKeyDir = "/keys"
 
+// CellsOfTwelve edits a map of one cell, for WithSteeredMap.
+func CellsOfTwelve(m *site.Map) {
+	m.Nodes = nil
+	for at, name := range SiteNames {
+		for i := range 12 {
+			host := fmt.Sprintf("%s-%d", name, i)
+			m.Nodes = append(m.Nodes, &site.Node{Id: uint32(len(m.Nodes) + 1), Name: host, Site: uint32(at), Address: host + ":1"})
+		}
+	}
+}
+
 // WithNodes adds that many new nodes of a cell to a change.
 func (s *Steered) WithNodes(change *client.Reshaping, at vault.Site, cell uint32, count int) *client.Reshaping {
 	for range count {

@@ -26,7 +26,7 @@ func TestR14_NoNodeLeavesACellWithWidePacksWithTheKeyOfACommit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			nodetest.WithSteeredMap(t, 1, withCellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
+			nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
 				s.BootAndSettle(s.Reshape(s.WithNodes(new(client.Reshaping), 0, 0, spareInWideCell)))
 				s.BootAndSettle(s.Reshape(s.WithNodes(new(client.Reshaping), 1, 0, spareInWideCell)))
 				s.Healthy()

@@ -10,19 +10,8 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
-
-func withCellsOfTwelve(m *site.Map) {
-	m.Nodes = nil
-	for at, name := range nodetest.SiteNames {
-		for i := range 12 {
-			host := fmt.Sprintf("%s-%d", name, i)
-			m.Nodes = append(m.Nodes, &site.Node{Id: uint32(len(m.Nodes) + 1), Name: host, Site: uint32(at), Address: host + ":1"})
-		}
-	}
-}
 
 func saveLarge(s *nodetest.Steered, seed uint64) {
 	_, err := s.Client("west").Backup(s.T.Context(), nodetest.Noise(seed, 6<<20), client.BackupOptions{Source: fmt.Sprint("large-", seed)})
@@ -47,7 +36,7 @@ func requireAllDataReads(s *nodetest.Steered, backups int) {
 
 func TestACellKeepsTwelveNodesOnceItHasAWidePack(t *testing.T) {
 	t.Parallel()
-	nodetest.WithSteeredMap(t, 1, withCellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
+	nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
 		s.Reshape(&client.Reshaping{Drain: []uint32{12}})
 		saveLarge(s, 1)
 		require.Zero(t, widePacksAt(s, 1))
@@ -68,7 +57,7 @@ func TestACellKeepsTwelveNodesOnceItHasAWidePack(t *testing.T) {
 func TestWidePacksOutlastPowerCutsAndRefillASiteOfEitherSize(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{config.MinCellNodes, 12} {
-		nodetest.WithSteeredMap(t, 1, withCellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
+		nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
 			east, west := slices.Clone(s.Site(0)), slices.Clone(s.Site(1))
 			s.Save("west", "small")
 			saveLarge(s, 1)

@@ -38,3 +38,21 @@ func TestStatusSaysSoWhileFoldersThatFailTheirWritesStopBackups(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusIsWritableOnlyWhileEnoughNodesCanMarkABackup(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		for _, failed := range []int{4, 5} {
+			for _, m := range o.Cluster.Site(0)[:failed] {
+				m.Process.Ailing.Store(&nodetest.Ailment{Broken: nodetest.StateDir})
+			}
+			time.Sleep(nodetest.SettleTime)
+			ctx, cancel := context.WithTimeout(o.Ctx, 10*time.Second)
+			_, saveErr := o.Backup(ctx, nodetest.Noise(1, 9<<10), client.BackupOptions{Source: "s"})
+			cancel()
+			status, err := o.Status(o.Ctx)
+			require.NoError(t, err)
+			require.Equal(t, failed == 4, saveErr == nil, saveErr)
+			require.Equal(t, failed == 4, status.Writable)
+		}
+	})
+}

@@ -1,0 +1,22 @@
+package rebuild
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/protocol/config"
+)
+
+func TestR16_ThoseWhoShowAMarkIncludeOneWhoTookIt(t *testing.T) {
+	for size := config.MinCellNodes; size <= 2*config.MaxCellNodes; size++ {
+		require.LessOrEqual(t, 2*marksNeeded(size), size)
+		for shown := range size {
+			nodes := make([]testimony, size)
+			for i := range nodes {
+				nodes[i] = testimony{answered: i < size-1, marked: i < shown, seated: true}
+			}
+			require.Equal(t, shown+marksNeeded(size) > size, conclusive(nodes), "%d of %d", shown, size)
+		}
+	}
+}
