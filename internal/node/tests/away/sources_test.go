@@ -68,7 +68,7 @@ func TestQ7_TheReportMissesNoBackupThatIsCommittedWhileItIsMade(t *testing.T) {
 
 func TestQ9_GivingUpSecondCopiesTakesNoSourceOverItsQuota(t *testing.T) {
 	const parked = 4 << 20
-	for name, size := range map[string]int{"unchanged": parked, "grown": 3 * parked} {
+	for name, size := range map[string]int{"unchanged": parked, "grown": 5 * parked} {
 		t.Run(name, func(t *testing.T) {
 			withSites(t, 1, func(t *testing.T, c twoSites) {
 				require.NoError(t, c.Client("").SetQuota(c.ctx, client.Quota{Sources: "*", Bytes: uint64(size + parked/4)}))
