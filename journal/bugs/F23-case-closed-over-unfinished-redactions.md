@@ -13,3 +13,5 @@ Fixed. A closing completes the removals of its sources' backups first, and exits
 **Cost.** A case cannot close while any erasure or expiry of its sources' backups cannot be finished.
 
 **Test.** `TestF23_ACaseClosesOnlyOnceItsBackupsKeysAreDestroyed`. It fails the calls that destroy shards, where the tester had stopped nodes.
+
+**A test that demanded the bug.** `TestR6_NoBackupIsListedOnceItsCaseHasClosed` wanted a case to close although the other site had never said that the key was destroyed, and failed with the fix. It now wants a refusal first. It still demands that the closing alone ends the other site's listing.

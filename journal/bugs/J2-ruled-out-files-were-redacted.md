@@ -16,3 +16,5 @@ An included symlink used to lose its target through the learnt name. The redacti
 **Cost.** A hard link of an included file is no longer sought in other backups. Names that 0.6.0 learnt from an inclusion cannot be told from others, so they stay in a case that is open at the upgrade.
 
 **Tests.** `TestJ2_AnInclusionTeachesACaseNothingOfOtherBackups`, `TestJ2_WhatIsRuledOutOutranksALearntNameButNotTheCasesOwnPath`, and `TestACaseErasesAllOfThePatientAndNothingElse`.
+
+**A bug of the fix.** At first a rule-out also beat an inclusion below it. A tester of the fix (a model) ruled a folder out, included a lookalike inside it, and closed the case over that. The ruling on the narrower path now counts: `TestJ2_AnInclusionCountsInsideAFolderThatIsRuledOut`.

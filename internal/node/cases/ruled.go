@@ -63,6 +63,13 @@ func isKnownByDate(r rsm.Reader, b *catalog.Backup) bool {
 	return true
 }
 
+// notAbove leaves out the folders that hold any of some places. Of two rulings, the one on the narrower path counts.
+func notAbove(folders, places []string) []string {
+	return slices.DeleteFunc(slices.Clone(folders), func(folder string) bool {
+		return slices.ContainsFunc(places, func(place string) bool { return place != folder && tree.Within(place, folder) })
+	})
+}
+
 // sparing returns places that cover all that the given ones do, but for the spared ones and the folders on the way to those.
 func sparing(l api.Layout, places, spared []string) (rest []string, _ error) {
 	isSpared := func(place string) bool {

@@ -35,6 +35,21 @@ func TestJ2_AnInclusionTeachesACaseNothingOfOtherBackups(t *testing.T) {
 	})
 }
 
+func TestJ2_AnInclusionCountsInsideAFolderThatIsRuledOut(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, liveScan, "clinic/patients/4471/invoice", "clinic/patients/4471/misfiled/4471/scan")
+		c.backUp("s", "srv")
+		c.backUp("clinic", "clinic")
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
+		require.NoError(o, o.RuleOutOfCase(o.Ctx, "DSR", undecided(o, "DSR"), "another patient"))
+		require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", undecided(o, "DSR")))
+		require.NoError(o, answer(o, "DSR"))
+		require.Empty(o, found(o, "scan", "clinic"))
+		require.Len(o, found(o, "invoice", "clinic"), 1)
+	})
+}
+
 func TestJ2_WhatIsRuledOutOutranksALearntNameButNotTheCasesOwnPath(t *testing.T) {
 	for target, gone := range map[string]bool{"usb/in/4471": false, "usb/in": true} {
 		nodetest.InOffice(t, func(o nodetest.Office) {
