@@ -46,11 +46,13 @@ func (g *Gateway) judgeOnce(ctx context.Context, u *upload, manifest *api.Manife
 func (g *Gateway) tryOnce(ctx context.Context, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
 	query := names.Query{Source: u.Source, Name: keys.NameOf(manifest)}
 	hash := g.Keys.NameHash(query.Source, query.Name)
+	if err := g.checkNameAtTwin(ctx, u.Upload, manifest); err != nil {
+		return verdict, err
+	}
 	if err := g.Twin.ReserveName(ctx, u.Upload, hash); err != nil {
 		return verdict, err
 	}
-	// A backup that the twin commits after its answer changes the name's bucket here, which the log's condition covers.
-	if err := g.checkNameElsewhere(ctx, u.Upload, manifest); err != nil {
+	if err := g.checkNameInOtherCells(ctx, u.Upload, manifest); err != nil {
 		return verdict, err
 	}
 	state, release := g.Log.Snapshot()

@@ -21,34 +21,41 @@ import (
 // nameCall returns the cell's newest backup of a name, if it has any, and its fingerprint.
 var nameCall = wire.NewMethod[NameRequest, api.StreamReply]("gateway.name", vault.RoleNode, wire.NeedsLeader)
 
-// checkNameElsewhere fails if another log has other bytes under the name, or if the twin has parked the same ones.
-// An upload that is to be parked asks only its own site.
-func (g *Gateway) checkNameElsewhere(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) error {
+// askForName returns another log's backup of a stream's name and bytes, or nil. It fails as Locked if that has other bytes.
+func (g *Gateway) askForName(ctx context.Context, at vault.Site, cell vault.CellID, u *catalog.Upload, manifest *api.Manifest) (*api.Backup, error) {
 	if !g.guardsInLog() {
-		return nil
+		return nil, nil
 	}
+	request := &NameRequest{Source: u.Source, Name: keys.NameOf(manifest), FromTwin: cell == u.ID().Cell()}
+	reply, err := nameCall.Call(ctx, g.Peers.Cell(at, cell), request)
+	if err != nil || reply.Backup == nil {
+		return nil, err
+	}
+	return reply.Backup, g.checkSameBytes(ctx, manifest, reply.Fingerprint, reply.Backup)
+}
+
+// checkNameAtTwin fails if the twin has parked the name, or holds it back. It must come before the upload reserves
+// the name, which would keep the twin from committing the very backup that the upload waits for.
+func (g *Gateway) checkNameAtTwin(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) error {
+	parked, err := g.askForName(ctx, u.ID().Home().Other(), u.ID().Cell(), u, manifest)
+	if err != nil || parked == nil {
+		return err
+	}
+	return errStillParked(vault.BackupID(parked.Id))
+}
+
+// checkNameInOtherCells fails if any has other bytes under the name. An upload that is to be parked asks only its own site.
+func (g *Gateway) checkNameInOtherCells(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) error {
 	var asking errgroup.Group
-	ask := func(at vault.Site, cell vault.CellID) {
-		asking.Go(func() error {
-			request := &NameRequest{Source: u.Source, Name: keys.NameOf(manifest), FromTwin: cell == u.ID().Cell()}
-			reply, err := nameCall.Call(ctx, g.Peers.Cell(at, cell), request)
-			if err != nil || reply.Backup == nil {
-				return err
-			}
-			if err := g.checkSameBytes(ctx, manifest, reply.Fingerprint, reply.Backup); err != nil || !request.FromTwin {
-				return err
-			}
-			return errStillParked(vault.BackupID(reply.Backup.Id))
-		})
-	}
-	sites := []vault.Site{u.ID().Home()}
-	if !u.Alone {
-		sites = append(sites, sites[0].Other())
-		ask(sites[1], u.ID().Cell())
-	}
 	for _, cell := range g.Twin.OtherCellsOf(u.Source) {
-		for _, at := range sites {
-			ask(at, cell)
+		for at := range vault.Site(vault.Sites) {
+			if u.Alone && at != u.ID().Home() {
+				continue
+			}
+			asking.Go(func() error {
+				_, err := g.askForName(ctx, at, cell, u, manifest)
+				return err
+			})
 		}
 	}
 	return asking.Wait()

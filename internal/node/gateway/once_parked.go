@@ -25,7 +25,7 @@ func (g *Gateway) judgeOnceAlone(ctx context.Context, u *catalog.Upload, manifes
 	if hash == nil {
 		return verdict, errNoStream
 	}
-	if err := g.checkNameElsewhere(ctx, u, manifest); err != nil {
+	if err := g.checkNameInOtherCells(ctx, u, manifest); err != nil {
 		return verdict, err
 	}
 	if err := g.Log.Barrier(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,6 +64,18 @@ func TestQ3_AParkedNameIsTakenAtBothSitesOnceTheyMeet(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, id, again.ID)
 		require.Equal(t, []client.BackupID{id}, c.saved("west"))
+	})
+}
+
+func TestQ3_ARepeatDoesNotHoldUpTheParkedBackupThatItWaitsFor(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		once := client.BackupOptions{Source: "wal", Once: true}
+		id := c.park("west", nodetest.Noise(1, noiseBytes), once).ID
+		time.AfterFunc(3*time.Second, c.joinWithoutCommits())
+		again, err := c.Client("east").Backup(c.ctx, nodetest.Noise(1, noiseBytes), once)
+		require.NoError(t, err)
+		require.Equal(t, id, again.ID)
 	})
 }
 
