@@ -1,6 +1,6 @@
 # F5: A redacted copy rolled back wrongly in three more ways
 
-Fixed.
+Partly fixed. All three ways are, but `TestKnownBug_F5` shows a fourth, which loses nothing.
 
 **Found by** a tester of the clients (a model).
 

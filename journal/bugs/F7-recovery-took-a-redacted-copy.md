@@ -1,6 +1,6 @@
 # F7: `saved: /srv` took the redacted copy of another job
 
-Fixed.
+Partly fixed. `TestKnownBug_F7` shows what stays for an earlier release's empty copy.
 
 **Found by** a tester of the clients (a model).
 

@@ -8,8 +8,10 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestF3_ABlurredPatternHidesTheNameAndMatchesNoLess(t *testing.T) {
@@ -64,4 +66,21 @@ func TestF13_AMountOfTheSameNameElsewhereIsStillExpected(t *testing.T) {
 	manifest := &api.Manifest{Paths: [][]byte{[]byte("/srv")}, Coverage: &api.Coverage{Mounts: []*api.Mount{{Point: []byte("/srv/ann")}, other}}}
 	forget(manifest, []string{"ann"})
 	require.Equal(t, []*api.Mount{other}, manifest.Coverage.Mounts)
+}
+
+func TestKnownBug_F5(t *testing.T) {
+	manifest := &api.Manifest{Paths: [][]byte{[]byte("/srv")}, Coverage: &api.Coverage{
+		TopBytes: 4, Rules: 3, Exclude: [][]byte{[]byte("./*"), []byte("!./scanner")},
+	}}
+	require.False(t, source.KnownScope(manifest, nil).Spares("scanner/new", false))
+	forget(manifest, []string{"patients/ann"})
+	scope := source.KnownScope(manifest, nil)
+	knowntest.Expect(t, !scope.Spares("scanner/new", false) || scope.Doubts("scanner/new", false),
+		"a rollback deletes a new file that was not excluded, or fails")
+}
+
+func TestKnownBug_F7(t *testing.T) {
+	// What 0.6.0 left of a backup of /srv/ann and /srv/mail/ann, once both were redacted.
+	manifest := &api.Manifest{Paths: [][]byte{[]byte("/srv")}, Coverage: &api.Coverage{TopBytes: 4, Partial: true}}
+	knowntest.Expect(t, len(manifest.NamedPaths()) == 0, "a recovery takes only a backup that named the path")
 }
