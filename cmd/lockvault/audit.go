@@ -87,6 +87,9 @@ A trail that records a rewrite at one site exits 1, until --since names a check 
   lockvault audit verify --since may.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if since == "" && command.Flags().Changed("since") {
+				return vault.Errorf(vault.Invalid, "--since needs the name of a file")
+			}
 			earlier, err := readTrailEnds(since)
 			if err != nil {
 				return err

@@ -302,6 +302,7 @@ func auditTellsTheStory(c *e2e.Cluster, folder string) {
 	}
 	e2e.WriteFile(c.T, file, []byte(earlier))
 	c.OK("audit", "verify", "--since", file)
+	c.Fails(2, "audit", "verify", "--since", "")
 	e2e.WriteFile(c.T, file, []byte(strings.Replace(earlier, `"hash": "`, `"hash": "0`, 1)))
 	c.Fails(1, "audit", "verify", "--since", file)
 	c.As(vault.Identity{Name: "operator", Roles: vault.RoleRestore}).Fails(8, "audit", "list")

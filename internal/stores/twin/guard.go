@@ -111,7 +111,7 @@ func reportHeldBack(state rsm.Reader, report *api.NodeReport) {
 		report.Cell.HeldBack++
 		if report.Cell.HeldBack <= maxNamedHeldBack {
 			report.Problems = append(report.Problems, fmt.Sprintf("Backup %s is held back. The other site has removed it, "+
-				"although this one knows of a lock or a hold on it, or never accepted the removal: see lockvault reinstate --help.", id))
+				"although this one knows of a lock, a hold or a keep on it, or never accepted the removal: see lockvault reinstate --help.", id))
 		}
 	}
 }

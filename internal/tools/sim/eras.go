@@ -73,9 +73,11 @@ func (c *cell) hasLogged(era int64, parts ...[]byte) bool {
 }
 
 // reclaimedEarlier returns a pack's slots that the cell had reclaimed before it was last on old disks.
+// That takes two cycles which find a slot unmarked (R11).
 func (c *cell) reclaimedEarlier(id vault.PackID) (slots refset.Slots) {
 	c.logged.mu.Lock()
 	defer c.logged.mu.Unlock()
+	unmarked := map[uint64]refset.Slots{} // by cycle
 	for era := range c.era.Load() {
 		for _, d := range c.logged.byEra[era] {
 			command := new(packdir.Command)
@@ -84,10 +86,15 @@ func (c *cell) reclaimedEarlier(id vault.PackID) (slots refset.Slots) {
 			}
 			for _, swept := range command.GetSweep().GetPacks() {
 				if bytes.Equal(swept.Pack, id[:]) {
-					slots = slots.Or((&packdir.Pack{Reclaimed: swept.Due}).ReclaimedSlots())
+					cycle := command.GetSweep().Cycle
+					unmarked[cycle] = unmarked[cycle].Or((&packdir.Pack{Reclaimed: swept.Slots}).ReclaimedSlots())
 				}
 			}
 		}
+	}
+	var condemned refset.Slots
+	for _, inCycle := range unmarked {
+		slots, condemned = slots.Or(condemned.And(inCycle)), condemned.Or(inCycle)
 	}
 	return slots
 }
