@@ -104,12 +104,22 @@ func (o origin) hold(name string) (*os.File, error) {
 	if err != nil {
 		return nil, errors.Join(errHeld, err)
 	}
-	var st unix.Stat_t
-	if unix.Flock(int(holder.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil || unix.Lstat(path, &st) != nil || st.Uid != 0 {
+	if !lock(holder) {
 		_ = holder.Close()
 		return nil, errHeld
 	}
 	return holder, nil
+}
+
+// lock reports whether it has locked a folder of root's that still has its name. Since it was opened,
+// one backup may have removed it as a leftover, and another have made it again for the same purpose.
+func lock(holder *os.File) bool {
+	var opened, named unix.Stat_t
+	fd := int(holder.Fd())
+	if unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) != nil || unix.Fstat(fd, &opened) != nil || unix.Lstat(holder.Name(), &named) != nil {
+		return false
+	}
+	return named.Uid == 0 && named.Ino == opened.Ino
 }
 
 func (o origin) removeLeftovers(warn func(error)) {
