@@ -21,6 +21,14 @@ One lookup gives the last backup of the series, parked or not. It has an index a
 
 The earlier tree's keys are held in memory. Past two million, only the lowest are kept, and a chunk outside that sample counts as its last sampled neighbour did.
 
+A small backup now reads its predecessor's key and root, which it did not before. With the series index, that made a night of small backups about a third longer. The two were not timed apart, and large backups were not timed.
+These are windows of `bench night --scale 0.15 --nights 3 --no-cleanup --at-once 512`, in three alternating runs on four cores of a busy machine. No run raised a false alarm.
+
+| | Night 2 | Night 3 |
+| --- | --- | --- |
+| Before | 6.00, 5.89 and 6.07 s | 6.30, 6.54 and 6.49 s |
+| After | 9.40, 8.12 and 7.50 s | 8.85, 7.95 and 8.52 s |
+
 ## When the predecessor changes
 
 | Option | Verdict |

@@ -14,7 +14,7 @@ If none can be read, the backup is saved, and policies spare the one before it f
 The same tester found two more by reading. A source's mounts were forgotten if its last backup could not be opened, and now come from the last one that can.
 And a backup that was known to be lost still let the last good one expire until a check had marked it. The planner now asks the list of losses itself.
 
-**What is left.** If none of those eight can be opened just then, the mounts are still forgotten.
+**What is left.** If none of those eight can be opened just then, the mounts are still forgotten. That is [F20a](F20a-mounts-forgotten-while-keys-are-out-of-reach.md).
 
 **Cost.** While a site lists any loss, each plan reads its backups' refs.
 

@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -219,7 +220,8 @@ func TestR17_ADamagedBackupHidesNoEmptiedFolder(t *testing.T) {
 	})
 }
 
-func TestR17_ASourcesMountsOutlastABackupThatCannotBeOpened(t *testing.T) {
+// withMounts runs a test on a source that has one backup with a mount. save makes another.
+func withMounts(t *testing.T, test func(c twoSites, h *nodetest.ByHand, save func())) {
 	withSites(t, 1, func(t *testing.T, c twoSites) {
 		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.ctx}.ByHand(nodetest.MachineNamed("ward"))
 		defer done()
@@ -230,9 +232,23 @@ func TestR17_ASourcesMountsOutlastABackupThatCannotBeOpened(t *testing.T) {
 			require.NoError(t, err)
 		}
 		save()
+		test(c, h, save)
+	})
+}
+
+func TestR17_ASourcesMountsOutlastABackupThatCannotBeOpened(t *testing.T) {
+	withMounts(t, func(c twoSites, h *nodetest.ByHand, save func()) {
 		c.spoilManifests(save)
 		h.Begin()
-		require.Len(t, h.Begun.ParentManifest.GetCoverage().GetMounts(), 1)
+		require.Len(c.T, h.Begun.ParentManifest.GetCoverage().GetMounts(), 1)
+	})
+}
+
+func TestKnownBug_F20a_MountsAreForgottenWhileNoKeyCanBeRead(t *testing.T) {
+	withMounts(t, func(c twoSites, h *nodetest.ByHand, _ func()) {
+		defer c.refuseCalls("keys.fetch")()
+		h.Begin()
+		knowntest.Expect(c.T, len(h.Begun.ParentManifest.GetCoverage().GetMounts()) == 1, "a backup learns of its source's mounts")
 	})
 }
 
