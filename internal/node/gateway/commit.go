@@ -178,7 +178,7 @@ func (g *Gateway) makeDurable(
 	if err := g.claimAll(ctx, u, unheld, joined.Epochs); err != nil {
 		return commit, nil, err
 	}
-	if err := g.awaitReadable(ctx, u, word, manifest.IsStream()); err != nil {
+	if err := g.awaitReadable(ctx, u, word, manifest.IsStream() && manifest.Image == nil); err != nil {
 		return commit, nil, err
 	}
 	manifest.Root = root.Append(nil)

@@ -4,6 +4,8 @@ package storage_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -145,4 +147,30 @@ func TestR19_ACommitThatOutlastedSomeDisksIsNotAcknowledged(t *testing.T) {
 		s.Steer(nil)
 		n.MustBackUp("server")
 	})
+}
+
+func TestR19_AStreamAndAnImageSendAgainWhatTheirParentsHaveUnderRepair(t *testing.T) {
+	const size = 700 << 10
+	disk := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, os.WriteFile(disk, nodetest.NoiseBytes(1, size), 0o600))
+	for name, input := range map[string]func() client.Input{
+		"stream": func() client.Input { return nodetest.Noise(1, size) },
+		"image":  func() client.Input { return client.Image("disk", disk) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				n := &nodetest.Nightly{Steered: s}
+				machine := s.ClientWith(client.Options{Cache: new(nodetest.MapCache), Network: &s.Network})
+				_, err := machine.Backup(t.Context(), input(), client.BackupOptions{Source: "server"})
+				require.NoError(t, err)
+				holders := holders(n)
+				s.Steer(stopCopying)
+				empty(n, holders[:3])
+				time.Sleep(5 * time.Second)
+				saved, err := machine.Backup(t.Context(), input(), client.BackupOptions{Source: "server"})
+				require.NoError(t, err)
+				eastRestoresAlone(n, saved)
+			})
+		})
+	}
 }
