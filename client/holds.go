@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
@@ -37,8 +38,25 @@ func (c *Client) changeHolds(ctx context.Context, change *api.SourceHoldChange) 
 }
 
 // SourceHolds returns the holds on whole sources, oldest first.
+// While the sites are apart, that includes the holds which either has taken alone, if this client can reach it.
 func (c *Client) SourceHolds(ctx context.Context) ([]Hold, error) {
-	return holdsOf(api.SourceHolds.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty)))
+	watched, alone := remote.WatchAlone(ctx)
+	holds, err := holdsOf(api.SourceHolds.Call(watched, c.anywhere(0).With(remote.Query), new(api.Empty)))
+	if err != nil || !alone.Load() || len(c.cluster.Sites()) < vault.Sites {
+		return holds, err
+	}
+	for _, at := range c.cluster.Sites() {
+		more, err := holdsOf(api.SourceHolds.Call(ctx, c.cluster.Cell(at, 0).With(remote.BestEffort), new(api.Empty)))
+		if err != nil {
+			continue // it is down, or on old disks
+		}
+		for _, hold := range more {
+			if !slices.Contains(holds, hold) {
+				holds = append(holds, hold)
+			}
+		}
+	}
+	return holds, context.Cause(ctx)
 }
 
 func holdOf(h *api.Hold) Hold {

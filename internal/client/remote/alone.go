@@ -253,7 +253,10 @@ func (r Route) askOnce(ctx context.Context, method wire.Spec, request wire.Messa
 	old, unsure := false, own.LacksProtection // until the other's answer shows whether that bears on this one
 	if mayBeOld {                             // else a change to the holds on sources may only have been on its way as the link failed
 		mended, whole := dropRemoved(request, reply, other.removed)
-		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion || !own.Records.Covers(other.servedRecords)
+		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion || !own.Records.Covers(other.servedRecords.Only(needsBothSites))
+		if _, ofCredentials := reply.(*api.CredentialList); ofCredentials {
+			unsure = unsure || !own.Records.Covers(other.servedRecords)
+		}
 	}
 	replaces := other.compared || other.serving && (old || unsure || other.holdsRevision > own.HoldsRevision)
 	if replaces || findsBackups(request) && other.answering > 0 && !own.Compared {
@@ -273,7 +276,9 @@ func (r Route) askOnce(ctx context.Context, method wire.Spec, request wire.Messa
 			return own, nil
 		}
 		if replaces {
-			old, unsure = old || err == nil && protectsOtherwise(reply, theirs.reply), unsure && err != nil
+			// Either site may have taken a hold alone, so other holds show old disks only if a change that both had is missing.
+			holdsTell := own.LacksProtection || other.holdsRevision > own.HoldsRevision
+			old, unsure = old || err == nil && protectsOtherwise(reply, theirs.reply, holdsTell), unsure && err != nil
 		}
 		old = old || err == nil && !own.Compared && ours.misses(ctx, request, theirs)
 	}
@@ -281,6 +286,11 @@ func (r Route) askOnce(ctx context.Context, method wire.Spec, request wire.Messa
 		return own, r.cluster.errBehind(from)
 	}
 	return own, context.Cause(ctx)
+}
+
+// needsBothSites reports whether a site that lacks a write of that kind is behind. Each writes its own revocations during a cut (R26).
+func needsBothSites(kind record.Kind) bool {
+	return kind != record.Revocation && kind != record.Suspension
 }
 
 // holdsBeside asks the other site's other cells for their last changes to the holds on sources, if a restarted cell has answered.
@@ -382,12 +392,12 @@ func backupsIn(reply answer) (ids [][]byte) {
 }
 
 // protectsOtherwise reports whether a current site's answer has later locks, or other holds, cases or credentials, which no count shows.
-func protectsOtherwise(reply, current answer) bool {
+func protectsOtherwise(reply, current answer, holdsTell bool) bool {
 	switch ours := reply.(type) {
 	case *api.ListReply:
-		return listsOtherwise(ours, current.(*api.ListReply))
+		return listsOtherwise(ours, current.(*api.ListReply), holdsTell)
 	case *api.SourceHoldsReply:
-		return !slices.EqualFunc(ours.Holds, current.(*api.SourceHoldsReply).Holds, sameHold)
+		return holdsTell && !slices.EqualFunc(ours.Holds, current.(*api.SourceHoldsReply).Holds, sameHold)
 	case *api.CredentialList:
 		return lacksCredentials(ours, current.(*api.CredentialList))
 	case *api.CasesInReply:
@@ -401,6 +411,7 @@ func protectsOtherwise(reply, current answer) bool {
 }
 
 // lacksCredentials reports whether a page lacks a credential, or its enrolment, that both sites should have. Either may have met others alone.
+// It also does if the page shows one to work that the other site has revoked.
 func lacksCredentials(ours, theirs *api.CredentialList) bool {
 	known := map[string]*api.Credential{}
 	for _, r := range ours.Credentials {
@@ -408,20 +419,23 @@ func lacksCredentials(ours, theirs *api.CredentialList) bool {
 	}
 	return slices.ContainsFunc(theirs.Credentials, func(r *api.Credential) bool {
 		onPage, own := ours.Next == "" || r.Serial <= ours.Next, known[r.Serial]
+		if onPage && (r.Revoked && !own.GetRevoked() || r.Suspended != own.GetSuspended()) {
+			return true
+		}
 		return onPage && r.Created != 0 && r.Recovery == nil && (own == nil || len(own.PublicKey) < len(r.PublicKey))
 	})
 }
 
 func sameHold(x, y *api.Hold) bool { return x.Name == y.Name && x.Sources == y.Sources }
 
-func listsOtherwise(ours, theirs *api.ListReply) bool {
+func listsOtherwise(ours, theirs *api.ListReply, holdsTell bool) bool {
 	current := map[string]*api.Backup{}
 	for _, b := range theirs.Backups {
 		current[string(b.Id)] = b
 	}
 	return slices.ContainsFunc(ours.Backups, func(b *api.Backup) bool {
 		now := current[string(b.Id)]
-		return now != nil && (now.LockedUntil > b.LockedUntil || !slices.EqualFunc(now.Holds, b.Holds, sameHold))
+		return now != nil && (now.LockedUntil > b.LockedUntil || holdsTell && !slices.EqualFunc(now.Holds, b.Holds, sameHold))
 	})
 }
 
