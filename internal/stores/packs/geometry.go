@@ -8,8 +8,8 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
 // The sender of a pack chooses its geometry for both sites. At each site the pack is then in one of three states:
@@ -84,19 +84,19 @@ func (s *Service) CanPlace(g pack.Geometry) bool {
 func (s *Service) writeShards(
 	ctx context.Context, command *packdir.Register, intended pack.Geometry, chunks []pack.Chunk, sum uint32, begun uint64,
 ) error {
-	record, write := command.Pack, s.cell.Write
-	if command.Copied {
-		write = s.cell.WriteCopy
-	}
+	record := command.Pack
 	slots := record.NeededSlots().AndNot(record.TrimmedSlots())
 	writeAs := func(id vault.PackID, g pack.Geometry) error {
+		write, needed := s.cell.Write, int64(0)
+		if command.Copied && s.keepsRoomToWiden() {
+			space := s.store.Space()
+			needed = space.TakeoverRoom() - space.Free
+		} else if command.Copied {
+			write = s.cell.WriteCopy
+		}
 		if command.Copied && intended != pack.Narrow { // a copy that does not fit must leave no shards on nearly full disks
-			room, err := s.cell.RoomForCopies(ctx, g)
-			if err != nil {
+			if err := s.cell.CheckRoom(ctx, g, needed+int64(g.ShardBytes(slots, chunks))); err != nil {
 				return err
-			}
-			if int64(g.ShardBytes(slots, chunks)) > room {
-				return shard.CellFull(g)
 			}
 		}
 		nodes, err := write(ctx, id, g, slots, chunks, sum, begun)
@@ -123,6 +123,12 @@ func (s *Service) writeShards(
 	id := s.newPack(s.self.CellID()).id
 	command.StoredAs, record.NarrowedFrom = id[:], uint32(intended.Data())
 	return writeAs(id, pack.Narrow)
+}
+
+// keepsRoomToWiden reports whether copies must leave the headroom to the recoding of narrowed packs, which frees more.
+func (s *Service) keepsRoomToWiden() (keeps bool) {
+	s.config.Log.View(func(r rsm.Reader) { keeps = packdir.Sum(r).NarrowedPacks > 0 })
+	return keeps && s.HasNodesFor(pack.Wide) && !s.Whole()
 }
 
 // tryWide calls write if enough nodes are up. A copy tries for a while, unless the cell has lately had too few.

@@ -77,7 +77,13 @@ func (s *Service) Account(ctx context.Context, id vault.PackID, reached refset.S
 	case err == nil:
 		slots = slots.Or(model.KeptSlots())
 	default:
-		model = &packdir.Pack{Id: id[:], Slots: vault.MaxSlots, Stripe: packdir.NewStripe(pack.Narrow, nil, 0)}
+		g := pack.Narrow
+		if s.HasNodesFor(pack.Wide) { // pieces on the disks are of use only to a record of their own geometry
+			if g, err = s.cell.GeometryOnDisks(ctx, id, slots); err != nil {
+				return err
+			}
+		}
+		model = &packdir.Pack{Id: id[:], Slots: vault.MaxSlots, Stripe: packdir.NewStripe(g, nil, 0)}
 	}
 	err = s.copyIn(ctx, model, slots.And(model.AllSlots()), true, pullLimits{room: math.MaxInt64, step: oneStep})
 	if vault.KindOf(err) == vault.Damaged {

@@ -1,11 +1,13 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 )
@@ -39,9 +41,9 @@ func (s *Service) planRecoding() (groups [][]*packdir.Pack) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	totals := packdir.Sum(state)
-	widen := totals.NarrowedPacks > 0 && s.packs.CanPlace(pack.Wide)
-	narrow := totals.WidePacks > 0 && !s.packs.HasNodesFor(pack.Wide)
-	if !widen && !narrow || !packdir.SiteWhole(state) {
+	widen := totals.NarrowedPacks > 0 && s.packs.CanPlace(pack.Wide) && (packdir.SiteWhole(state) || s.refilling())
+	narrow := totals.WidePacks > 0 && !s.packs.HasNodesFor(pack.Wide) && packdir.SiteWhole(state)
+	if !widen && !narrow {
 		return nil
 	}
 	for p := range packdir.Stored(state) {
@@ -57,6 +59,9 @@ func (s *Service) planRecoding() (groups [][]*packdir.Pack) {
 
 // recode ends at the first failure, or when the cell has changed so that the packs would stay as they are.
 func (s *Service) recode(ctx context.Context, groups [][]*packdir.Pack) error {
+	if len(groups) > 0 && groups[0][0].NarrowedFrom != 0 && s.refilling() {
+		return s.widenForRoom(ctx, groups)
+	}
 	for some := range slices.Chunk(groups, batchWorkers) {
 		widening := some[0][0].NarrowedFrom != 0
 		if widening != s.packs.CanPlace(pack.Wide) || !s.mayMerge() || ctx.Err() != nil {
@@ -67,4 +72,46 @@ func (s *Service) recode(ctx context.Context, groups [][]*packdir.Pack) error {
 		}
 	}
 	return nil
+}
+
+// refilling reports whether the cell has its twin's records, and has yet to copy some of its packs.
+func (s *Service) refilling() bool {
+	return (s.config.Compared == nil || s.config.Compared()) && !s.packs.Whole()
+}
+
+// widenForRoom is for a cell that is copying from its twin. Narrowed packs may have filled it, and then only widening
+// them lets the copy finish. So it waits neither for that end nor for room to spare: it writes into the headroom, which
+// copies leave alone meanwhile, and has the old shards dropped whenever that is used up.
+func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) error {
+	for compacted := false; len(groups) > 0 && s.packs.CanPlace(pack.Wide) && s.mayMerge(); {
+		// The nodes that hold a narrowed pack gain by its widening, and others lose. So those of the fullest go first.
+		rooms := s.packs.Cell().Rooms(ctx)
+		roomOf := func(group []*packdir.Pack) (sum int64) {
+			for _, node := range group[0].Stripe.Nodes {
+				sum += rooms[node]
+			}
+			return sum
+		}
+		slices.SortStableFunc(groups, func(a, b []*packdir.Pack) int { return cmp.Compare(roomOf(a), roomOf(b)) })
+		widened, err := s.widenSome(ctx, groups[:min(len(groups), batchPacks)])
+		full := vault.KindOf(err) == vault.Full
+		if full && (widened > 0 || !compacted) {
+			err = s.Compact(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		groups, compacted = groups[widened:], full
+	}
+	return nil
+}
+
+// widenSome ends at the first failure, and returns how many it has done.
+func (s *Service) widenSome(ctx context.Context, groups [][]*packdir.Pack) (int, error) {
+	for i, group := range groups {
+		if err := s.merge(ctx, group, s.packs.Cell().WriteCopyIfFits); err != nil {
+			return i, err
+		}
+	}
+	return len(groups), nil
 }

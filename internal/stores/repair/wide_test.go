@@ -182,3 +182,18 @@ func TestWidePacksAreNarrowedIfTheirCellShrinksAllTheSame(t *testing.T) {
 		c.MustRead(0, s)
 	})
 }
+
+func TestAWidePackThatBothLogsHaveForgottenIsFoundOnTheDisks(t *testing.T) {
+	inWideCells(t, func(t *testing.T, c *packstest.Cluster) {
+		id, slots := vault.NewPackID(0, 1, 1), refset.Slots(nil).With(0)
+		forgotten := packstest.Stored{Chunks: packstest.RandomChunks(1, 8000), Refs: []vault.Ref{{Pack: id}}}
+		synctest.Wait()
+		for i, raw := range wide.Split(nil, id, slots, forgotten.Chunks) {
+			require.NoError(t, c.Nodes[i].Disk().Put(t.Context(), raw, 0, true))
+		}
+		c.Store(0, 1, 1000) // the log goes past the time at which they were written
+		require.NoError(t, c.Nodes[0].Account(t.Context(), id, slots))
+		time.Sleep(time.Hour)
+		c.MustBeWhole(0, forgotten)
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -17,6 +18,30 @@ var roomMethod = wire.NewMethod[RoomRequest, RoomReply]("shard.room", putMethod.
 // CellFull says that a pack does not fit.
 func CellFull(g pack.Geometry) error {
 	return vault.Errorf(vault.Full, "the cell is full: fewer than %d of its nodes have room", g.Shards())
+}
+
+// Writer is Cell.Write, or one of its kin.
+type Writer func(
+	ctx context.Context, id vault.PackID, g pack.Geometry, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64,
+) ([]uint32, error)
+
+// WriteCopyIfFits is WriteCopy, but asks first, so that a pack that does not fit leaves no shards on nearly full disks.
+func (c *Cell) WriteCopyIfFits(
+	ctx context.Context, id vault.PackID, g pack.Geometry, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64,
+) ([]uint32, error) {
+	if err := c.CheckRoom(ctx, g, int64(g.ShardBytes(slots, chunks))); err != nil {
+		return nil, err
+	}
+	return c.WriteCopy(ctx, id, g, slots, chunks, sum, begun)
+}
+
+// CheckRoom fails as Full unless enough nodes for a pack would each take so many bytes from WriteCopy.
+func (c *Cell) CheckRoom(ctx context.Context, g pack.Geometry, bytes int64) error {
+	room, err := c.RoomForCopies(ctx, g)
+	if err == nil && bytes > room {
+		return CellFull(g)
+	}
+	return err
 }
 
 // RoomForCopies returns the bytes of shards that enough nodes for a pack each say they would take from WriteCopy.
@@ -55,6 +80,19 @@ func (c *Cell) RoomForCopies(ctx context.Context, g pack.Geometry) (int64, error
 		return 0, vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards", g.Shards())
 	}
 	return nthLargest(rooms, g.Shards()), nil
+}
+
+// Rooms returns how many bytes each node would take from WriteCopy. It leaves out those that do not answer.
+func (c *Cell) Rooms(ctx context.Context) map[uint32]int64 {
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
+	defer cancel()
+	rooms := map[uint32]int64{}
+	for _, node := range site.Placement(c.peers, nil) {
+		if reply, err := roomMethod.Call(ctx, c.peers.Node(node.NodeID()), &RoomRequest{}); err == nil {
+			rooms[node.Id] = reply.ForCopies
+		}
+	}
+	return rooms
 }
 
 // ampleRoom holds a shard of any pack.

@@ -93,3 +93,35 @@ func TestACopyGetsBackTheRoomThatItsFailedTriesTook(t *testing.T) {
 		awaitCopies(t, s, saved, nodetest.Patience)
 	})
 }
+
+func TestACopyThatNarrowedPacksHaveFilledGoesOnOnceTheyCanBeWidened(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
+		const saved = 80 // they fill the disks to 87% as 8+2
+		west := s.Site(1)
+		s.Halt(s.Machines)
+		for _, m := range s.Machines {
+			m.Config.Capacity = 20 << 20
+		}
+		s.BootAndSettle(s.Machines)
+		writer := s.Client("")
+		for seed := range uint64(saved) {
+			_, err := writer.Backup(t.Context(), nodetest.Noise(seed, 2140<<10), client.BackupOptions{Source: fmt.Sprint("db-", seed)})
+			require.NoError(t, err)
+		}
+		s.Halt(west)
+		s.SwapData(west, nil)
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "rebuild.pull" {
+				return vault.Errorf(vault.Unavailable, "the link is taken")
+			}
+			return h.Send()
+		})
+		s.BootAndSettle(west)
+		s.Halt(west[9:])
+		s.Steer(nil)
+		time.Sleep(time.Minute)
+		s.Boot(west[9:])
+		awaitCopies(t, s, saved, 5*time.Minute)
+	})
+}
