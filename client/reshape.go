@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -40,4 +41,36 @@ func (c *Client) Reshape(ctx context.Context, change *Reshaping) (*Shape, error)
 	}
 	c.cluster.Learn(reply.Map)
 	return reply.Map, nil
+}
+
+// ConfirmLost fails if this client can reach the cells that a change gives up for lost, and they work or have the only
+// copy of something. Call it before Reshape: the surviving site cannot tell a lost twin from one behind a cut link.
+func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
+	if !change.Lost || len(change.Add) == 0 {
+		return nil
+	}
+	var cells []vault.CellID
+	for _, n := range change.Add {
+		if !slices.Contains(cells, n.CellID()) {
+			cells = append(cells, n.CellID())
+		}
+	}
+	status, err := c.cluster.OwnStatus(ctx, change.Add[0].SiteID()%vault.Sites, cells)
+	if err != nil {
+		return fmt.Errorf("nothing was replaced, since the old nodes answer and could not be asked what they have: %w", err)
+	}
+	for id, cell := range status.GetCells() {
+		for _, node := range cell.Nodes {
+			switch lead := node.Report.GetCell(); {
+			case lead == nil || !slices.Contains(cells, vault.CellID(id)):
+			case lead.WorstMissingShards <= vault.CellFailures:
+				return vault.Errorf(vault.Failed, "cell %d at %s is working, and replacing it would leave one copy: "+
+					"use node replace, or stop it first. If only the link between the sites is down, mend that", id, status.Name)
+			case lead.Parked+lead.LoneHolds > 0 && !change.AcceptLoss:
+				return vault.Errorf(vault.Failed, "nothing was replaced: cell %d at %s has parked backups or legal holds that the other site lacks. "+
+					"Mend the link between the sites, or give them up with --accept-loss", id, status.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -52,7 +52,7 @@ func parkedLosses(ctx context.Context, c *client.Client, m *site.Map, at vault.S
 		notes = append(notes, name+" has "+count+": those in the cells that are replaced will be lost")
 	}
 	if err != nil || len(status.Sites[at].CellsWithoutLeader) > 0 {
-		notes = append(notes, name+" cannot say how many parked backups it has: any that it took while the sites were apart will be lost")
+		notes = append(notes, name+" cannot say how many parked backups it has: any that it took while the sites were apart will be lost, and so will such legal holds")
 	}
 	return notes
 }

@@ -97,6 +97,9 @@ func (a *app) reshaping(command *cobra.Command, adds bool, intend func(m *site.M
 		if err == nil && adds {
 			err = r.addNodes(ctx, m, want)
 		}
+		if err == nil {
+			err = c.ConfirmLost(ctx, want.change)
+		}
 		if err == nil && want.change.Lost {
 			r.losses = parkedLosses(ctx, c, m, want.change.Add[0].SiteID())
 		}
@@ -189,6 +192,9 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 	}
 	if r.hardware != nil {
 		r.note("move the files in %s to /etc/lockvault/nodes/ on their hosts, and start the new nodes", human.Line(filepath.Join(r.out, install.HostsDir)))
+	}
+	if change.Lost {
+		r.note("keep the old disks, switched off, until lockvault status is healthy: only the copying reads all that the other site has")
 	}
 	if r.wait {
 		if err := r.showProgress(ctx, c); err != nil {

@@ -289,7 +289,7 @@ func (n *node) openStorage() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.keys.Close)
-	n.rebuild.Use(n.keys, n.packs)
+	n.rebuild.Use(n.keys, n.packs, n.repair)
 	n.start(n.index.Run)
 	n.start(n.keys.Run)
 	n.jobs = append(n.jobs, n.repair.Run)

@@ -20,8 +20,10 @@ func (n *node) keyDir() string {
 	if n.config.KeyDir == "" {
 		return n.dir(keysDir)
 	}
-	return filepath.Join(n.config.KeyDir, fmt.Sprintf("keys-%x-%d", n.config.Map.ClusterId, n.config.ID))
+	return filepath.Join(n.config.KeyDir, fmt.Sprintf("%s%d", n.keyDirPrefix(), n.config.ID))
 }
+
+func (n *node) keyDirPrefix() string { return fmt.Sprintf("keys-%x-", n.config.Map.ClusterId) }
 
 func (n *node) placeKeys() error {
 	noted, _ := n.readSmall(n.dir(keyNote), maxKeyNoteBytes) // without it the node has nothing to go by
@@ -37,6 +39,7 @@ func (n *node) placeKeys() error {
 	}
 	if err == nil && n.config.KeyDir != "" {
 		n.noteInDataFolder(keyNote, []byte(n.keyDir()))
+		n.watchStaleKeys()
 	}
 	return err
 }

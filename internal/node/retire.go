@@ -26,8 +26,10 @@ type roll struct {
 }
 
 func (r *roll) retires(id *vault.Identity) bool {
-	return id.Has(vault.RoleNode) && (id.Incarnation < r.siteMap.Sites[id.Site].Incarnation || id.Node < r.next && !r.listed[id.Node])
+	return id.Has(vault.RoleNode) && (id.Incarnation < r.siteMap.Sites[id.Site].Incarnation || r.hasDropped(id.Node))
 }
+
+func (r *roll) hasDropped(id vault.NodeID) bool { return id < r.next && !r.listed[id] }
 
 func (n *node) takeRoll(m *site.Map) {
 	r := &roll{siteMap: m, listed: make(map[vault.NodeID]bool, len(m.Nodes)), next: m.NextNode()}

@@ -3,11 +3,15 @@ package rebuild
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
+
+// lastCopyReading is how long a cell reads its shards before its twin is given up. A large one cannot read them all.
+const lastCopyReading = time.Minute
 
 // TwinComplete returns nil if this cell could be made again from its twin.
 func (s *Service) TwinComplete(ctx context.Context) error {
@@ -22,6 +26,12 @@ func (s *Service) Complete(ctx context.Context, at vault.Site, cell vault.CellID
 // MayBeLastCopy is Complete for a cell of this site whose twin is to be given up. It must also keep all that backups reach.
 func (s *Service) MayBeLastCopy(ctx context.Context, cell vault.CellID) error {
 	return s.completeBy(ctx, s.Peers.Self().SiteID(), cell, &StandingRequest{Quorum: true, LastCopy: true})
+}
+
+// readLastCopy looks for rot that no read has met. What the nodes find among the keys is in their next reports.
+func (s *Service) readLastCopy(ctx context.Context) error {
+	s.keys.ScrubCell(ctx)
+	return s.shards.ReadFor(ctx, lastCopyReading)
 }
 
 func (s *Service) completeBy(ctx context.Context, at vault.Site, cell vault.CellID, request *StandingRequest) error {

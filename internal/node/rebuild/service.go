@@ -70,6 +70,7 @@ type Keys interface {
 	StartRead(b *catalog.Backup) keys.Reading
 	Held() []vault.BackupID
 	InUse() bool
+	ScrubCell(ctx context.Context)
 	Drop(ids []vault.BackupID) error
 }
 
@@ -83,11 +84,17 @@ type Packs interface {
 	Account(ctx context.Context, id vault.PackID, reached refset.Slots) error
 }
 
+// Shards reads what the cell has on its disks.
+type Shards interface {
+	ReadFor(ctx context.Context, longest time.Duration) error
+}
+
 // Service is one node's part in keeping its cell level with its twin.
 type Service struct {
 	Config
-	keys  Keys
-	packs Packs
+	keys   Keys
+	packs  Packs
+	shards Shards
 	// logHolds has the catalog take up the holds on sources that are in this node's map.
 	logHolds func(context.Context) error
 
@@ -138,7 +145,9 @@ func New(config Config) *Service {
 }
 
 // Use completes the service. Call it before Run.
-func (s *Service) Use(keys Keys, packs Packs) { s.keys, s.packs = keys, packs }
+func (s *Service) Use(keys Keys, packs Packs, shards Shards) {
+	s.keys, s.packs, s.shards = keys, packs, shards
+}
 
 // Stage returns how far this node may trust its cell's state.
 func (s *Service) Stage() Stage { return Stage(s.stage.Load()) }
@@ -188,6 +197,9 @@ func (s *Service) Report(report *api.NodeReport) {
 		report.Problems = append(report.Problems, *doing)
 	} else if report.Leader && s.joined.Load() && (stage < Stage_SETTLED || !view(s, packdir.SiteWhole)) {
 		report.Problems = append(report.Problems, "Its site is catching up with the other.")
+	}
+	if report.Leader && stage >= Stage_OPEN && !s.Whole() {
+		report.Warnings = append(report.Warnings, "its cell is copying from the other site: wipe none of its old disks until that is done and no data is lost")
 	}
 	if report.Cell != nil {
 		report.Cell.MarksNeeded = s.marksNeededHere()

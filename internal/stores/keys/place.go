@@ -114,16 +114,43 @@ func (p Place) moveInto(file vfs.File, path string) (err error) {
 	if err = errors.Join(appendSlots(file, source), folder.Sync(p.FS, p.Dir)); err != nil {
 		return err
 	}
-	zeros := make([]byte, growSlots*SlotSize)
-	for at := int64(0); at < old.Size(); at += int64(len(zeros)) {
-		if _, err := source.WriteAt(zeros, at); err != nil {
+	return wipeFile(p.FS, source, path, old.Size())
+}
+
+// WipeFolder destroys all the key shards in the folder of a node that will never run again. Several may do so at once.
+func WipeFolder(disk vfs.FS, dir string) error {
+	for _, name := range []string{slotFileName, slotFileName + replacedSuffix} {
+		if err := wipePath(disk, disk.PathJoin(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if err := source.Sync(); err != nil {
+	return nil
+}
+
+func wipePath(disk vfs.FS, path string) error {
+	info, err := disk.Stat(path)
+	if err != nil {
 		return err
 	}
-	return errors.Join(p.FS.Remove(path), folder.Sync(p.FS, p.FS.PathDir(path)))
+	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(wipeFile(disk, file, path, info.Size()), file.Close())
+}
+
+// wipeFile overwrites an open slot file, durably, and then removes it.
+func wipeFile(disk vfs.FS, file vfs.File, path string, size int64) error {
+	zeros := make([]byte, growSlots*SlotSize)
+	for at := int64(0); at < size; at += int64(len(zeros)) {
+		if _, err := file.WriteAt(zeros, at); err != nil {
+			return err
+		}
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(disk.Remove(path), folder.Sync(disk, disk.PathDir(path)))
 }
 
 // appendSlots adds all of one slot file to the end of another, durably.

@@ -40,8 +40,13 @@ func (s *Steered) WithNodes(change *client.Reshaping, at vault.Site, cell uint32
 
 // Reshape makes a change, and returns machines for its new nodes, which do not run yet.
 func (s *Steered) Reshape(change *client.Reshaping) (added []*Machine) {
+	return s.ReshapeBy(s.Client(""), change)
+}
+
+// ReshapeBy is Reshape through a given client.
+func (s *Steered) ReshapeBy(admin *client.Client, change *client.Reshaping) (added []*Machine) {
 	var err error
-	s.Secrets.Map, err = s.Client("").Reshape(s.T.Context(), change)
+	s.Secrets.Map, err = admin.Reshape(s.T.Context(), change)
 	require.NoError(s.T, err)
 	for _, n := range change.Add {
 		cfg, err := s.Secrets.Node(n.NodeID(), "/data")

@@ -1,0 +1,32 @@
+package remote
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// OwnStatus returns what a site says of itself, even one that this client may not otherwise talk to.
+// It is nil if no node of the named cells serves there.
+func (c *Cluster) OwnStatus(ctx context.Context, s vault.Site, cells []vault.CellID) (*api.SiteStatus, error) {
+	var nodes []*site.Node
+	for _, cell := range cells {
+		nodes = append(nodes, c.Map().Members(s, cell)...)
+	}
+	serving := c.hear(ctx, nodes, new(api.BackupIDs)).newestMap
+	if serving == nil {
+		return nil, context.Cause(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience+hearsayPatience)
+	defer cancel()
+	reply, err := api.Status.Call(ctx, serving, &api.StatusRequest{Quick: true})
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Sites) != vault.Sites {
+		return nil, vault.Errorf(vault.Failed, "the status has %d sites", len(reply.Sites))
+	}
+	return reply.Sites[s], nil
+}
