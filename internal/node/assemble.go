@@ -242,7 +242,8 @@ func (n *node) openRebuild() error {
 		Peers: n.peers, Afresh: n.peers.Afresh, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings,
 		Mark: n.mark, Audit: func(ctx context.Context, event *catalog.Event) error { return n.twin.Audit(ctx, event) },
 		Credential: n.config.Credential, Trust: n.config.Trust,
-		KeptRecords: n.replica.Vector, KeepSpare: n.spare.TakeLog,
+		Forced:      n.config.ForceFromSurvivors,
+		KeptRecords: n.replica.Vector, SharedRecords: n.revocations().SharedWrites(), KeepSpare: n.spare.TakeLog,
 		CopySpare: func(ctx context.Context, from wire.Caller) error { return n.records.CopySpare(ctx, from) },
 		CopyRecords: func(ctx context.Context, from wire.Caller, barrier bool) error {
 			return n.records.Copy(ctx, from, barrier)

@@ -10,6 +10,8 @@ Fixed.
 
 **Fix.** `rebuild/witnesses.go` derives both counts from the size. Half of the nodes must take a mark, and a cell that starts needs fewer than half to be silent or without one. It also serves once all have answered, or on `site accept-old`. The marks of either site will do when both start together.
 
+`--force-from-survivors` counts as such a word too, for that start. It is in the node's log and not in the audit trail. The first fix forgot it, so four forced voters no longer served (`TestR8_ALostSiteIsReplacedAndShutOut`). Below format level 3 it counts only on the node that leads.
+
 **What was rejected.** Counting the nodes of the map would have stopped backups in a cell that has eight new nodes which do not run yet, and one old one down. Writers therefore count the nodes that the log has heard from. A reader may have an old log, so it must satisfy both counts.
 
 **Cost.** A lone site that restarts needs five of eight nodes, or seven of twelve, where four voters were enough. Reading every backup takes six, or ten, anyway. A lone site that has lost its state folders and also a node needs `site accept-old`. Nodes that were added and never ran count as silent. No call or round was added.

@@ -8,7 +8,9 @@ Fixed.
 
 **Cause.** The client took any difference between the sites' holds, or between their writes of revocations, for old disks.
 
-**Fix.** A difference in holds counts only if the site lacks a protection that both had, or has an earlier revision of the holds on sources. Revocations bear only on the list of credentials, and there the client compares what the two lists show. While the sites are apart, `holds` asks both and joins their answers.
+**Fix.** A difference in holds counts only if the site lacks a protection that both had, or has an earlier revision of the holds on sources. Nodes say which of their writes both sites should have, which leaves out revocations made alone. That needs format level 3. The others bear only on the list of credentials, and there the client compares what the two lists show. While the sites are apart, `holds` asks both and joins their answers.
+
+**What failed.** Ignoring all revocations let old images pass that lacked one which both sites had made (`TestR16_AClientRefusesOldImagesThatLackOnlyARevocation`).
 
 **Cost.** `holds` makes two more calls during an outage.
 

@@ -67,11 +67,7 @@ type chunker struct {
 }
 
 // inherit gives a piece the ref of the parent's chunk with its key, unless its file may not hold that one.
-// A stream inherits nothing. It is read only once, so it must learn while it has the bytes whether both sites can read the chunk.
 func (c *chunker) inherit(p *piece, old *tree.Extent) {
-	if !c.repeatable() {
-		return
-	}
 	if !old.IsSplit() {
 		p.Ref = old.Ref
 	} else if c.splittable {

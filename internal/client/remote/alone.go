@@ -46,6 +46,7 @@ type hearsay struct {
 	protections              []*api.Protection
 	mapEdits                 []*site.Step
 	records, servedRecords   *record.Vector // of all the nodes, and of those that serve
+	sharedRecords            *record.Vector // of those that serve, less what a site has written alone (R26)
 	removed                  map[string]bool
 	settled                  bool // some node knows that a home has logged one of those removals too
 	live                     bool // some node has one of the backups
@@ -71,6 +72,7 @@ func (c *Cluster) hear(ctx context.Context, nodes []*site.Node, about *api.Backu
 			defer mu.Unlock()
 			if reply.Serving {
 				h.answering++
+				h.sharedRecords = h.sharedRecords.With(cmp.Or(reply.SharedRecords, reply.Records).GetDots()...)
 				h.servedRecords = h.servedRecords.With(reply.Records.GetDots()...)
 			}
 			if h.heard = true; !reply.LacksProtection {
@@ -253,7 +255,7 @@ func (r Route) askOnce(ctx context.Context, method wire.Spec, request wire.Messa
 	old, unsure := false, own.LacksProtection // until the other's answer shows whether that bears on this one
 	if mayBeOld {                             // else a change to the holds on sources may only have been on its way as the link failed
 		mended, whole := dropRemoved(request, reply, other.removed)
-		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion || !own.Records.Covers(other.servedRecords.Only(needsBothSites))
+		old = !whole || other.outruns(own, mended) || other.mapVersion > own.MapVersion || !own.Records.Covers(other.sharedRecords)
 		if _, ofCredentials := reply.(*api.CredentialList); ofCredentials {
 			unsure = unsure || !own.Records.Covers(other.servedRecords)
 		}
@@ -286,11 +288,6 @@ func (r Route) askOnce(ctx context.Context, method wire.Spec, request wire.Messa
 		return own, r.cluster.errBehind(from)
 	}
 	return own, context.Cause(ctx)
-}
-
-// needsBothSites reports whether a site that lacks a write of that kind is behind. Each writes its own revocations during a cut (R26).
-func needsBothSites(kind record.Kind) bool {
-	return kind != record.Revocation && kind != record.Suspension
 }
 
 // holdsBeside asks the other site's other cells for their last changes to the holds on sources, if a restarted cell has answered.

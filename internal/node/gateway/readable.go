@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -9,7 +10,9 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // No backup is acknowledged without recent word from both sites that they can read its key and all of its chunks (R19).
@@ -42,6 +45,34 @@ func (g *Gateway) awaitReadable(ctx context.Context, u *upload, word func(contex
 		}
 		word = g.claimsOf(u).Confirm(unreadable, site.CallTimeout)
 	}
+}
+
+// notToInherit is duplicatesIn, with those refs of a stream that one of the sites cannot read now. The next stream is read
+// only once, so it must know that while it has the bytes. It fails if they are too many to name.
+func (g *Gateway) notToInherit(ctx context.Context, u *upload, parent vault.BackupID, manifest *api.Manifest) ([]byte, error) {
+	duplicates := g.duplicatesIn(parent)
+	// A stream's name may have slashes, and then looks like a relative path.
+	mayBeStream := manifest.Image == nil && manifest.Object == nil && len(manifest.Paths) == 1 && !bytes.HasPrefix(manifest.Paths[0], []byte("/"))
+	if !mayBeStream || wire.Down(site.Twin(g.Peers)) {
+		return duplicates, nil
+	}
+	var unreadable refset.Set
+	if refs, err := g.Twin.Refs(parent); err == nil {
+		unreadable, _ = g.claimsOf(u).Confirm(refs, site.ElectionPatience)(ctx) // the commit asks again
+	}
+	if len(unreadable) == 0 {
+		return duplicates, nil
+	}
+	unreadable = unreadable.Clone()
+	if duplicates != nil {
+		if err := unreadable.MergeEncoded(duplicates); err != nil {
+			return nil, err
+		}
+	}
+	if encoded := unreadable.Encode(); len(encoded) <= wire.MaxMessageBytes/2 {
+		return encoded, nil
+	}
+	return nil, vault.Errorf(vault.Unavailable, "one of the sites cannot read %d chunks of backup %s", unreadable.Len(), parent)
 }
 
 // confirmAgain asks anew about a committed backup, unless word was had since a time that is recent. A commit

@@ -62,8 +62,12 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		if err == nil {
 			u.parentRoot, err = vault.ParsePointer(manifest.Root)
 		}
+		var shunned []byte
 		if err == nil {
-			reply.Parent, reply.ParentManifest, reply.Duplicates = record.Parent, manifest, g.duplicatesIn(parent.ID())
+			shunned, err = g.notToInherit(ctx, u, parent.ID(), manifest)
+		}
+		if err == nil {
+			reply.Parent, reply.ParentManifest, reply.Duplicates = record.Parent, manifest, shunned
 		}
 	}
 	u.noteVisit(ctx)

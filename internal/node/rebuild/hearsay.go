@@ -25,6 +25,9 @@ func (s *Service) serveHearsay(_ context.Context, state rsm.Reader, request *api
 		Decided: level.Committed + level.Removed - open.Commits, Undecided: open.Commits + open.Removals + open.Copies,
 		HoldsRevision: catalog.GetSourceHolds(state).GetRevision(), Era: level.Era, Records: s.KeptRecords(),
 	}
+	if s.Peers.Map().Level() >= vault.GuardLevel {
+		reply.SharedRecords = s.SharedRecords()
+	}
 	if len(request.Protections) > maxProtectionsAsked {
 		return nil, vault.Errorf(vault.Invalid, "a node is asked about at most %d protections", maxProtectionsAsked)
 	}

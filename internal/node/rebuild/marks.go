@@ -41,7 +41,9 @@ func (s *Service) registerMarks() {
 		// Key shards may outlive both the data folder and the state folder.
 		kept := s.Mark.Value()
 		marks := marksAt(kept.Max(highwater.Level{Founded: s.keys.InUse()}))
-		marks.Unsure = !kept.Founded && s.Peers.Map().Level() >= vault.GuardLevel
+		if s.Peers.Map().Level() >= vault.GuardLevel {
+			marks.Unsure, marks.Forced = !kept.Founded, s.Forced
+		}
 		return marks.withNames(s.Mark.Names()).withMilestones(s.Mark.Milestones()), nil
 	})
 	keptHoldsCall.Handle(s.Server, s.serveKeptHolds)

@@ -45,11 +45,15 @@ type Config struct {
 	Logger *slog.Logger
 	Mark   *highwater.Mark // may be nil
 	Audit  func(context.Context, *catalog.Event) error
+	// Forced is an operator's word, for this start, that a bare majority of the voters may go on.
+	Forced bool
 	// Credential is the node's own, and Trust the cluster's. They sign and check the seals of the audit trail.
 	Credential *pki.Credential
 	Trust      *pki.Trust
 	// KeptRecords returns what this node's own copy of the records has.
 	KeptRecords func() *record.Vector
+	// SharedRecords is KeptRecords, without what a site has written alone.
+	SharedRecords func() *record.Vector
 	// CopyRecords logs the keyed records that the twin, or without barrier one of its nodes, has and this cell lacks.
 	CopyRecords func(ctx context.Context, from wire.Caller, barrier bool) error
 	// KeepSpare brings this node's spare copy of cell 0's records up to date, and CopySpare logs what only a node's copy has.

@@ -48,7 +48,7 @@ func conclusive(nodes []testimony) bool {
 
 // suffice is conclusive for the answers of this cell's nodes. An operator's word stands in for those that are silent.
 func (s *Service) suffice(answers map[vault.NodeID]*Marks, highestCommitted uint64) bool {
-	if s.hasServed.Load() || view(s, hasPardon) {
+	if s.hasServed.Load() || view(s, hasPardon) || s.Forced || slices.ContainsFunc(inOrder(answers), (*Marks).GetForced) {
 		return true
 	}
 	// No node of a new cell has a mark yet, and it may be founded without some of them.

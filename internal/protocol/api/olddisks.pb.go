@@ -254,7 +254,9 @@ type Hearsay struct {
 	// What its copy of the records has.
 	Records *record.Vector `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
 	// Its cell has parked one of the backups.
-	Parked        bool `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
+	Parked bool `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
+	// Like records, without the revocations that a site has written alone (level 3).
+	SharedRecords *record.Vector `protobuf:"bytes,940,opt,name=shared_records,json=sharedRecords,proto3" json:"shared_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *Hearsay) GetParked() bool {
 		return x.Parked
 	}
 	return false
+}
+
+func (x *Hearsay) GetSharedRecords() *record.Vector {
+	if x != nil {
+		return x.SharedRecords
+	}
+	return nil
 }
 
 type AcceptOldRequest struct {
@@ -588,7 +597,7 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x127\n" +
-	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\xcd\x04\n" +
+	"\fsource_holds\x18\x05 \x01(\v2\x14.lockvault.site.StepR\vsourceHolds\"\x8f\x05\n" +
 	"\aHearsay\x12\x18\n" +
 	"\aremoved\x18\x01 \x03(\fR\aremoved\x12\x1a\n" +
 	"\bcompared\x18n \x01(\bR\bcompared\x12\x18\n" +
@@ -607,7 +616,8 @@ const file_internal_protocol_api_olddisks_proto_rawDesc = "" +
 	"\x03era\x18\xf1\x01 \x01(\x04R\x03era\x12\x1d\n" +
 	"\tforgotten\x18\xfa\x01 \x01(\fR\tforgotten\x123\n" +
 	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12\x17\n" +
-	"\x06parked\x18\xcc\x03 \x01(\bR\x06parkedJ\x04\bu\x10v\"\x90\x01\n" +
+	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\x12@\n" +
+	"\x0eshared_records\x18\xac\a \x01(\v2\x18.lockvault.record.VectorR\rsharedRecordsJ\x04\bu\x10v\"\x90\x01\n" +
 	"\x10AcceptOldRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06afresh\x18x \x01(\bR\x06afresh\x12\x13\n" +
@@ -653,12 +663,13 @@ var file_internal_protocol_api_olddisks_proto_depIdxs = []int32{
 	2, // 3: lockvault.api.Hearsay.protections:type_name -> lockvault.api.Protection
 	6, // 4: lockvault.api.Hearsay.map_edits:type_name -> lockvault.site.Step
 	7, // 5: lockvault.api.Hearsay.records:type_name -> lockvault.record.Vector
-	8, // 6: lockvault.api.AcceptOldReply.map:type_name -> lockvault.site.Map
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 6: lockvault.api.Hearsay.shared_records:type_name -> lockvault.record.Vector
+	8, // 7: lockvault.api.AcceptOldReply.map:type_name -> lockvault.site.Map
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_olddisks_proto_init() }
