@@ -68,10 +68,7 @@ func (a *app) commandInput(f *backupFlags, command []string) (client.Input, erro
 		}
 		writer.Stdin = f.withheld.standIn
 	}
-	hungUp, err := shieldFromHangUps(writer, a.inputPipe() != nil && f.trustPipe || human.IsTerminal(a.stdin))
-	if err != nil {
-		return client.Input{}, err
-	}
+	hungUp := watchHangUps()
 	check := func() error { return cmp.Or(f.withheld.refusal(), hungUp()) }
 	return client.Command(f.stdinName, writer).Checked(check), nil
 }

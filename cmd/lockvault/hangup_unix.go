@@ -5,7 +5,6 @@ package main
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"os/signal"
 	"syscall"
 	"time"
@@ -25,38 +24,6 @@ func watchHangUps() func() error {
 		}
 		return nil
 	}
-}
-
-// groupKeeper leads a command's process group. It dies of a hang-up that reaches the group, and so bears witness to one.
-// If the backup ends without a word to it, even by SIGKILL, it ends the group as a signal to the backup's own would have.
-const groupKeeper = `trap '' TERM; read -r _ && exit; kill -TERM 0; sleep 1; kill -KILL 0`
-
-// startedUnderNohup is taken before anything has asked for the signal.
-var startedUnderNohup = signal.Ignored(syscall.SIGHUP)
-
-// shieldFromHangUps is watchHangUps for a command that has yet to start. Under nohup, the command gets a process
-// group that no terminal or shell hangs up, and only a hang-up of that group fails it. That is no help if its input is a pipe or a terminal.
-func shieldFromHangUps(command *exec.Cmd, inputMayBeCut bool) (check func() error, _ error) {
-	check = watchHangUps() // which also has new processes heed the signal again
-	if !startedUnderNohup || inputMayBeCut {
-		return check, nil
-	}
-	keeper := exec.Command("/bin/sh", "-c", groupKeeper) //nolint:noctx // it must outlive a backup that is stopped
-	keeper.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	lifeline, err := keeper.StdinPipe()
-	if err == nil {
-		err = keeper.Start()
-	}
-	if err != nil {
-		return nil, err
-	}
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: keeper.Process.Pid}
-	return func() error {
-		if _, err := lifeline.Write([]byte("\n")); err != nil || keeper.Wait() != nil {
-			return errHungUp
-		}
-		return nil
-	}, nil
 }
 
 // awaitSignals returns once the signals that have been sent to this process have reached their channels.

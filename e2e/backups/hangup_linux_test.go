@@ -173,13 +173,14 @@ func TestAJobInASessionOfItsOwnOutlivesHangUps(t *testing.T) {
 	require.Equal(t, wholeDump, j.saved())
 }
 
-func TestI13_ACommandUnderNohupOutlivesHangUps(t *testing.T) {
+// The dump is no child of the backup, and its reader takes its death for the end of the data.
+func TestI13_AHangUpUnderNohupCommitsNoCutDump(t *testing.T) {
 	t.Parallel()
-	j := startJob(t, e2e.StartCluster(t), `exec nohup "$@" -- `+heeding+gated)
+	j := startJob(t, e2e.StartCluster(t), `exec nohup "$@" -- nohup cat <(`+heeding+gated+`)`)
 	j.signal(syscall.SIGHUP)
-	j.release()
-	require.NoError(t, j.Wait())
-	require.Equal(t, wholeDump, j.saved())
+	require.Error(t, j.Wait())
+	require.Equal(t, 1, j.ProcessState.ExitCode())
+	require.Zero(t, j.saved())
 }
 
 // That is how timeout(1) and Ctrl-C stop a job.
@@ -210,7 +211,9 @@ func TestAPipeThatTimeoutEndsIsSaved(t *testing.T) {
 func TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn(t *testing.T) {
 	t.Parallel()
 	c, kept := e2e.StartCluster(t), true
-	for _, script := range []string{`trap : HUP; "$@" -- ` + hangingUp, `trap "" HUP; ` + hangingUp + ` | "$@"`} {
+	for _, script := range []string{
+		`trap : HUP; "$@" -- ` + hangingUp, `trap : HUP; nohup "$@" -- ` + hangingUp, `trap "" HUP; ` + hangingUp + ` | "$@"`,
+	} {
 		j := startJob(t, c, script)
 		kept = j.Wait() == nil && j.saved() == wholeDump && kept
 	}

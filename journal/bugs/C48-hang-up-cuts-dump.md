@@ -1,6 +1,6 @@
 # C48: A lost terminal committed a cut-off dump
 
-[I13](I13-bad-jobs-and-nohup.md) has the present state. What follows is as of 0.6.0.
+[I13](I13-bad-jobs-and-nohup.md) tells of a further attempt, which committed a cut-off dump and was undone.
 
 Since [N2](N2-failed-pipe-is-committed.md), any hang-up that reaches the backup fails a stream, under `nohup` too. That is the safe answer, and it stays.
 

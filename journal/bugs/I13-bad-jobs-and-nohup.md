@@ -1,6 +1,6 @@
 # I13: `job set` took mistakes, and a hang-up failed a dump under `nohup`
 
-Partly fixed. A hang-up still fails a pipe, and a command without `nohup`. Nothing is committed then.
+Partly fixed. A hang-up still fails the backup of a command or a pipe, even under `nohup`. Nothing is committed then.
 
 **Found by** a tester who went by public reports on other tools (a model).
 
@@ -10,9 +10,8 @@ Partly fixed. A hang-up still fails a pipe, and a command without `nohup`. Nothi
 
 **Fix.** `job set` parses the patterns, and takes an item that looks like several only in quotes within a list. Jobs that are stored already are not judged again.
 
-Under `nohup`, a command runs in a group of its own, led by an idle shell. That shell ends the group if the backup dies, which a session of its own had failed to do ([C71](C71-timeout-misses-a-commands-programs.md)).
-It dies of a hang-up that reaches the group, and the backup then fails. A pipe's writer is not the backup's to move, and without `nohup` a command may need the terminal.
+**An attempt that was undone.** Under `nohup`, a command ran in a process group of its own, and only a hang-up of that group failed the backup.
+A tester of the fix (a model) then closed the terminal on `nohup lockvault backup ... -- gzip -c <(dump) &`. The dump stayed in the shell's group and died, `gzip` saw a clean end, and 15 of 40 rows were committed.
+To look for inherited pipes would miss a FIFO that a script opens by itself. So every hang-up fails the backup again, and C48 stays open.
 
-**Cost.** One idle process under `nohup`, where the command can no longer read the terminal.
-
-**Tests.** `TestI13_AJobWithAPatternThatNoBackupTakesIsRefused`, `TestEachMistakeIsNamed` and `TestI13_ACommandUnderNohupOutlivesHangUps`. `TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn` shows the rest.
+**Tests.** `TestI13_AJobWithAPatternThatNoBackupTakesIsRefused`, `TestEachMistakeIsNamed` and `TestI13_AHangUpUnderNohupCommitsNoCutDump`. `TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn` shows the rest.
