@@ -226,6 +226,33 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		}
 	})
 
+	t.Run("I7: the next run finishes a source with hard links", func(t *testing.T) {
+		const step = "sources: linked, paths: [a, b/file], overwrite: true"
+		top := t.TempDir()
+		e2e.WriteFile(t, top+"/a/file", []byte("shared"))
+		require.NoError(t, errors.Join(os.Mkdir(top+"/b", 0o755), os.Link(top+"/a/file", top+"/a/second"), os.Link(top+"/a/file", top+"/b/file")))
+		c.Backup(top, "linked")
+		for _, edited := range []bool{false, true} {
+			out, run := begin(t)
+			out += "/linked"
+			e2e.WriteFile(t, out+"/b", nil)
+			require.Contains(t, run(step), "all is restored but")
+			require.NoError(t, os.Remove(out+"/b"))
+			if edited {
+				require.NoError(t, os.WriteFile(out+"/a/file", []byte("edited"), 0))
+				require.Contains(t, run(step), "may be in use")
+				require.Equal(t, "edited", string(must(os.ReadFile(out+"/a/second"))))
+				continue
+			}
+			before := must(os.Stat(out + "/a/file"))
+			require.NotContains(t, run(step), "may be in use")
+			for _, name := range []string{"/a/file", "/a/second", "/b/file"} {
+				require.True(t, os.SameFile(before, must(os.Stat(out+name))), name)
+			}
+			require.Contains(t, run(step), "restored earlier")
+		}
+	})
+
 	t.Run("I7: a source is known under any spelling of its folder", func(t *testing.T) {
 		for _, moved := range []bool{false, true} {
 			out, run := begin(t)

@@ -13,6 +13,9 @@ Fixed.
 Each journal lists how its places are spelt. A recovery takes over a spelling that leads to its own folder now, by the folder's identity.
 To hash the resolved path was simpler, but would forget a folder that has been moved and linked, and would not see through bind mounts.
 
+**A mistake in the first fix.** It took every staged file for one that differs, but a file with several names is staged even if it is right. A tester of the fix (a model) found that a source with a hard link could never be finished.
+The survey now records which files are right. Those stay, and a name that is lacking is linked to the file in place.
+
 **Cost.** A file that came back without its owner does not get it from the next run. Use `chown`, or `--restart --only`.
 
-**Tests.** The two parts of `TestARecoveryTouchesOnlyWhatIsNotBack` that start with I7.
+**Tests.** The three parts of `TestARecoveryTouchesOnlyWhatIsNotBack` that start with I7.

@@ -37,8 +37,9 @@ func (m *merged) add(below *merged) {
 }
 
 type moved struct {
-	name string
-	kept int // numbers what stood there, if anything did
+	name  string
+	order int // among all the moves of both rounds
+	kept  int // numbers what stood there, if anything did
 	// keptIn is the staging that has that. A second round may give the folder another.
 	keptIn handle
 	// linked says that the entry took the name in one step, since what stood there got a further one.
@@ -118,7 +119,7 @@ func (j *job) replace(m *merged, name, path string) error {
 	if !j.Overwrite || j.OnlyAlike && !present.isLike(staged) {
 		return inTheWay(path)
 	}
-	if j.OnlyAdd && present.kind == tree.File { // one that is right was not staged
+	if j.OnlyAdd && present.kind == tree.File && !j.present.of(path).right {
 		return inTheWay(path)
 	}
 	if j.OnlyAdd {

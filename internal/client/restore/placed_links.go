@@ -11,7 +11,7 @@ import (
 )
 
 // An earlier try may have placed only some names of an inode. A resume makes the others from one that is in place,
-// if that still holds what the backup does.
+// if that still holds what the backup does. So does a restore that only adds.
 
 // placedLinks are the inodes in place that have several names in the backup.
 type placedLinks struct {
@@ -25,14 +25,14 @@ func (p *placedLinks) has(found status) bool {
 
 // findPlacedLinks comes before all else, since a staged name may precede the placed one.
 func (j *job) findPlacedLinks() error {
-	if j.placed == nil {
+	if j.placed == nil && !j.OnlyAdd {
 		return nil
 	}
 	p := &j.placedLinks
 	p.paths, p.onDisk = map[inodeKey][]string{}, map[[2]uint64]bool{}
 	for e, err := range j.snapshot.Entries(j.selection, true) {
 		key, linked := tree.LinkKey{}, false
-		if err == nil && j.placed.Contains(e.Path) {
+		if err == nil && (j.OnlyAdd || j.placed.Contains(e.Path)) {
 			key, linked, err = j.snapshot.LinkKey(e)
 		}
 		if err != nil && !errors.Is(err, snapshot.ErrGap) {

@@ -38,6 +38,8 @@ type match struct {
 	runs   []run // unless whole: in order
 	// kept is the change time of a file that is right in every way, and stays as it is.
 	kept int64
+	// right says that its content and metadata are the backup's. One with several names is staged even so.
+	right bool
 }
 
 type matches map[pathKey]match
@@ -70,6 +72,7 @@ type comparison struct {
 	file  handle
 	found status
 	into  matches
+	alike bool // in its name and metadata
 	keep  bool // if its content is right
 	// staged marks a file that is to be completed where it lies. Only chunks would be written, and to all its names.
 	staged bool
@@ -120,8 +123,9 @@ func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 	}
 	if file, err := t.in.folder.openPresent(t.name); err == nil {
 		// Another name of the same inode would have to be kept or replaced with it.
-		keep := exact && !e.Linked && (t.links == 1 || t.mounted) && s.sameMetadata(e, t.status, &target{self: file})
-		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.present, keep: keep})
+		alone := !e.Linked && (t.links == 1 || t.mounted)
+		alike := exact && s.sameMetadata(e, t.status, &target{self: file})
+		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.present, alike: alike, keep: alike && alone})
 	}
 	return nil
 }
@@ -215,6 +219,7 @@ func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data)
 
 func (s *surveyor) conclude(c *comparison) error {
 	m := match{whole: !c.differs.Load(), longer: c.found.size > c.entry.Size}
+	m.right = m.whole && c.alike
 	if !m.whole && c.staged && (c.filled.Load() || c.found.links > 1) {
 		return c.file.close()
 	}
