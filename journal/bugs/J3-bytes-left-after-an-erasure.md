@@ -14,6 +14,10 @@ A restore has one last check, in `restore/lastcheck.go`. Both rounds of renames 
 
 To make the deletions undoable, by renames into the staging, was weighed. Each volume and quota project would then need a staging only to delete in it.
 
+**The same loss by another way.** A tester of the fix (a model) rolled back a folder that showed one subfolder twice, by a bind mount. Each file was replaced twice, and the undo went through the folders forwards.
+So it put back the newer file, and then the erased backup's copy over it, as 0.6.0 does too. The moves are now numbered, and undone from the last to the first.
+`TestJ3_AnErasurePutsBackWhatWasReplacedTwiceThroughABindMount` shows it.
+
 **Cost.** With `--delete`, each entry's last name stays in memory. Replaced files keep their space during a second round. A restore that has passed its last check exits 0 even if an erasure is acknowledged before it ends. All its bytes were delivered before.
 
 **Tests.** `TestJ3_AStalledNBDServerGetsNoByteAfterAnErasure`, `TestJ3_AStalledDownloadGetsOnlyWhatTheNetworkHeldAtItsErasure`, `TestJ3_ARollbackThatHasBegunToDeleteEndsWhole` and `TestJ3_AnErasureInTheSecondRoundPutsBackWhatBothReplaced`. No test stalls a block device.

@@ -4,6 +4,7 @@ package restore_test
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +71,20 @@ func TestJ3_AnErasureInTheSecondRoundPutsBackWhatBothReplaced(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestJ3_AnErasurePutsBackWhatWasReplacedTwiceThroughABindMount(t *testing.T) {
+	g, dest, saved := newGateways(t), t.TempDir(), []byte("saved")
+	g.leaseFor.Store(int64(shortLease))
+	id := g.save(folder("export", 0o755), g.file("export/f", saved), folder("home", 0o755), g.file("home/f", saved))
+	write(t, dest, map[string]string{"home/f": "newer"})
+	require.NoError(t, os.Mkdir(dest+"/export", 0o755))
+	if syscall.Mount(dest+"/home", dest+"/export", "", syscall.MS_BIND, "") != nil {
+		t.Skip("this needs the right to mount")
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(dest+"/export", syscall.MNT_DETACH) })
+	after(t, restore.AfterRename, 2, func() { g.erase(id) })
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+	require.ErrorIs(t, err, client.NotFound)
+	require.Equal(t, map[string]string{"export": "/", "export/f": "newer", "home": "/", "home/f": "newer"}, contents(t, dest))
 }

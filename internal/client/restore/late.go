@@ -28,6 +28,8 @@ func (j *job) afterMove(m *merged, step moved) error {
 		stopped = j.snapshot.Confirm()
 	}
 	if stopped == nil || j.snapshot.Gone() {
+		j.movesMade++
+		step.order = j.movesMade
 		m.moves = append(m.moves, step)
 		return stopped
 	}

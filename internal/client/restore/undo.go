@@ -27,6 +27,8 @@ func (j *job) stopPlacing(why error, top *merged) error {
 	}
 	j.root.trail.cleaningUp = true
 	u := &undoing{job: j}
+	u.gather(top)
+	slices.SortFunc(u.pending, func(a, b pendingMove) int { return cmp.Compare(b.order, a.order) })
 	err := u.undo(top)
 	if u.count > 0 {
 		paths := strings.Join(u.named, ", ")
@@ -50,21 +52,52 @@ type undoing struct {
 	*job
 	named []string
 	count int // of the entries taken back, named or not
+	// pending has the latest first. Two mounts may show one folder, and a name there is then replaced twice.
+	pending []pendingMove
 }
 
-// undo goes on after a failure, and returns the first.
-func (u *undoing) undo(in *merged) (err error) {
+type pendingMove struct {
+	*moved
+	in *merged
+}
+
+func (u *undoing) gather(in *merged) {
+	for i := range in.moves {
+		u.pending = append(u.pending, pendingMove{&in.moves[i], in})
+	}
 	for _, m := range in.below {
-		err = cmp.Or(err, u.within(in, m, func() error {
-			defer m.to.relock(m.before)
-			return u.undo(m)
-		}))
+		u.gather(m)
 	}
-	if len(in.moves) == 0 {
-		return err
+}
+
+func (u *undoing) nextIsWithin(m *merged) bool {
+	return len(u.pending) > 0 && tree.Within(u.pending[0].in.path, m.path)
+}
+
+// undoBelow enters the subfolder that leads to the next move. If it cannot, it gives up the moves there.
+func (u *undoing) undoBelow(in *merged) error {
+	name, _, _ := strings.Cut(strings.TrimPrefix(u.pending[0].in.path, in.path+"/"), "/")
+	m := in.byName[name]
+	err := u.within(in, m, func() error {
+		defer m.to.relock(m.before)
+		return u.undo(m)
+	})
+	for u.nextIsWithin(m) {
+		u.pending = u.pending[1:]
 	}
-	for _, step := range slices.Backward(in.moves) {
-		if failure := u.takeBack(in, step); failure != nil {
+	return err
+}
+
+// undo takes moves back until the next lies outside a folder. It goes on after a failure, and returns the first.
+func (u *undoing) undo(in *merged) (err error) {
+	for u.nextIsWithin(in) {
+		step := u.pending[0]
+		if step.in != in {
+			err = cmp.Or(err, u.undoBelow(in))
+			continue
+		}
+		u.pending = u.pending[1:]
+		if failure := u.takeBack(in, *step.moved); failure != nil {
 			err = cmp.Or(err, failure)
 			continue
 		}
@@ -72,6 +105,9 @@ func (u *undoing) undo(in *merged) (err error) {
 		if u.count <= maxUndoneNamed {
 			u.named = append(u.named, fmt.Sprintf("%q", tree.Join(in.path, step.name)))
 		}
+	}
+	if len(in.moves) == 0 {
+		return err
 	}
 	_ = target{in: in.to, name: ".", self: in.to}.setModTime(in.before.modified) // only its owner may
 	return cmp.Or(err, in.to.sync())
