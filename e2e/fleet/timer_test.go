@@ -17,7 +17,7 @@ import (
 func TestI5_TheTimerStandsDownOnlyForPathsThatAJobHasSaved(t *testing.T) {
 	t.Parallel()
 	c, root, dir := e2e.StartCluster(t), t.TempDir(), t.TempDir()
-	for _, file := range []string{"/etc/settings", "/home/ana/thesis", "/home/bo/notes"} {
+	for _, file := range []string{"/etc/settings", "/home/ana/thesis", "/home/ana/draft.tmp", "/home/bo/notes"} {
 		e2e.WriteFile(t, root+file, []byte(file))
 	}
 	require.NoError(t, os.Mkdir(root+"/empty", 0o755))
@@ -38,6 +38,11 @@ func TestI5_TheTimerStandsDownOnlyForPathsThatAJobHasSaved(t *testing.T) {
 		{"paths: [@, @/link]\nexclude: @/home", false},
 		{"paths: [@, @/link]\nexclude: @/home/*", false},
 		{"paths: [@, @/link]\nexclude: @/home/bo", false},
+		{"paths: [@, @/link]\nexclude: @/home/bo/*", false},
+		{"paths: [@, @/link]\nexclude: ['@/home/bo/*', '!*.doc']", false},
+		{"paths: [@, @/link]\nexclude: ./home/bo", false},
+		{"paths: [@, @/link]\nexclude: bo", false},
+		{"paths: [@, @/link]\nexclude: b?/", false},
 		{"paths: [@/etc, @/home/ana, @/link, @/empty]", false},
 		{"paths: [@/etc, @/home/, @/link, @/empty]\none-file-system: true", true},
 		{"paths: [@, @/link, @/missing]", false},

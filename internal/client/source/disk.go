@@ -44,6 +44,9 @@ type Filter struct {
 	OneFileSystem bool
 	// ExcludeCaches saves only the tag of a folder that has a CACHEDIR.TAG.
 	ExcludeCaches bool
+	// FolderExcluded, if set, is told the absolute path of each folder that Exclude leaves out or empties.
+	// It may be told more than once, and by several goroutines at a time.
+	FolderExcluded func(path string) `json:"-"`
 }
 
 // Secrets recognizes files that no backup should hold by their content.

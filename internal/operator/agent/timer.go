@@ -64,13 +64,23 @@ func (e *evidence) fileSaved(file string) {
 
 // note rules out the paths of which the backup lacks a part that the timer might get, such as a mount that a snapshot does not hold.
 func (e *evidence) note(n client.Note) {
-	if n.Kind != client.NoteUnreadable && n.Reason != source.SkippedMount {
-		return
+	if n.Kind == client.NoteUnreadable || n.Reason == source.SkippedMount {
+		e.lack(n.Path)
 	}
+}
+
+// folderExcluded does the same for a folder that the job's own patterns leave out, however they are spelt.
+func (e *evidence) folderExcluded(folder string) {
+	if !slices.Contains(secretFolders, folder) {
+		e.lack(folder)
+	}
+}
+
+func (e *evidence) lack(part string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, path := range e.paths {
-		e.lacked[path] = e.lacked[path] || holds(path, n.Path)
+		e.lacked[path] = e.lacked[path] || holds(path, part)
 	}
 }
 
