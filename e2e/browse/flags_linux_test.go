@@ -2,11 +2,13 @@ package browse
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // missWrites returns a backup by bitmap, after which all of the disk is written behind the bitmap's back.
@@ -17,15 +19,35 @@ func (h host) missWrites() (id string) {
 	return id
 }
 
-func TestI9_AParkedNightStillFlagsTheWrongImages(t *testing.T) {
-	h := newHost(t)
-	wrong := h.missWrites()
+// parkFlag cuts the link, and parks at east the night that finds an image wrong.
+func (h host) parkFlag(t *testing.T) (wrong string) {
+	t.Helper()
+	wrong = h.missWrites()
 	h.Dev("cut")
 	h.serving("-r -B nightly disk.qcow2", func(uri string) {
 		parked := h.Run(imageBackup(uri, "--dirty-bitmap", "nightly", "--since", wrong, "--park", "--site", "east")...)
 		require.Equal(t, 9, parked.Code)
 		require.Contains(t, parked.Stderr, "differs")
 	})
+	return wrong
+}
+
+func TestKnownBug_I9aAParkedFlagIsLostBehindTheOtherSitesBackup(t *testing.T) {
+	h := newHost(t)
+	wrong := h.parkFlag(t)
+	h.serving("-r disk.qcow2", func(uri string) {
+		require.Equal(t, 9, h.Run(imageBackup(uri, "--park", "--site", "west")...).Code)
+	})
+	h.Dev("heal")
+	h.WaitHealthy()
+	e2e.Eventually(t, "the parked backups' commits", func() bool { return len(h.List()) == 4 })
+	h.night("")
+	knowntest.Expect(t, regexp.MustCompile(wrong+".*suspect").MatchString(h.OK("list")), "an image that was found wrong stays flagged")
+}
+
+func TestI9_AParkedNightStillFlagsTheWrongImages(t *testing.T) {
+	h := newHost(t)
+	wrong := h.parkFlag(t)
 	require.Regexp(t, wrong+".*suspect", h.OK("list", "--site", "east"))
 	h.Dev("heal")
 	h.WaitHealthy()

@@ -1,6 +1,6 @@
 # I9: The flag on wrong images was dropped or hidden
 
-Fixed.
+Partly fixed. The flag is still lost if the next night is parked at the other site: see [I9a](I9a-parked-flag-is-lost.md).
 
 **Found by** a tester of the client (a model).
 
