@@ -115,11 +115,12 @@ func argumentsCountAsHeaders(t *testing.T, _ *e2e.S3, east, west user) {
 	const ofData = "&x-amz-checksum-crc32=rfPzYw%3D%3D"
 	for argument, status := range map[string]int{
 		"x-amz-copy-source=db-1/other": 501, "x-amz-server-side-encryption=aws:kms": 501,
-		"x-amz-checksum-crc32=AAAAAA%3D%3D": 400, "x-amz-meta-a=b%0D%0Ac:d": 400,
+		"x-amz-checksum-crc32=AAAAAQ%3D%3D": 400, "x-amz-meta-a=b%0D%0Ac:d": 400,
 	} {
 		require.Equal(t, status, east.putPresigned("/url?"+argument, "data").status, argument)
 	}
 	require.Equal(t, "NoSuchKey", codeOf(west.get("url")))
+	require.Equal(t, 200, east.putPresigned("/js?x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-sdk-checksum-algorithm=CRC32", "data").status)
 	until := time.Now().Add(time.Hour).UTC().Truncate(time.Second)
 	stored := east.putPresigned("/url?X-Amz-Meta-Ward=7&x-amz-object-lock-legal-hold=ON&x-amz-object-lock-mode=COMPLIANCE"+
 		"&x-amz-object-lock-retain-until-date="+until.Format(time.RFC3339)+ofData, "data")

@@ -13,3 +13,5 @@ Below level 3 the home refuses a hold that stands, and the endpoint takes that r
 **Cost.** Such repeats take a trip between the sites, and get 503 while one is away. Those of holds and buckets leave an audit entry.
 
 **Tests.** `TestG4_*` in `internal/node/tests/objects`, and the step "a site is away" of `TestEndpoints`.
+
+**A bug of the fix.** Each repeat of `CreateBucket` became a change at both sites, and rclone sends one as it starts. A tester of the fix (a model) saw some of 400 such clients fail. An endpoint's repeats now share a change: `TestG4_ACrowdThatCreatesABucketAgainSharesTheChanges`.

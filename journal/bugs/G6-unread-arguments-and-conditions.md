@@ -16,3 +16,5 @@ A copy's source cannot come from the URL, since the library has chosen the call 
 **Cost.** A client that adds arguments of its own must start them with `x-`.
 
 **Tests.** The three steps `G6` of `TestEndpoints`.
+
+**A bug of the fix.** The AWS SDK for JavaScript signs the CRC32 of no bytes into each presigned put, which was then refused. A tester of the fix (a model) found it. That one value is passed over in a URL, and the test of a wrong checksum uses another.

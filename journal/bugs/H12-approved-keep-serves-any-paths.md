@@ -11,3 +11,5 @@ Fixed.
 **Fix.** Both use one text, which also names what the job saves and leaves out. So changing those in a job with a `keep` needs approval again.
 
 **Test.** `TestH12_AJobsKeepIsApprovedOnlyForWhatItSaves`.
+
+**A bug of the fix.** The job's paths entered the audit trail with the request's text, as a tester of the fix (a model) found. The trail now gets only a text's first line, and the refusal too. The text also lacked `exclude-caches` and `lock`.

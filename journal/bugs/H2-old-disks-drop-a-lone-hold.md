@@ -18,3 +18,5 @@ and leaves the officer to guess which hold was lost. The copies outlast the same
 **Cost.** One more synced file for each lone hold. With full state folders such a hold exits 6. Images of whole machines still lose it, as they lose the marks.
 
 **Tests.** `TestH2_AHoldThatOneSiteTookOutlastsOldDisks` and `TestH2_AHoldThatOneSiteTookOutlastsAcceptOld`.
+
+**A bug of the fix.** A tester of the fix (a model) released a hold from a parked backup, and empty data folders brought it back from the nodes' copies. The backup's record now names that release: `TestH2_AHoldThatWasReleasedFromAParkedBackupDoesNotComeBack`.

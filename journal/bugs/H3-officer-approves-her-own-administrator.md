@@ -21,3 +21,5 @@ Reading the code showed one more way: the client chooses the serial, so it could
 **What is left.** Each name with the compliance role counts as a person, whoever made it. The manual has an auditor check those that were made without approval.
 
 **Tests.** Those named `TestH3_`, and `TestR29_OnePersonNeverPassesForTwo`.
+
+**What the first fix missed.** A tester of the fix (a model) hid a maker by using one name twice in a chain. The search now goes by serials.

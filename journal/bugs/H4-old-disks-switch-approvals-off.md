@@ -19,3 +19,5 @@ The first site's leader makes any that are missing, as after an upgrade. A cell 
 **What is left.** An officer who is made from the secrets file counts only once the cluster has met her.
 
 **Tests.** `TestH4_OldDisksDoNotSwitchApprovalsOff` and `TestH4_ACellThatHasNotMetItsTwinWaivesNoApproval`.
+
+**What the first fix missed.** After `site accept-old`, a tester of the fix (a model) revoked the forgotten officers by name with no approval. That now goes by their keyed records too. A forgotten serial has no name to go by, which has not been tried.

@@ -49,6 +49,10 @@ func (m *machine) intendParked(b *Backup, in *Intent) {
 	if in.Action == Action_RELEASE {
 		for _, h := range EndedByRelease(m, b.ID(), in) {
 			m.mergeHold(h)
+			if h.Hold.Distinct { // nodes keep copies of it, and the row is at this site only
+				m.noteReleases(b, h.Digest())
+				m.putParked(b)
+			}
 		}
 		m.conclude(b, in, nil)
 		return

@@ -116,6 +116,9 @@ func (s *Service) list(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*a
 	all, err := s.all(ctx)
 	all = slices.DeleteFunc(all, (*api.Approval).GetUsed)
 	slices.SortFunc(all, func(a, b *api.Approval) int { return cmp.Compare(a.Asked, b.Asked) })
+	for _, a := range all {
+		a.Text = strings.ReplaceAll(a.Text, "\n", ": ")
+	}
 	return &api.ApprovalList{Approvals: all}, err
 }
 
@@ -144,7 +147,7 @@ func (s *Service) grant(ctx context.Context, from *vault.Identity, asked *api.Gr
 		}
 		a.GrantedBy, a.Granted = api.CallerOf(from), l.now
 		l.approvals.save(a)
-		detail := fmt.Sprintf("%s: %q may %s", a.Id, a.By.GetName(), a.Text)
+		detail := fmt.Sprintf("%s: %q may %s", a.Id, a.By.GetName(), headline(a))
 		request.Events = []*audit.Event{{Action: "approval-grant", By: from.Name, Detail: detail}}
 		return nil
 	})

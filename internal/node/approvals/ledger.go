@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/audit"
@@ -137,7 +138,7 @@ func (l *ledger) ask(act *api.GuardedAct, spent *api.Approval) (*api.Approval, e
 	a.Reset()
 	a.Id, a.By, a.Text, a.Asked = hex.EncodeToString(id), act.By, act.Text, l.now
 	l.approvals.save(a)
-	l.note("approval-request", act, a.Id+": "+a.Text)
+	l.note("approval-request", act, a.Id+": "+headline(a))
 	return a, nil
 }
 
@@ -154,8 +155,14 @@ func (l *ledger) vacancy() *api.Approval {
 	return slices.MinFunc(all, func(a, b *api.Approval) int { return cmp.Compare(a.Asked, b.Asked) })
 }
 
+// headline returns the first line of a request's text. The rest may name files, so no audit entry gets it.
+func headline(a *api.Approval) string {
+	first, _, _ := strings.Cut(a.Text, "\n")
+	return first
+}
+
 func errWaiting(a *api.Approval) error {
 	return vault.Errorf(vault.Denied,
 		`it takes a second person to %.300s. Nothing was changed. Have another officer run "lockvault approval grant %s", then repeat this`,
-		a.Text, a.Id)
+		headline(a), a.Id)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -176,8 +177,13 @@ func (s *Service) guardEnrolment(ctx context.Context, from *vault.Identity, toke
 }
 
 // guardRevocation asks for the approval to revoke officers. One that is revoked already needs none, so a repeat can finish.
-func (s *Service) guardRevocation(ctx context.Context, from *vault.Identity, matched []*api.Credential) error {
+func (s *Service) guardRevocation(ctx context.Context, from *vault.Identity, name string, matched []*api.Credential) error {
 	var officers []string
+	s.config.Log.View(func(state rsm.Reader) {
+		if len(matched) == 0 && slices.Contains(recordedOfficers(state), name) { // old disks have lost her credential's record
+			officers = append(officers, fmt.Sprintf("the officer %q", name))
+		}
+	})
 	for _, r := range matched {
 		if isOfficer(r) && !r.Revoked && !s.config.Revocations.revokes(r.Name, r.Serial, r.Made) {
 			officers = append(officers, describe(r))

@@ -25,13 +25,18 @@ func (*People) Makers(state rsm.Reader, caller *api.Caller) (names []string, kno
 		return own.Makers, true
 	}
 	known = true
+	seen := map[string]bool{own.Serial: true}
 	for chain := []*api.Credential{own}; len(chain) > 0; chain = chain[1:] {
 		makers, found := makersOf(state, chain[0])
 		known = known && found
 		for _, name := range makers {
 			if !slices.Contains(names, name) {
 				names = append(names, name)
-				chain = append(chain, adminsBehind(state, chain[0], name)...)
+			}
+			for _, behind := range adminsBehind(state, chain[0], name) {
+				if !seen[behind.Serial] {
+					chain, seen[behind.Serial] = append(chain, behind), true
+				}
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,7 +37,7 @@ func TestR29_TheOfficersOfEarlierReleasesCount(t *testing.T) {
 func TestH3_TheTrailNamesTheMakersThatARecordLacks(t *testing.T) {
 	state := new(rsm.Mem)
 	issue := func(by string, record *api.Credential) *api.Caller {
-		record.Serial, record.Roles = record.Name, uint32(vault.RoleAdmin)
+		record.Serial, record.Roles = cmp.Or(record.Serial, record.Name), uint32(vault.RoleAdmin)
 		command := &Command{Credentials: []*api.Credential{record}}
 		if by != "" {
 			command.Request = requests.Own(eventsOf(&vault.Identity{Name: by}, issueAction, command.Credentials)...)
@@ -65,6 +66,13 @@ func TestH3_TheTrailNamesTheMakersThatARecordLacks(t *testing.T) {
 		require.Equal(t, want.makers, makers, want.of.Name)
 		require.Equal(t, want.known, known, want.of.Name)
 	}
+
+	// A name that comes twice in a chain hides nobody.
+	issue("bob", &api.Credential{Name: "twice", Created: 7, Made: 7, Makers: []string{"bob"}})
+	issue("twice", &api.Credential{Name: "approved", Created: 8, Made: 8})
+	issue("approved", &api.Credential{Name: "twice", Serial: "anew", Created: 9, Made: 9, Makers: []string{"approved"}})
+	makers, _ := new(People).Makers(state, issue("twice", &api.Credential{Name: "last", Created: 10, Made: 10, Makers: []string{"approved", "twice"}}))
+	require.Contains(t, makers, "bob")
 }
 
 func TestH3_NobodyIssuesUnderAnotherAdministratorsSerial(t *testing.T) {

@@ -144,10 +144,16 @@ func describeKeep(job *api.Job) string {
 	if len(job.Exclude) > 0 {
 		saved += fmt.Sprintf(" without %q", job.Exclude)
 	}
+	if job.ExcludeCaches {
+		saved += " without caches"
+	}
+	if job.Lock != "" {
+		saved += " locked for " + job.Lock
+	}
 	if job.OneFileSystem {
 		saved += " within one file system"
 	}
-	return fmt.Sprintf("have the job %q keep new backups of %q for %s, whatever their policies say: %s", job.Name, job.Sources, job.Keep, saved)
+	return fmt.Sprintf("have the job %q keep new backups of %q for %s, whatever their policies say\n%s", job.Name, job.Sources, job.Keep, saved)
 }
 
 // set returns what the audit trail says of the job. The trail holds no paths, so a sum stands for the rest.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -64,8 +65,21 @@ func (e *endpoint) CreateBucket(ctx context.Context, in *s3.CreateBucketInput, _
 		}
 		asked := &api.Bucket{Name: *in.Bucket, ObjectLock: *in.ObjectLockEnabledForBucket}
 		// As in Amazon's us-east-1, to create a bucket again is no error. But nobody may be left to think that it has Object Lock.
-		return none, r.changeBucket(api.BucketChange_CREATE, asked, s3err.ErrBucketAlreadyOwnedByYou)
+		return none, r.createBucket(asked)
 	})
+	return err
+}
+
+// createBucket lets like requests share one change, since many clients create their bucket each time that they start.
+// A change that was running already may be older than the request, so only the one after it counts.
+func (r *request) createBucket(b *api.Bucket) (err error) {
+	alike, own := fmt.Sprintln(r.session.Key.AccessKey, b.Name, b.ObjectLock), false
+	for try := 0; try < 2 && !own; try++ {
+		_, err, _ = r.creations.Do(alike, func() (any, error) {
+			own = true
+			return nil, r.changeBucket(api.BucketChange_CREATE, b, s3err.ErrBucketAlreadyOwnedByYou)
+		})
+	}
 	return err
 }
 

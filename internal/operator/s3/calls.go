@@ -204,13 +204,15 @@ func isChecksumHeader(name string) bool {
 
 // takeHeadersFromURL turns the arguments that stand for headers into headers. The signature has covered them.
 func (r *request) takeHeadersFromURL(c call) error {
+	// The AWS SDK for JavaScript signs the checksum of no bytes into each URL, since it has no body yet.
+	placeholder := string(r.http.QueryArgs().Peek("x-amz-checksum-crc32")) == "AAAAAA=="
 	for raw, value := range r.http.QueryArgs().All() {
 		name := strings.ToLower(string(raw))
 		if !strings.HasPrefix(name, "x-amz-") || listed(signatureArguments, name) {
 			continue
 		}
 		sent := r.header(name)
-		if sent == string(value) {
+		if sent == string(value) || placeholder && listed("x-amz-checksum-crc32 x-amz-sdk-checksum-algorithm", name) {
 			continue
 		}
 		if sent != "" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(string(value)) {

@@ -14,6 +14,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/objects"
@@ -33,6 +34,7 @@ type endpoint struct {
 	store              *objects.Store
 	logger             *slog.Logger
 	uploads, downloads *semaphore.Weighted
+	creations          singleflight.Group
 }
 
 func newEndpoint(life context.Context, config Config) *endpoint {

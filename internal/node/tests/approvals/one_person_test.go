@@ -84,6 +84,7 @@ func TestH4_OldDisksDoNotSwitchApprovalsOff(t *testing.T) {
 				}
 				s.Healthy()
 				waiting(o, issue(admin, reader))
+				waiting(o, errOf(admin.Revoke(o.Ctx, "alice")))
 			})
 		})
 	}
@@ -198,6 +199,10 @@ func TestH12_AJobsKeepIsApprovedOnlyForWhatItSaves(t *testing.T) {
 		require.NoError(o, set("/scratch", "*.dcm"))
 		waiting(o, set("/home", "*.dcm"))
 		waiting(o, set("/scratch"))
+		for entry, err := range o.Audit(o.Ctx) {
+			require.NoError(o, err)
+			require.NotContains(o, fmt.Sprint(entry), "/scratch")
+		}
 	})
 }
 

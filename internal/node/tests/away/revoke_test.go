@@ -164,3 +164,27 @@ func TestR26_AHoldIsReleasedFromABackupThatWaitsForAnOfficer(t *testing.T) {
 		require.Empty(t, c.parked(""))
 	})
 }
+
+func TestH2_AHoldThatWasReleasedFromAParkedBackupDoesNotComeBack(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		admin, laptop := c.Client(""), c.issue("laptop", client.RoleSource)[east]
+		c.cut()
+		_, err := c.Client("west").Revoke(c.ctx, "laptop")
+		require.ErrorIs(t, err, client.OneSite)
+		parked, err := laptop.Backup(c.ctx, nodetest.Text("a"), client.BackupOptions{Source: "laptop", Park: true})
+		require.ErrorIs(t, err, client.OneSite)
+		_, err = c.Client("east").Hold(c.ctx, parked.ID, "court", "Order of 4 May")
+		require.ErrorIs(t, err, client.OneSite)
+		c.heal()
+		_, err = admin.Release(c.ctx, parked.ID, "court", "It was lifted")
+		require.NoError(t, err)
+		require.NoError(t, admin.Admit(c.ctx, parked.ID))
+		c.Healthy()
+
+		c.Halt(c.at(east))
+		c.SwapData(c.at(east), nil)
+		c.start(east)
+		time.Sleep(nodetest.SettleTime)
+		require.NoError(t, c.erase(parked.ID))
+	})
+}

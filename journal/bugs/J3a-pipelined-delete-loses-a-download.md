@@ -1,0 +1,13 @@
+# J3a: A delete that is pipelined behind a download of its key loses both answers
+
+Open. The fix of J3 caused it, and no mend has been tried.
+
+**Found by** a tester of that fix (a model).
+
+**How it shows.** A client sends a GET and a DELETE of one key on one connection, without waiting in between. After five seconds the object is erased, and the end of the download never comes. The usual SDKs do not pipeline.
+
+**Cause.** A download's lease lasts until its connection is read again, and the second request is in the library's buffer already. So the delete waits that lease out, and the buffered answer is then refused.
+
+**A way to fix it.** Flush the connection, and end the lease, before the next request is handled.
+
+**Test.** `TestKnownBug_J3a_ADeleteThatIsPipelinedBehindAGetLosesBothAnswers`.
