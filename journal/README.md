@@ -57,6 +57,9 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
+| [One admission](admission.md) | Every way to become a backup passes each guard that does not spare it by name. | |
+| [Keeping the last good backup](last-good-backup.md) | Each backup is judged against one predecessor, by content, and again if its place changes. | |
+| [One S3 request, one commit](one-request-one-commit.md) | The log refuses a commit whose bucket has changed, or whose multipart upload has ended. | |
 | [Changes at two sites](two-site-changes.md) | Intent, decision and outcome. Refusals and tombstones are logged, and kept. | |
 | [Countdowns](countdowns.md) | A lock counts the cell's logged ticks, so it never ends early. | |
 | [Key slots](key-slots.md) | Key shards lie in one file of slots that are overwritten in place. | |
@@ -149,3 +152,5 @@ the design moves on, so it may describe code that has gone. The last column says
 ## Bugs
 
 Each bug has a page of its own, listed in [bugs/](bugs/README.md).
+
+[Leads](leads.md) lists what has been suspected, and is neither shown nor ruled out.

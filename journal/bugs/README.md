@@ -2,6 +2,122 @@
 
 One file for each bug: how it showed, the cause, the fix, the test and the cost.
 
+## Found in 0.6.0, and in its fixes
+
+| ID | Bug | State |
+| --- | --- | --- |
+| E1 | [A parked backup was compared with committed ones only](E1-parked-backups-were-not-compared.md) | Fixed |
+| E2 | [Clocks that were once fast put parked backups out of order](E2-parked-backups-out-of-order.md) | Fixed |
+| E3 | [A backup of other paths in between hid an emptied folder or an attack](E3-another-series-in-between.md) | Fixed |
+| E4 | [After two busy nights, the last backup before an attack expired](E4-run-of-alarms-spared-only-its-first.md) | Fixed |
+| E5 | [Unchanged files counted as replaced](E5-second-copies-counted-as-replaced.md) | Fixed |
+| E6 | [Redacting a backup that was once parked made a policy expire another](E6-redacted-copy-dropped-a-field.md) | Fixed |
+| E7 | [After the upgrade from 0.5.0, every dump counted as shrunk](E7-every-dump-counted-as-shrunk.md) | Fixed |
+| E8 | [Many other backups in between hid an attack, or the last normal backup](E8-many-backups-in-between.md) | Fixed |
+| E9 | [Two dumps whose numbers equalled their start times displaced each other](E9-number-that-equals-the-start.md) | Fixed |
+| E10 | [A site that returned with slow clocks backdated parked backups](E10-slow-site-backdated-parked-backups.md) | Fixed |
+| E11 | [A plain backup in a bucket's source let a policy lock its objects](E11-policy-locked-objects.md) | Fixed |
+| E12 | [A policy was late to lock a parked backup](E12-late-lock-on-a-parked-backup.md) | Fixed |
+| F1 | [`restore latest DEST --delete` replaced a folder by another job's](F1-latest-wipes-another-jobs-folder.md) | Fixed |
+| F2 | [A rollback wiped a folder above or below a top that was named through a link](F2-top-behind-a-link.md) | Fixed |
+| F3 | [A rollback to a redacted copy deleted an excluded database](F3-redaction-broke-a-pattern.md) | Fixed |
+| F4 | [After a redaction a rollback took the top's parent for the top](F4-redaction-moved-the-top.md) | Fixed |
+| F5 | [A redacted copy rolled back wrongly in three more ways](F5-redaction-spoilt-the-record.md) | Partly fixed |
+| F6 | [A `saved` pattern recovered one of three databases in silence](F6-pattern-recovers-one-of-several.md) | Fixed |
+| F7 | [`saved: /srv` took the redacted copy of another job](F7-recovery-took-a-redacted-copy.md) | Partly fixed |
+| F8 | [A restore to a disk that was not there made a folder](F8-absent-disk-became-a-folder.md) | Fixed |
+| F9 | [The check for a blank disk read a stale cache](F9-blank-check-read-a-stale-cache.md) | Fixed |
+| F10 | [`cat latest --by-name` said nothing of a newer parked dump](F10-cat-hid-a-parked-dump.md) | Fixed |
+| F11 | [A restore could not resume after the disk filled during its renames](F11-no-resume-after-a-full-disk.md) | Fixed |
+| F12 | [A rollback wiped a folder under the top of which the backup had nothing](F12-rollback-of-an-unsaved-folder.md) | Fixed |
+| F13 | [A redaction by a relative path dropped other named paths and mounts](F13-relative-redaction-dropped-namesakes.md) | Fixed |
+| F14 | [A tmpfs without inodes for an attribute was not called full](F14-no-inodes-for-an-attribute.md) | Fixed |
+| F15 | [A backup by `client.FromFS` without times could not be restored cleanly](F15-entry-without-a-time.md) | Fixed |
+| F16 | [Errors of a restore's destination had no kind in the Go client](F16-destination-errors-had-no-kind.md) | Fixed |
+| F20 | [After a damaged backup, an emptied folder was saved](F20-emptied-folder-after-damage.md) | Fixed |
+| F20a | [A source's mounts are forgotten if no earlier backup can be opened just then](F20a-mounts-forgotten-while-keys-are-out-of-reach.md) | Open |
+| F21 | [A policy's delay ran out while it could not be undone](F21-delay-ran-while-undo-was-refused.md) | Fixed |
+| F22 | [`site accept-old` revived revoked S3 keys, and took Object Lock off buckets](F22-accept-old-revives-s3-keys.md) | Fixed |
+| F23 | [A case closed while its redactions were unfinished](F23-case-closed-over-unfinished-redactions.md) | Fixed |
+| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Partly fixed |
+| F25 | [Key shards of replaced nodes stayed on hosts in service](F25-replaced-nodes-keys-stayed.md) | Fixed |
+| F26 | [Revoking a helper's restore credential silenced a source's missed backups](F26-restore-credential-retired-a-source.md) | Fixed |
+| F27 | [`audit verify --since` took an export of the trail, and checked nothing](F27-export-passed-for-a-check.md) | Fixed |
+| F40 | [`--once` took other bytes under a name that its source had in another cell](F40-name-saved-in-two-cells.md) | Fixed |
+| F41 | [A site destroyed a backup that its own record kept for a year](F41-extended-keep-lost-when-histories-met.md) | Fixed |
+| F42 | [A backup that was held back was said not to exist](F42-held-back-name-was-given-away.md) | Fixed |
+| F43 | [`--once` calls an image's bytes other bytes](F43-image-and-stream-count-as-other-bytes.md) | Open |
+| F44 | [The simulation's judge misread what old disks had reclaimed](F44-judge-misread-a-sweep.md) | Fixed |
+| F45 | [Backups that took snapshots at once removed each other's folder](F45-snapshots-removed-each-others-folder.md) | Fixed |
+| G1 | [A put was judged by its bucket as that was at the start](G1-put-judged-by-old-bucket.md) | Fixed |
+| G2 | [A multipart upload did not end with its commit](G2-upload-ends-twice.md) | Fixed |
+| G3 | [A legal hold was placed after the commit](G3-hold-after-the-commit.md) | Fixed |
+| G4 | [A repeat got 200 from one site's state](G4-repeat-answered-by-one-site.md) | Fixed |
+| G5 | [A listing changed a key with a control character](G5-listing-names-another-key.md) | Fixed |
+| G6 | [Arguments and conditions that nothing read were accepted](G6-unread-arguments-and-conditions.md) | Fixed |
+| G7 | [A body with a wrong or missing checksum or signature was stored](G7-unchecked-end-of-body.md) | Fixed |
+| G8 | [Doubt about one key made others unreadable](G8-doubt-spreads-to-other-keys.md) | Fixed |
+| G9 | [Right S3 requests were refused, and a refusal never arrived](G9-right-requests-refused.md) | Fixed |
+| G10 | [Two Barman clients stored one WAL name, and both exited 0](G10-two-barman-clients.md) | Fixed |
+| H1 | [An earlier release, or another officer's hold, ended a hold that was taken in a cut](H1-holds-known-by-name.md) | Fixed |
+| H2 | [Old disks dropped a hold that one site had taken, and the backup expired](H2-old-disks-drop-a-lone-hold.md) | Fixed |
+| H3 | [An officer approved the requests of an administrator whom she had made](H3-officer-approves-her-own-administrator.md) | Fixed |
+| H4 | [Old disks switched the approvals off](H4-old-disks-switch-approvals-off.md) | Fixed |
+| H5 | [An administrator alone read parked backups, and any source while a site was away](H5-administrator-reads-alone.md) | Partly fixed |
+| H6 | [A revoked machine's parked backup was committed, and locked, with no officer](H6-revoked-machine-parks.md) | Fixed |
+| H7 | [A revocation exited 9 although its lasting copy could not be written](H7-revocation-with-full-state-folders.md) | Fixed |
+| H8 | [Many holds that one site took alone blocked all holds and releases on sources](H8-too-many-lone-holds.md) | Fixed |
+| H9 | [In a cut an officer could name a hold `s3-legal-hold`, and an S3 key could then lift it](H9-s3-name-taken-alone.md) | Fixed |
+| H10 | [A credential that one site had revoked could change a case at the other](H10-revoked-credential-changes-a-case.md) | Fixed |
+| H11 | [A site that was known to be old listed a revoked credential as enrolled](H11-old-site-lists-credentials.md) | Fixed |
+| H12 | [A job's short `keep` that was approved for scratch files served for any](H12-approved-keep-serves-any-paths.md) | Fixed |
+| I1 | [A PostgreSQL recovery went live before a failover](I1-recovery-goes-live-before-a-failover.md) | Fixed |
+| I2 | [The QEMU recipe saved zeros for data, and could kill the machine](I2-qemu-recipe-saves-zeros.md) | Fixed |
+| I3 | [The QEMU recipe saved a disk that the machine had left](I3-disk-no-longer-in-use.md) | Partly fixed |
+| I4 | [A nested subvolume was saved as empty](I4-subvolume-saved-as-empty.md) | Fixed |
+| I5 | [The agent stopped the timer for paths that no job saved](I5-timer-stops-for-unsaved-paths.md) | Fixed |
+| I6 | [An image or a stream was saved torn, with exit 0](I6-image-or-stream-saved-torn.md) | Fixed |
+| I7 | [A recovery overwrote a source that was back in use](I7-recovery-overwrites-a-source-in-use.md) | Fixed |
+| I8 | [Files counted as unchanged, or as found, without proof](I8-unchanged-without-proof.md) | Fixed |
+| I9 | [The flag on wrong images was dropped or hidden](I9-flags-on-images-dropped.md) | Partly fixed |
+| I9a | [The flag on wrong images is lost if the next night is parked at the other site](I9a-parked-flag-is-lost.md) | Open |
+| I10 | [A preallocated file lost its hard link, and `diff` called it changed](I10-preallocated-file-cut-differently.md) | Fixed |
+| I11 | [A job saved the machine's private key through a link](I11-job-saves-the-key-through-a-link.md) | Fixed |
+| I12 | [A job that had stopped was hidden, and a copy of `latest` mixed two backups](I12-silent-jobs-and-a-moving-latest.md) | Partly fixed |
+| I13 | [`job set` took mistakes, and a hang-up failed a dump under `nohup`](I13-bad-jobs-and-nohup.md) | Partly fixed |
+| I14 | [One early run moved a machine's start for good](I14-early-run-moves-the-start.md) | Fixed |
+| J1 | [A ruling on one backup counted for all of the same millisecond](J1-ruling-knew-a-backup-by-date.md) | Fixed |
+| J2 | [Files that the officer had ruled out were destroyed](J2-ruled-out-files-were-redacted.md) | Fixed |
+| J3 | [A restore sent bytes after the erasure, and a rollback stopped halfway](J3-bytes-left-after-an-erasure.md) | Fixed |
+| J3a | [A delete that is pipelined behind a download of its key loses both answers](J3a-pipelined-delete-loses-a-download.md) | Open |
+| J4 | [A backup copied other sources through a mount of backups](J4-backup-walked-into-a-mount.md) | Fixed |
+| J5 | [A case closed over the patient's data](J5-case-closed-without-proof.md) | Fixed |
+| J6 | [A redaction gave another file's ACL to somebody else](J6-redaction-dropped-an-account.md) | Fixed |
+| J7 | [Cases missed a backup that had been parked](J7-cases-missed-parked-backups.md) | Fixed |
+| J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Partly fixed |
+| J9 | [Erasing a delete marker brought the deleted object back](J9-erasure-uncovered-a-deleted-object.md) | Fixed |
+| N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
+| Q1 | [A repeat of `--once` exited 0 and extended no lock](Q1-repeat-extended-nothing.md) | Fixed |
+| Q2 | [Policies expired backups that were saved once](Q2-policy-expired-names-saved-once.md) | Fixed |
+| Q3 | [One site took two contents under a name, if either was parked](Q3-two-contents-beside-a-parked-name.md) | Fixed |
+| Q4 | [A parked WAL segment was said not to exist](Q4-error-taken-for-absence.md) | Fixed |
+| Q5 | [The start of a parked backup's ID erased a saved one](Q5-prefix-erased-another-backup.md) | Fixed |
+| Q6 | [`cell replace` lost a parked backup without `--accept-loss`](Q6-cell-replace-dropped-a-parked-backup.md) | Fixed |
+| Q7 | [`recover` and the report left out a source that was only parked](Q7-parked-source-was-left-out.md) | Fixed |
+| Q8 | [A parked backup that did not fit held up others, and leaked key slots](Q8-one-parked-backup-held-up-others.md) | Fixed |
+| Q9 | [Giving up second copies took an unchanged source over its quota](Q9-second-copies-filled-a-quota.md) | Fixed |
+| Q10 | [A quota did not count what the other site had parked](Q10-quota-missed-the-twins-parked-bytes.md) | Fixed |
+| V1 | [A backup was acknowledged with its key at one site only](V1-acknowledged-without-its-key.md) | Fixed |
+| V2 | [A test of old disks failed now and then](V2-test-raced-a-timer.md) | Fixed |
+| V3 | [A replacement shut out the last good copy of a rotten pack](V3-replacement-dropped-the-last-good-copy.md) | Fixed |
+| V4 | [A cell could start without a lock that only its silent nodes had marked](V4-marks-need-not-overlap.md) | Fixed |
+| V5 | [A restarted site was taken for old because of a hold or revocation made in a cut](V5-lone-changes-made-a-site-old.md) | Fixed |
+| V6 | [A site that refilled with three nodes down filled up for good](V6-narrowed-refill-never-finished.md) | Fixed |
+| V7 | [Status said that backups work while none could, or while dumps and images failed](V7-writable-while-backups-fail.md) | Fixed |
+| V9 | [The manual promised backups with any six of twelve nodes down](V9-manual-promised-six-of-twelve.md) | Fixed |
+| V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Open |
+| Y9 | [A wide pack that both logs had forgotten was recorded as 4+2](Y9-forgotten-wide-pack-recorded-narrow.md) | Fixed |
+
 ## Found in 0.5.0
 
 | ID | Bug | State |
@@ -31,12 +147,12 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N15a | [A restore lost metadata, or gave files to the wrong user, with exit 0](N15a-metadata-lost-with-exit-0.md) | Fixed |
 | N18 | [The report, the dashboard and `status` misled](N18-reports-misled.md) | Fixed |
 | N13 | [A share's stale times kept old bytes for good, and a long write was saved torn](N13-unproved-files-were-not-read.md) | Fixed |
-| N34a | [An edit of an unmounted disk waited for its turn](N34a-edit-of-an-unmounted-disk.md) | Fixed where it leaves a trace; otherwise a proved limit |
+| N34a | [An edit of an unmounted disk waited for its turn](N34a-edit-of-an-unmounted-disk.md) | Partly fixed: see I8 |
 | N34b | [`diff` called two equal images modified](N34b-diff-of-recut-images.md) | Fixed |
 | N34c | [A mount that ended in a crash was noted as clean](N34c-crash-noted-as-clean.md) | Fixed |
 | N36 | [A forbidden change was reported as in doubt](N36-forbidden-change-in-doubt.md) | Fixed |
 | N38 | [A full quota hid a clash under `--once`](N38-full-quota-hides-a-clash.md) | Fixed |
-| N37 | [A disk's bitmap was applied to its clone's backup](N37-bitmap-of-a-clone.md) | Fixed before any release, with a limit |
+| N37 | [A disk's bitmap was applied to its clone's backup](N37-bitmap-of-a-clone.md) | Partly fixed: see I3 |
 | N38 | [A full quota hides a clash under `--once`](N38-full-quota-hides-a-clash.md) | Open |
 | N39 | [A site took part in a backup before it had the other's hold](N39-change-before-the-hold-arrives.md) | Partly fixed |
 | N38 | [A full quota hides a clash under `--once`](N38-full-quota-hides-a-clash.md) | Open |
@@ -539,11 +655,11 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N14 | [Revoked recovery credentials and spent tokens worked again on old images](N14-credentials-end-with-a-life.md) | Fixed |
 | N51 | [A listing of versions started again](N51-listing-of-versions-starts-again.md) | Fixed |
 | N74 | [Two runs of an approved command withdrew each other](N74-two-runs-withdraw-each-other.md) | Fixed |
-| N63 | [A job that saved hid one that failed](N63-one-job-hides-another.md) | Fixed |
-| N65 | [An administrator read everything, one name at a time](N65-one-name-at-a-time.md) | Fixed, but for two limits |
+| N63 | [A job that saved hid one that failed](N63-one-job-hides-another.md) | Partly fixed: see I12 |
+| N65 | [An administrator read everything, one name at a time](N65-one-name-at-a-time.md) | Partly fixed: see H5 |
 | N89 | [An unknown S3 call overwrote its object](N89-unknown-call-overwrites-object.md) | Fixed |
 | N52 | [A redaction uncovered a deleted object](N52-redaction-uncovers-a-deleted-object.md) | Fixed |
-| N64 | [A mount's `latest` moves during a copy](N64-latest-moves-during-a-copy.md) | A proved limit |
+| N64 | [A mount's `latest` moves during a copy](N64-latest-moves-during-a-copy.md) | Fixed: see I12 |
 | N70 | [A listed date named a later backup](N70-listed-date-names-a-later-backup.md) | Fixed |
 | N58 | [Erasing the unusual backup made encrypted ones look normal](N58-erased-alarm-hides-the-attack.md) | Fixed |
 | N57 | [A fork of the trail passed for a move](N57-fork-passed-for-a-move.md) | Fixed |
