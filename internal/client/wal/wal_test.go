@@ -91,8 +91,16 @@ func TestAMissingHistoryIsAGapOnlyIfItHidesATimeline(t *testing.T) {
 
 func FuzzAfter(f *testing.F) {
 	f.Add(segment(2, 12), "1\t0/C000000\treason\n")
+	f.Add(segment(2, 12), "# a comment\n"+failover(1, 10))
+	f.Add(segment(2, 12), "no history")
+	const wellFormed = `^((#.*|\d{1,9}\t[0-9A-F]{1,8}/[0-9A-F]{1,8}(\t.*)?)?(\n|$))*$`
 	f.Fuzz(func(t *testing.T, name, history string) {
-		next, _ := archiveOf([]string{name}, history).After(segment(1, 10)) // most texts are no history
+		next, err := archiveOf([]string{name}, history).After(segment(1, 10))
+		if err != nil {
+			require.EqualError(t, err, "00000002.history is not a timeline's history")
+			require.NotRegexp(t, wellFormed, history, "only a malformed history may be refused")
+			require.Zero(t, next)
+		}
 		require.Contains(t, []string{"", name, "00000002.history"}, next.Later)
 	})
 }
