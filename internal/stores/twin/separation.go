@@ -76,11 +76,14 @@ func (p *separation) fill(tick *catalog.Tick, followsOwnTick bool) {
 	defer p.mu.Unlock()
 	p.countSilence(time.Now())
 	if followsOwnTick {
-		tick.Apart, tick.Together = int64(p.apart), int64(p.together)
+		// Time in touch comes in steps of touchGap, and a tick counts no more of it than its own length.
+		// The rest waits for the next tick.
+		tick.Apart, tick.Together = int64(p.apart), min(int64(p.together), tick.Elapsed)
+		p.together -= time.Duration(tick.Together)
 	} else {
-		tick.LeastPause = int64(p.pause)
+		tick.LeastPause, p.together = int64(p.pause), 0
 	}
-	p.apart, p.together = 0, 0
+	p.apart = 0
 }
 
 // logSeparation ticks while the sites are apart, so that a power cut loses little of the count.

@@ -95,3 +95,19 @@ func TestR13_CleanupWaitsOutAShortPause(t *testing.T) {
 		require.ErrorIs(t, s.ReadAt("east", id), client.NotFound)
 	})
 }
+
+// A change of policy that waits out the pause has both sites tick several times a second, if its delay is short.
+func TestF46_ThePauseRunsAtFullSpeedWhileAPolicyChangeWaits(t *testing.T) {
+	t.Parallel()
+	const apart = 30 * time.Second
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		s.Save("east", "mail")
+		parted := time.Now()
+		nodetest.Split(s.Site(0), s.Site(1))
+		time.Sleep(apart)
+		nodetest.Join(s.Site(0), s.Site(1))
+		s.Healthy()
+		s.SetPolicy(time.Hour, 0)
+		require.WithinRange(t, time.Now(), parted.Add(2*apart), parted.Add(3*apart))
+	})
+}
