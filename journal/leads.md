@@ -25,6 +25,8 @@ Developers and testers (all models) suspect these, mostly from reading. None has
 
 ## Policies, quotas and parking
 
+- With one site's clocks fast during a cut, `latest` was not the newest for 3 of 8 sources. Policies kept the newest. Seen once.
+- Two jobs for one path with different excludes are one series, so a policy may keep the quick one in place of the full one.
 - Holes that come to be stored as zeros count as new content. Data that turns into holes is neither unusual nor shrunk.
 - A redacted copy that keeps some files is the next backup's baseline, at its smaller size.
 - Beside a lock that fast clocks dated, a policy's shortest tier may win.
@@ -34,6 +36,9 @@ Developers and testers (all models) suspect these, mostly from reading. None has
 
 ## S3
 
+- A copy with the tag `lockvault=once` overwrites, and one with a wrong checksum gets 200. rclone's `--s3-use-presigned-request` gets 400. Each was seen once.
+- A new endpoint in front of nodes of 0.6.0 gives 409 for a bucket that exists. That was shown, and nodes are upgraded first.
+- A repeated completion of a version from below level 3 places its lifted legal hold again.
 - An open upload outlives its bucket if the endpoint dies during `DeleteBucket`.
 - At a presigned URL, `x-amz-content-sha256` is not checked for XML bodies. Multipart answers still change a control character in the key that they echo.
 - A stream's name can be blocked by another's removal in doubt, as objects were in G8.
@@ -52,5 +57,6 @@ Developers and testers (all models) suspect these, mostly from reading. None has
 ## Tests
 
 - The test that replaced N66's lacks a mount under `one-file-system`. C80's helper now waits a tick before each rename, which changes another test's timing.
+- The simulation's judge excuses a slot that any two cycles found unmarked before old disks, even if one between them marked it.
 - J5's test of a slow put no longer reaches the check for a frozen endpoint.
 - The recorded check's judge does not expect `case redact` to find a case closed after a closing that exited 6.

@@ -13,3 +13,5 @@ Fixed. Judging again needs level 3.
 **Cost.** One more change at both sites for each backup that is judged again. Below level 3, all that was parked in one outage is kept for 30 days.
 
 **Tests.** `TestR30_AParkedBackupIsComparedWithTheLastParkedOne`, `TestR30_ABackupIsJudgedAgainWhenTheOtherSitesParkedOneComesBeforeIt`, `TestR17_WhatAnEarlierReleaseLeftUnmarkedDisplacesNoGoodBackup` and `TestR17_NoPolicyExpiresTheLastGoodBackup`.
+
+**A bug of the fix.** A tester of the fix (a model) had a true alarm withdrawn, since the new predecessor was incomplete and all the encrypted files counted as added. An incomplete or shrunk predecessor now withdraws none: `TestE1_OnlyAWholePredecessorWithdrawsAnAlarm`.

@@ -95,6 +95,9 @@ func ToCompare(r rsm.Reader, id vault.BackupID) (b, last *Backup) {
 // ToMark returns the intent that gives a misjudged backup the outcome of a new comparison.
 func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
 	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1}
+	if b.Churn.GetUnusual() && (c.Last.Incomplete || c.Last.ShrunkFrom != nil) { // it may lack the very files that were replaced
+		marks.Churn = b.Churn
+	}
 	if base := baselineAfter(r, c.Last, b.Series); b.Replaces == nil && b.hasShrunkFrom(base) {
 		marks.ShrunkFrom = base
 	}
