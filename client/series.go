@@ -91,17 +91,7 @@ func othersAmong(all []*Listing, chosen *Listing) []otherSeries {
 
 // savedInTurn returns the series that were saved again after a backup of chosen's. The listing ends with chosen.
 func savedInTurn(all []*Listing, chosen *Listing) map[uint32]bool {
-	listed := map[uint32]int{}
-	for _, l := range all {
-		listed[l.Series]++
-	}
-	// Where only one backup of a series is left, its churn shows that another came before it.
 	seen, inTurn := map[uint32]bool{}, map[uint32]bool{}
-	if listed[chosen.Series] == 1 && chosen.Churn != nil {
-		for _, l := range all {
-			seen[l.Series] = l.Churn != nil
-		}
-	}
 	for _, l := range all {
 		if l.Series != 0 && seen[l.Series] && seen[chosen.Series] {
 			inTurn[l.Series] = true

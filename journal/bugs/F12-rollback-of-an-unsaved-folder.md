@@ -1,6 +1,6 @@
 # F12: A rollback wiped a folder under the top of which the backup had nothing
 
-Fixed.
+Partly fixed. The guard refuses nothing beside the named paths, nor a newer folder that shares one name with the top ([F1a](F1a-rollback-wipes-a-folder-beside-the-named-paths.md)).
 
 **Found by** a tester of the clients (a model), as a lead without a script.
 
@@ -8,6 +8,6 @@ Fixed.
 
 **Cause.** A folder under the top was refused only if the backup held or had left out something in it.
 
-**Fix.** Any such folder is refused unless it looks like a copy of the top. The first try asked that most of its names be the top's, and refused an existing test's copy of `/`. So in a folder that the backup lacks altogether, one shared name is enough.
+**Fix.** Within the named paths, such a folder is refused unless it looks like a copy of the top. The first try asked that most of its names be the top's, and refused an existing test's copy of `/`. So in a folder that the backup lacks altogether, one shared name is enough.
 
 **Test.** `TestF2_ADestinationIsJudgedWhateverLeadsToIt`.

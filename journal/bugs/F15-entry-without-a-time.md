@@ -8,4 +8,8 @@ Fixed.
 
 **Cause and fix.** An unset time was taken for a date. A restore now sets none for such an entry, and compares none.
 
-**Test.** `TestF15_AnEntryWithoutATimeIsRestored`.
+**What the first fix broke.** A tester of the fixes (a model) showed that a real file dated 0001-01-01 came back with today's time and exit 0. The zero time now means "none" only in an entry that also lacks an inode or a change time.
+
+**What stays.** By reading, a file of a program's FS that has an inode and no time is stored as such a real file may be. Its restore to ext4 still reports the time that it cannot set.
+
+**Tests.** `TestF15_AnEntryWithoutATimeIsRestored` and `TestF15_ARealTimeOfYear1IsRestored`.

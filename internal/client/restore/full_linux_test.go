@@ -58,6 +58,23 @@ func TestF15_AnEntryWithoutATimeIsRestored(t *testing.T) {
 	require.Positive(t, statOf(t, dest+"/f").Mtim.Sec)
 }
 
+func TestF15_ARealTimeOfYear1IsRestored(t *testing.T) {
+	if !asUserWhoMounts(t) {
+		return
+	}
+	g, dest := newGateways(t), t.TempDir()
+	mountSmall(t, dest) // a tmpfs holds any time
+	file := g.file("f", []byte("f"))
+	file.ModTime, file.ChangeTime, file.Inode = time.Time{}, time.Now(), 7
+	id := g.save(file)
+	for range 2 { // the second restore finds the file with only its time changed
+		_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+		require.NoError(t, err)
+		require.EqualValues(t, file.ModTime.Unix(), statOf(t, dest+"/f").Mtim.Sec)
+		require.NoError(t, os.Chtimes(dest+"/f", time.Now(), time.Now()))
+	}
+}
+
 type fullWriter struct{}
 
 func (fullWriter) Write([]byte) (int, error) { return 0, fmt.Errorf("write: %w", unix.ENOSPC) }

@@ -62,7 +62,7 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	if !fresh && e.Kind == tree.Dir && !j.lacksAttributes(e) {
 		keep(t.self.removeXattrs(func(name string) bool { return xattrIndex(e, name) < 0 }))
 	}
-	if !e.ModTime.IsZero() { // a program's own FS may give none
+	if !lacksTime(e) {
 		keep(t.setModTime(e.ModTime))
 		keep(t.checkModTime(e.ModTime))
 	}
@@ -87,6 +87,12 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 		j.fallShort(&j.result.Attributes, e, refused)
 	}
 	return nil
+}
+
+// lacksTime reports whether an entry has no time, as one from a program's own FS may. A file on a disk
+// can really bear the zero time, but it also has an inode and a change time.
+func lacksTime(e *tree.Entry) bool {
+	return e.ModTime.IsZero() && (e.Inode == 0 || e.ChangeTime.IsZero())
 }
 
 // checkModTime finds a time that the system has brought into its volume's range, which it does without an error.
@@ -121,7 +127,7 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *target) bool {
 	if isRoot() && (owner.stranger || group.stranger) { // each try is to report it
 		return false
 	}
-	sameTime := e.ModTime.IsZero() || found.modified.Equal(e.ModTime)
+	sameTime := lacksTime(e) || found.modified.Equal(e.ModTime)
 	if found.uid != owner.id || found.gid != group.id || !sameTime || found.mode != e.Mode && e.Kind != tree.Symlink {
 		return false
 	}

@@ -1,0 +1,16 @@
+# F1a: A rollback wipes a folder beside the named paths
+
+Open.
+
+**Found by** a tester of the fixes (a model). Release 0.6.0 has it too.
+
+**How it showed.** Both ways delete files that no backup has, and exit 0.
+
+- One job saves `/var /home`, and then another saves `/etc /lib`. `restore latest /var --delete` replaces the contents of `/var/lib` by those of `/lib`.
+- `/data` is newer than a backup of `/`, and has a `tmp` among 21 names. `restore latest /data --delete` makes it a copy of `/`.
+
+**Cause.** `mayMean` in `client/rollback.go` lets any destination pass if the other series has the same top. `isNoCopy` in `restore/fit.go` counts no spared name as lacking, and all outside the named paths is spared, so an ID does not help. In a newer folder it takes one shared name as proof of a copy.
+
+**What to try.** No fix has been tried. Compare the destination with the other series' paths even under the same top, pass over only names that a pattern spares, and ask that a copy has most of the top's names.
+
+**Test.** `TestKnownBug_F1a` shows the first way.
