@@ -25,6 +25,8 @@ type task struct {
 	key     string
 	place   recovery.Place // as the journals spell it
 	earlier recovery.Stage // by the journal
+	// elsewhere is where the source came back to, by a link that has since been turned to this place.
+	elsewhere string
 }
 
 func (t *task) fail(err error) { t.State, t.Err = NotRecovered, err }

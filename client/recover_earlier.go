@@ -38,6 +38,9 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 	place, placed := journal.Get(t.place.Key())
 	redone := placed && place.Stage == recovery.Redone
 	if placed = redone || placed && place.Stage == recovery.Done; !placed && t.earlier != recovery.Done {
+		if t.elsewhere != "" && !restore.IsBlank(t.Dest) {
+			return false, fmt.Errorf("it came back to %s by a link that now leads here, so this folder may be stale or in use: %s", t.elsewhere, startAfresh)
+		}
 		return false, nil
 	}
 	if redone && t.earlier == recovery.Partly && place.Backup == t.Backup.ID && !restore.IsBlank(t.Dest) {
@@ -96,5 +99,7 @@ func (r *recoverer) namePlaces(ctx context.Context) {
 		t.place = recovery.Place{Source: t.Source, Folder: t.Dest}
 		places[i] = &t.place
 	}
-	r.journal.Respell(ctx, places)
+	for i, folder := range r.journal.Respell(ctx, places) {
+		r.tasks[i].elsewhere = folder
+	}
 }

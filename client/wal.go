@@ -67,7 +67,8 @@ func errBranches(name string, next wal.Sequel) error {
 		return vault.Errorf(Failed, "the WAL branches at %s, and only that segment's start is stored: to replay that and end there, give --end-at-branch", name)
 	}
 	return vault.Errorf(Failed, "the WAL branches: %s is not stored, and the log goes on in the timelines %v. "+
-		"To follow the newest, set recovery_target_timeline = %d. To go without them, give --end-at-branch",
+		"To follow the newest, set recovery_target_timeline = %d. If it does not descend from this base backup, start from an earlier one. "+
+		"To go without them, give --end-at-branch",
 		name, next.Branches, slices.Max(next.Branches))
 }
 

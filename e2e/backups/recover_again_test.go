@@ -144,6 +144,25 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		require.Contains(t, run("sources: mended, overwrite: true, numeric-owner: true"), "restored earlier")
 	})
 
+	t.Run("I7 a folder to which a link has been turned is not back", func(t *testing.T) {
+		out, run := begin(t)
+		green, runOther := begin(t)
+		e2e.WriteFile(t, green+"/db/a/file", []byte("stale"))
+		e2e.WriteFile(t, green+"/db/b/file", []byte("stale"))
+		require.NoError(t, os.Symlink(t.TempDir(), out+"/db"))
+		const step = "sources: db, overwrite: true"
+		require.Contains(t, run(step), "1 of 2")
+		require.NoError(t, errors.Join(os.Remove(out+"/db"), os.Symlink(green+"/db", out+"/db")))
+		for range 2 {
+			require.Contains(t, runOther(step), "0 of 2")
+			require.Equal(t, "stale", string(must(os.ReadFile(green+"/db/a/file"))))
+			run(step)
+		}
+		runOther(step, "--restart", "--only", "db")
+		require.Equal(t, "db", string(must(os.ReadFile(green+"/db/a/file"))))
+		require.Contains(t, runOther(step), "1 of 2")
+	})
+
 	t.Run("each try counts as one", func(t *testing.T) {
 		out, options := t.TempDir(), client.RecoverOptions{Journal: filepath.Join(t.TempDir(), "journal")}
 		direct := must(client.Open(c.Config, client.Options{Cache: client.NoCache{}}))

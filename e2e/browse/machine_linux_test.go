@@ -105,6 +105,30 @@ func TestKnownBug_N37ACloneThatIsCopiedInPlaceGetsTheOtherDisksBytes(t *testing.
 	knowntest.Expect(t, differs == nil, "a backup has the bytes of the disk that it was made of")
 }
 
+func TestKnownBug_I3a_ACloneBehindAForwarderGetsTheOtherDisksBytes(t *testing.T) {
+	needTools(t, "socat")
+	h := newHost(t)
+	h.sh(`qemu-img bitmap --add disk.qcow2 nightly; cp disk.qcow2 clone.qcow2; qemu-io -c 'write -P 1 5M 1' disk.qcow2`)
+	var last e2e.Saved
+	for _, file := range []string{"disk.qcow2", "clone.qcow2"} {
+		h.serving("-r -B nightly "+file, func(uri string) {
+			export, socket, found := strings.Cut(uri, "socket=")
+			require.True(t, found, uri)
+			if last.ID == "" {
+				h.sh(`socat -d -d -lf tunnel.log UNIX-LISTEN:%s/tunnel,fork UNIX-CONNECT:%s &`, h.dir, socket)
+				e2e.Eventually(t, "the forwarder to listen", func() bool {
+					_, err := h.operate(`grep -q listening tunnel.log`)
+					return err == nil
+				})
+			}
+			h.JSON(&last, imageBackup(export+"socket="+h.dir+"/tunnel", "--dirty-bitmap", "nightly", "--since", last.ID)...)
+		})
+	}
+	h.sh(`lockvault restore %s out`, last.ID)
+	_, differs := h.operate(`cmp out/disk.img first.img`)
+	knowntest.Expect(t, differs == nil, "a backup has the bytes of the disk that it was made of")
+}
+
 func TestI3_TheRecipeRefusesADiskThatTheMachineHasLeft(t *testing.T) {
 	for name, test := range map[string]struct{ disk, change string }{
 		"snapshot": {asTheManual, `ask blockdev-snapshot-sync '{device: "virtio0", "snapshot-file": "overlay.qcow2", format: "qcow2"}'`},

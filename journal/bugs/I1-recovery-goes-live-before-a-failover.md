@@ -21,4 +21,7 @@ Fixed.
 
 A server that was recovered to a moment may have gone live, so a recovery of everything must not pass over that fork either. `wal-fetch` cannot see whether there is a target, so that recipe gives `--all`.
 
+**A mistake in the first fix.** `--all` stopped only for descendants. A tester of the fix (a model) started from the base backup of an abandoned first try, and went live without the second try's timeline.
+It now stops for any later timeline with segments, as `TestI1_ARecoveryOfEverythingStopsForASisterTimeline` shows.
+
 **Tests.** `TestI1_ThePostgreSQLRecipeDoesNotGoLiveBeforeAFailover` runs the printed recipe over two real failovers, and `TestI1_ARecoveryOfEverythingStopsForAServerThatWasRecoveredToAMoment` over such a fork. `TestI1_TheEndIsToldFromAGapAndFromABranch` has the other shapes.

@@ -53,7 +53,10 @@ func parseSpelling(key string) (_ spelling, ok bool) {
 
 // Respell changes each place to the spelling that this journal or a shared one has for the same source in the same folder.
 // It follows Share. Recoveries take turns at it, so that two which start together agree.
-func (j *Journal) Respell(ctx context.Context, places []*Place) {
+//
+// If a link now leads to a place, but led to another folder when the source came back, elsewhere has that folder at the place's index.
+func (j *Journal) Respell(ctx context.Context, places []*Place) (elsewhere []string) {
+	elsewhere = make([]string, len(places))
 	release, _ := j.Claim(ctx, spellingMark) // it fails only if ctx has ended, and then nothing is restored
 	defer release()
 	all := maps.Clone(j.records)
@@ -67,16 +70,28 @@ func (j *Journal) Respell(ctx context.Context, places []*Place) {
 			known[s.Source] = append(known[s.Source], s)
 		}
 	}
-	for _, place := range places {
+	for i, place := range places {
 		resolved := resolve(place.Folder, maxLinks)
 		same := slices.DeleteFunc(slices.Clone(known[place.Source]), func(s spelling) bool {
 			return !oneFolder(resolved, resolve(s.Folder, maxLinks)) && !oneFolder(resolved, s.resolved)
 		})
+		turned := func(s spelling) bool {
+			_, err := os.Stat(s.resolved)
+			return err == nil && !sameFolder(resolved, s.resolved) && j.hasBack(s)
+		}
+		if at := slices.IndexFunc(same, turned); at >= 0 {
+			if j.hasBack(spelling{Place: *place}) {
+				continue // a note would tell other plans that it came back to this folder
+			}
+			elsewhere[i] = same[at].resolved
+			same = slices.DeleteFunc(same, turned)
+		}
 		if len(same) > 0 && !j.hasBack(spelling{Place: *place}) {
 			*place = same[max(slices.IndexFunc(same, j.hasBack), 0)].Place
 		}
 		j.Note(spelling{*place, resolved}.key(), Record{Stage: wanted})
 	}
+	return elsewhere
 }
 
 func (j *Journal) hasBack(s spelling) bool {

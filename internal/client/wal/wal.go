@@ -74,8 +74,8 @@ func (a Archive) After(missing string) (next Sequel, _ error) {
 			return Sequel{}, err
 		}
 		switch first := firsts[timelineOf(history)]; {
-		case !descends:
-		case left.place > placeOf(missing):
+		case !descends && !a.ToTheEnd:
+		case descends && left.place > placeOf(missing):
 			return Sequel{Later: cmp.Or(first, history)}, nil
 		case left.place < placeOf(missing) && left.atTarget && !a.ToTheEnd:
 			// An earlier recovery threw away what this one has replayed. A second try to a later moment must pass it.

@@ -60,6 +60,16 @@ func TestI1_TheEndIsToldFromAGapAndFromABranch(t *testing.T) {
 	}
 }
 
+func TestI1_ARecoveryOfEverythingStopsForASisterTimeline(t *testing.T) {
+	archive := archiveOf([]string{segment(2, 5), segment(3, 6)}, "1\t0/5000000\tbefore 2027-01-04\n", "1\t0/6000000\tbefore 2027-01-05\n")
+	for all, want := range map[bool]Sequel{false: {}, true: {Branches: []uint64{3}}} {
+		archive.ToTheEnd = all
+		next, err := archive.After(segment(2, 6))
+		require.NoError(t, err)
+		require.Equal(t, want, next)
+	}
+}
+
 func TestI1_AForksPlaceGoesByTheSizeOfTheSegments(t *testing.T) {
 	archive := archiveOf([]string{segment(1, 9)}, failover(1, 1))
 	archive.Size = func(string) (uint64, error) { return 1 << 20, nil }
