@@ -133,6 +133,7 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
+| [What the fixes of 0.7.0 cost](cost-of-0.7.0.md) | The night is a quarter longer, and takes half as much CPU again. | |
 | [One of each mechanism](mechanisms.md) | One batcher, load meter, retry policy and buffer pool. The aim for timers was met only in part. | |
 | [Runtime tricks](runtime-tricks.md) | Each was taken out in turn. Only the timer slack and Pebble's test-only scheduler paid, and stay. | |
 | [The history check](history-check.md) | Recorded requests are judged by the manual alone. It lists every bug that it found. | |

@@ -18,18 +18,26 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | E10 | [A site that returned with slow clocks backdated parked backups](E10-slow-site-backdated-parked-backups.md) | Fixed |
 | E11 | [A plain backup in a bucket's source let a policy lock its objects](E11-policy-locked-objects.md) | Fixed |
 | E12 | [A policy was late to lock a parked backup](E12-late-lock-on-a-parked-backup.md) | Fixed |
-| F1 | [`restore latest DEST --delete` replaced a folder by another job's](F1-latest-wipes-another-jobs-folder.md) | Fixed |
-| F2 | [A rollback wiped a folder above or below a top that was named through a link](F2-top-behind-a-link.md) | Fixed |
-| F3 | [A rollback to a redacted copy deleted an excluded database](F3-redaction-broke-a-pattern.md) | Fixed |
+| E13 | [An incomplete backup hides the next one's attack](E13-incomplete-backup-hides-an-attack.md) | Open |
+| E14 | [A backup with an exclude hides an attack on what it left out](E14-exclude-hides-an-attack.md) | Open |
+| E15 | [Another job's --allow-empty accepts a missing mount](E15-another-job-accepts-a-missing-mount.md) | Open |
+| E16 | [An accepted empty folder is refused again after another job's backup](E16-accepted-empty-folder-is-refused-again.md) | Open |
+| F1 | [`restore latest DEST --delete` replaced a folder by another job's](F1-latest-wipes-another-jobs-folder.md) | Partly fixed |
+| F1a | [A rollback wipes a folder beside the named paths](F1a-rollback-wipes-a-folder-beside-the-named-paths.md) | Open |
+| F2 | [A rollback wiped a folder above or below a top that was named through a link](F2-top-behind-a-link.md) | Partly fixed |
+| F2a | [Three more ways lead past the guards of a rollback](F2a-three-ways-past-the-rollback-guards.md) | Open |
+| F3 | [A rollback to a redacted copy deleted an excluded database](F3-redaction-broke-a-pattern.md) | Partly fixed |
+| F3a | [A rollback to a copy that 0.6.0 redacted deletes excluded files](F3a-old-redacted-copy-deletes-excluded-files.md) | Open |
 | F4 | [After a redaction a rollback took the top's parent for the top](F4-redaction-moved-the-top.md) | Fixed |
 | F5 | [A redacted copy rolled back wrongly in three more ways](F5-redaction-spoilt-the-record.md) | Partly fixed |
-| F6 | [A `saved` pattern recovered one of three databases in silence](F6-pattern-recovers-one-of-several.md) | Fixed |
+| F6 | [A `saved` pattern recovered one of three databases in silence](F6-pattern-recovers-one-of-several.md) | Partly fixed |
+| F6a | [With one night's backups left, a recovery restores one of several dumps and exits 0](F6a-one-night-left-of-several-dumps.md) | Open |
 | F7 | [`saved: /srv` took the redacted copy of another job](F7-recovery-took-a-redacted-copy.md) | Partly fixed |
 | F8 | [A restore to a disk that was not there made a folder](F8-absent-disk-became-a-folder.md) | Fixed |
 | F9 | [The check for a blank disk read a stale cache](F9-blank-check-read-a-stale-cache.md) | Fixed |
 | F10 | [`cat latest --by-name` said nothing of a newer parked dump](F10-cat-hid-a-parked-dump.md) | Fixed |
 | F11 | [A restore could not resume after the disk filled during its renames](F11-no-resume-after-a-full-disk.md) | Fixed |
-| F12 | [A rollback wiped a folder under the top of which the backup had nothing](F12-rollback-of-an-unsaved-folder.md) | Fixed |
+| F12 | [A rollback wiped a folder under the top of which the backup had nothing](F12-rollback-of-an-unsaved-folder.md) | Partly fixed |
 | F13 | [A redaction by a relative path dropped other named paths and mounts](F13-relative-redaction-dropped-namesakes.md) | Fixed |
 | F14 | [A tmpfs without inodes for an attribute was not called full](F14-no-inodes-for-an-attribute.md) | Fixed |
 | F15 | [A backup by `client.FromFS` without times could not be restored cleanly](F15-entry-without-a-time.md) | Fixed |
@@ -49,6 +57,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F43 | [`--once` calls an image's bytes other bytes](F43-image-and-stream-count-as-other-bytes.md) | Open |
 | F44 | [The simulation's judge misread what old disks had reclaimed](F44-judge-misread-a-sweep.md) | Fixed |
 | F45 | [Backups that took snapshots at once removed each other's folder](F45-snapshots-removed-each-others-folder.md) | Fixed |
+| F46 | [The pause in expiry ran at a fifth of its speed](F46-expiry-pause-ran-slowly.md) | Fixed |
 | G1 | [A put was judged by its bucket as that was at the start](G1-put-judged-by-old-bucket.md) | Fixed |
 | G2 | [A multipart upload did not end with its commit](G2-upload-ends-twice.md) | Fixed |
 | G3 | [A legal hold was placed after the commit](G3-hold-after-the-commit.md) | Fixed |
@@ -74,11 +83,14 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | I1 | [A PostgreSQL recovery went live before a failover](I1-recovery-goes-live-before-a-failover.md) | Fixed |
 | I2 | [The QEMU recipe saved zeros for data, and could kill the machine](I2-qemu-recipe-saves-zeros.md) | Fixed |
 | I3 | [The QEMU recipe saved a disk that the machine had left](I3-disk-no-longer-in-use.md) | Partly fixed |
+| I3a | [A clone behind a local forwarder gets the other disk's bytes](I3a-clone-behind-a-forwarder.md) | Open |
 | I4 | [A nested subvolume was saved as empty](I4-subvolume-saved-as-empty.md) | Fixed |
+| I4a | [A received btrfs snapshot is saved without a nested subvolume, and nothing is said](I4a-received-snapshot-hides-a-subvolume.md) | Open |
 | I5 | [The agent stopped the timer for paths that no job saved](I5-timer-stops-for-unsaved-paths.md) | Fixed |
 | I6 | [An image or a stream was saved torn, with exit 0](I6-image-or-stream-saved-torn.md) | Fixed |
+| I6a | [A file on a command's standard input is saved cut short](I6a-file-on-a-commands-input-is-saved-cut.md) | Open |
 | I7 | [A recovery overwrote a source that was back in use](I7-recovery-overwrites-a-source-in-use.md) | Fixed |
-| I8 | [Files counted as unchanged, or as found, without proof](I8-unchanged-without-proof.md) | Fixed |
+| I8 | [Files counted as unchanged, or as found, without proof](I8-unchanged-without-proof.md) | Partly fixed |
 | I9 | [The flag on wrong images was dropped or hidden](I9-flags-on-images-dropped.md) | Partly fixed |
 | I9a | [The flag on wrong images is lost if the next night is parked at the other site](I9a-parked-flag-is-lost.md) | Open |
 | I10 | [A preallocated file lost its hard link, and `diff` called it changed](I10-preallocated-file-cut-differently.md) | Fixed |
@@ -116,6 +128,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | V7 | [Status said that backups work while none could, or while dumps and images failed](V7-writable-while-backups-fail.md) | Fixed |
 | V9 | [The manual promised backups with any six of twelve nodes down](V9-manual-promised-six-of-twelve.md) | Fixed |
 | V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Open |
+| V12 | [In an outage the dashboard and the report leave out holds and parked backups](V12-dashboard-says-none-in-an-outage.md) | Open |
 | Y9 | [A wide pack that both logs had forgotten was recorded as 4+2](Y9-forgotten-wide-pack-recorded-narrow.md) | Fixed |
 
 ## Found in 0.5.0
