@@ -58,6 +58,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F44 | [The simulation's judge misread what old disks had reclaimed](F44-judge-misread-a-sweep.md) | Fixed |
 | F45 | [Backups that took snapshots at once removed each other's folder](F45-snapshots-removed-each-others-folder.md) | Fixed |
 | F46 | [The pause in expiry ran at a fifth of its speed](F46-expiry-pause-ran-slowly.md) | Fixed |
+| F47 | [A change of a quota that the twin had decided and lost took effect, once](F47-lost-quota-change-acted.md) | Open |
 | G1 | [A put was judged by its bucket as that was at the start](G1-put-judged-by-old-bucket.md) | Fixed |
 | G2 | [A multipart upload did not end with its commit](G2-upload-ends-twice.md) | Fixed |
 | G3 | [A legal hold was placed after the commit](G3-hold-after-the-commit.md) | Fixed |
