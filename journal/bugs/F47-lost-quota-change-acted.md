@@ -1,11 +1,15 @@
-# F47: A change of a quota that the twin had decided and lost took effect, once
+# F47: A test of quotas let a lost decision cross the cut
 
-Open. The cause is not established, and it may lie in the test.
+Fixed. The fault was in the test.
 
 **Found by** a run of CI on a busy machine, in `TestR18_AQuotaThatTheTwinDecidedAndLostNeverActs`.
 
-**How it showed.** The change had exited 6. After west went back to other disks, east listed the new quota where the test wants the old. The output does not say in which of the test's two rounds. In the second, it would break R18.
+**How it showed.** A change of a quota had exited 6. After west went back to older disks, east listed the new quota where the test wants the old.
 
-**A guess, from reading.** `cutAfterDecision` keeps one flag for all calls. If the leader and the driver ask for the decision at once, the cut fails one call, which clears the flag, and the other's answer gets through. The home then rightly makes the change.
+**Cause.** The test needs west to decide the change without east hearing of it. `cutAfterDecision` lost the replies that could tell, until it had cut the link. But a node that trades maps offers its new records in a request. If west traded between its decision and the cut, east had the change, and rightly kept it.
 
-**To settle it,** have the test assert that east's intent is still open after the cut, name its round, and run many copies on a busy machine.
+**Proof.** With a pause of 2 s between the decision and the cut, the test failed 4 of 4 runs in the same way. With the offers lost too, it passed 8 of 8 with that pause.
+
+**Fix.** The test loses those offers, and asserts that east has not heard. It demands all that it did before. This cost nothing.
+
+**Wrong guesses.** Two callers were thought to ask for the decision at once, but a trace showed one. The first assertion of the premise looked for east's open intent, which stays open although the record has arrived.

@@ -92,6 +92,9 @@ func cutAfterDecision(s *nodetest.Steered) {
 		if decides {
 			deciding.Store(true)
 		}
+		if _, offers := h.Request.(*settings.Offer); offers && deciding.Load() { // an offer has the records in its request
+			return vault.Errorf(vault.Unavailable, "the call was lost")
+		}
 		err := h.Send()
 		if decides && err != nil {
 			deciding.Store(false)
@@ -109,6 +112,11 @@ func cutAfterDecision(s *nodetest.Steered) {
 func fenceOf(s *nodetest.Steered) (fence uint64) {
 	s.ViewCurrent(s.Site(1)[0], func(r rsm.Reader) { fence = catalog.Fence(r) })
 	return fence
+}
+
+func vectorAt(s *nodetest.Steered, at int) (vector *record.Vector) {
+	s.ViewCurrent(s.Site(at)[0], func(r rsm.Reader) { vector = records.VectorOf(r) })
+	return vector
 }
 
 func TestR16_ASiteThatHasForgottenARecordWaitsForItsTwin(t *testing.T) {
@@ -172,6 +180,7 @@ func TestR18_AQuotaThatTheTwinDecidedAndLostNeverActs(t *testing.T) {
 		require.ErrorIs(t, admin.SetQuota(ctx, client.Quota{Sources: "ward", Bytes: 1 << 40}), client.Unknown)
 		s.Steer(nil)
 		time.Sleep(3 * time.Minute)
+		require.False(t, vectorAt(s, 0).Covers(vectorAt(s, 1)), "the premise fails: east has heard of the decision")
 		lost := images(west)
 		for _, disks := range [][]*disktest.Disk{before, lost} {
 			s.PutBack(west, disks)
