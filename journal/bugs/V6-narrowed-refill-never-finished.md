@@ -1,6 +1,6 @@
 # V6: A site that refilled with three nodes down filled up for good
 
-Fixed.
+Fixed, with [F50](F50-copies-took-the-room-that-widening-freed.md).
 
 **Found by** a tester of storage (a model).
 

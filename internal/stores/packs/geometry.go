@@ -89,8 +89,7 @@ func (s *Service) writeShards(
 	writeAs := func(id vault.PackID, g pack.Geometry) error {
 		write, needed := s.cell.Write, int64(0)
 		if command.Copied && s.keepsRoomToWiden() {
-			space := s.store.Space()
-			needed = space.TakeoverRoom() - space.Free
+			needed = s.roomToWiden(g != intended)
 		} else if command.Copied {
 			write = s.cell.WriteCopy
 		}
@@ -129,6 +128,19 @@ func (s *Service) writeShards(
 func (s *Service) keepsRoomToWiden() (keeps bool) {
 	s.config.Log.View(func(r rsm.Reader) { keeps = packdir.Sum(r).NarrowedPacks > 0 })
 	return keeps && s.HasNodesFor(pack.Wide) && !s.Whole()
+}
+
+// roomToWiden returns what a copy must leave on each of its nodes, of the room that it could take.
+//
+// Widening borrows headroom on ten nodes, and frees room only on the six that held the pack. The others get theirs back
+// by moving shards to those six. A narrowed copy would fit on just those six, so it leaves them room for that as well.
+func (s *Service) roomToWiden(narrowed bool) int64 {
+	space := s.store.Space()
+	borrowed := space.TakeoverRoom() - space.Free
+	if narrowed {
+		return 2 * borrowed
+	}
+	return borrowed
 }
 
 // tryWide calls write if enough nodes are up. A copy tries for a while, unless the cell has lately had too few.

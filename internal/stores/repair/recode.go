@@ -31,7 +31,9 @@ func (s *Service) keepRecoded(ctx context.Context, _ uint64) {
 		pause = recodeTick + restFactor*time.Since(start)
 		if err := s.recode(ctx, groups); err != nil {
 			s.warn(ctx, "recoding packs failed", err)
-			pause += recodeRetry
+			if vault.KindOf(err) != vault.Full || !s.refilling() { // widenForRoom leaves none when it finds no room
+				pause += recodeRetry
+			}
 		}
 	}
 }
@@ -83,7 +85,7 @@ func (s *Service) refilling() bool {
 // them lets the copy finish. So it waits neither for that end nor for room to spare: it writes into the headroom, which
 // copies leave alone meanwhile, and has the old shards dropped whenever that is used up.
 func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) error {
-	for compacted := false; len(groups) > 0 && s.packs.CanPlace(pack.Wide) && s.mayMerge(); {
+	for compacted := false; len(groups) > 0 && ctx.Err() == nil && s.packs.CanPlace(pack.Wide) && s.mayMerge(); {
 		// The nodes that hold a narrowed pack gain by its widening, and others lose. So those of the fullest go first.
 		rooms := s.packs.Cell().Rooms(ctx)
 		roomOf := func(group []*packdir.Pack) (sum int64) {
@@ -97,6 +99,7 @@ func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) er
 		full := vault.KindOf(err) == vault.Full
 		if full && (widened > 0 || !compacted) {
 			err = s.Compact(ctx)
+			pace.Sleep(ctx, reliefTick) // the nodes that gained nothing move shards to those that did
 		}
 		if err != nil {
 			return err
