@@ -13,8 +13,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestG4_ACrowdThatCreatesABucketAgainSharesTheChanges(t *testing.T) {
@@ -29,7 +27,7 @@ func TestG4_ACrowdThatCreatesABucketAgainSharesTheChanges(t *testing.T) {
 	require.Less(t, strings.Count(s.OK("audit", "list", "--json"), "created again"), clients-1)
 }
 
-func TestKnownBug_J3a_ADeleteThatIsPipelinedBehindAGetLosesBothAnswers(t *testing.T) {
+func TestJ3a_ADeleteThatIsPipelinedBehindAGetLosesNoAnswer(t *testing.T) {
 	s := startCluster(t)
 	u := userOf(t, s.Start(), s.Key)
 	require.Empty(t, codeOf(u.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})))
@@ -47,5 +45,5 @@ func TestKnownBug_J3a_ADeleteThatIsPipelinedBehindAGetLosesBothAnswers(t *testin
 	require.NoError(t, err)
 	answers, _ := io.ReadAll(conn) // it may end with a reset
 	require.Equal(t, "NoSuchKey", codeOf(u.get("scan")))
-	knowntest.Expect(t, bytes.Contains(answers, []byte("the content")), "a download that precedes a delete is answered")
+	require.Contains(t, string(answers), "the contentHTTP/1.1 204")
 }

@@ -1,6 +1,6 @@
 # J3a: A delete that is pipelined behind a download of its key loses both answers
 
-Open. The fix of J3 caused it, and no mend has been tried.
+Fixed. The fix of J3 caused it.
 
 **Found by** a tester of that fix (a model).
 
@@ -8,6 +8,8 @@ Open. The fix of J3 caused it, and no mend has been tried.
 
 **Cause.** A download's lease lasts until its connection is read again, and the second request is in the library's buffer already. So the delete waits that lease out, and the buffered answer is then refused.
 
-**A way to fix it.** Flush the connection, and end the lease, before the next request is handled.
+**Fix.** A download sets a deadline for its writes, at which the library sends the whole answer before it takes the next request. Each request begins by ending its connection's last download.
 
-**Test.** `TestKnownBug_J3a_ADeleteThatIsPipelinedBehindAGetLosesBothAnswers`.
+**Cost.** Pipelined downloads no longer share packets.
+
+**Test.** `TestJ3a_ADeleteThatIsPipelinedBehindAGetLosesNoAnswer`.

@@ -100,7 +100,7 @@ func (r *request) get(in *s3.GetObjectInput, withBody bool) (*s3.GetObjectOutput
 	}
 	d, err := r.download(r.bucket, o, offset, length)
 	if err == nil {
-		d.sendOn(r.http.Conn())
+		d.sendOn(r.http)
 		out.Body = d
 	}
 	return out, err

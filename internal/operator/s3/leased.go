@@ -5,7 +5,10 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"time"
 
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -24,14 +27,26 @@ type sending struct {
 }
 
 // sendOn leaves a download's end to the connection that it goes out on. The library closes a body before it has sent the
-// last of it, so the lease lasts until the connection is read again, or closed.
-func (d *download) sendOn(conn net.Conn) {
+// last of it, so the lease lasts until the connection is read again, brings another request, or is closed.
+func (d *download) sendOn(http *fasthttp.RequestCtx) {
+	// Without a deadline, the library holds back the end of an answer while another request waits in its buffer.
+	_ = http.SetWriteDeadline(time.Now().Add(longestSilence)) // if it fails, so does the write
+	c := leased(http.Conn())
+	c.follow(&sending{d.rest.Output(c.TCPConn), d.end})
+	d.end = func() {}
+}
+
+// endLastDownload comes before each request, which might otherwise wait for the lease of its own connection.
+func endLastDownload(ctx fiber.Ctx) error {
+	leased(ctx.RequestCtx().Conn()).follow(nil)
+	return ctx.Next()
+}
+
+func leased(conn net.Conn) *leasedConn {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	c := conn.(impatientConn).Conn.(*leasedConn)
-	c.follow(&sending{d.rest.Output(c.TCPConn), d.end})
-	d.end = func() {}
+	return conn.(impatientConn).Conn.(*leasedConn)
 }
 
 // follow ends the download before, if any.
