@@ -26,6 +26,8 @@ type Details struct {
 	image *api.Image
 	// places holds Paths, and Top if that is above all that a redaction has left of them.
 	places []string
+	// mayBeRedacted says that it may have lost some of Paths, and mayNameKeptTop that its top may stand for them all.
+	mayBeRedacted, mayNameKeptTop bool
 }
 
 // ListOptions narrow a listing. The zero value lists all that the credential may see.
@@ -183,7 +185,10 @@ func detailsOf(manifest *api.Manifest) *Details {
 	for _, path := range manifest.NamedPaths() {
 		d.Paths = append(d.Paths, string(path))
 	}
-	if origin := manifest.Origin(); len(d.places) == 1 {
+	origin := manifest.Origin()
+	d.mayBeRedacted = origin.Named != nil && manifest.Coverage.GetPartial()
+	d.mayNameKeptTop = d.mayBeRedacted && manifest.Coverage.Rules == 0 && len(d.places) == 1
+	if len(d.places) == 1 {
 		d.Top = d.places[0]
 	} else if origin.Named != nil {
 		d.Top = "/" + origin.Top

@@ -57,6 +57,9 @@ type Listing struct {
 	SourceSince time.Time
 	// Details is nil unless they were asked for, and the credential may read the backup.
 	Details *Details
+
+	// seriesBefore is the date of its series' last backup before it, if the source saved something else in between.
+	seriesBefore time.Time
 }
 
 // Hold is a legal hold. While one stands, a backup can neither be erased nor expire.
@@ -91,7 +94,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Incomplete: b.Incomplete, Damaged: b.Damaged, Copying: b.Copying, ShrunkFrom: b.ShrunkFrom,
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
-		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series,
+		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, seriesBefore: dateOf(b.Timing.GetSeriesBefore()),
 		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()),
 		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 	}

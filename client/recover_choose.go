@@ -168,7 +168,7 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 		t.Parked = c.NewerParked(ctx, chosen, step.At)
 	}
 	if err == nil && step.Saved == "" && (step.Overwrite || step.Delete) {
-		err = c.CheckRollback(ctx, chosen, t.Dest)
+		err = c.CheckRollback(ctx, chosen, t.Dest, step.Paths...)
 	}
 	if err != nil {
 		return nil, err

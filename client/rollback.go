@@ -10,12 +10,14 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/restore"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // CheckRollback is for a backup that was chosen only by its date, and is to overwrite dest. It fails if that is not the
 // backup's own place, and the caller may have meant another of the things that the source has saved, before or since.
-func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string) error {
+// It takes the paths to be restored, if those are not all.
+func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, paths ...string) error {
 	// The parked ones come first, so that none is missed for being saved meanwhile.
 	parked, err := c.listAll(ctx, &api.ListRequest{Source: l.Source, Parked: true})
 	if err != nil {
@@ -26,16 +28,22 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string) err
 		return err
 	}
 	own, err := c.detailsOf(ctx, l)
-	if err != nil || own.liesIn(dest) { // the restore itself judges a destination that holds all that the backup saved
+	if err != nil {
 		return err
 	}
-	r := rollback{own: own, dest: dest, toDisk: IsDisk(dest)}
+	r := rollback{own: own, dest: dest, toDisk: IsDisk(dest), inPlace: own.liesIn(dest)}
+	isWhole := func(path string) bool {
+		return filepath.Clean(path) == "." || filepath.IsAbs(path) && liesIn(dest, path)
+	}
+	if r.inPlace && len(paths) > 0 && !slices.ContainsFunc(paths, isWhole) { // a path of another job's is not found
+		return nil
+	}
 	staged, advice := restore.Staged(dest), ""
 	resumes := slices.Contains(staged, l.ID) // the files there may be the first try's own
 	if len(staged) > 0 {
 		advice = "; a restore into this folder is unfinished: name " + staged[0].String() + " to resume that"
 	}
-	r.replacesAnything = r.toDisk || !own.isStream() && !resumes && restore.HoldsFiles(dest)
+	r.replacesAnything = r.toDisk || !resumes && own.meetsOthersFiles(dest)
 	for _, other := range c.othersBeside(ctx, all, l) {
 		if !r.mayMean(other) {
 			continue
@@ -50,12 +58,14 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string) err
 	return nil
 }
 
-// rollback is the restore of a backup over another place than its own.
+// rollback is the restore of a backup over a place.
 type rollback struct {
 	own    *Details
 	dest   string
 	toDisk bool
-	// replacesAnything is false for an empty folder, and for a stream, which replaces only the file of its own name.
+	// inPlace says that the destination holds all that the backup saved. The restore itself judges whether it is the top.
+	inPlace bool
+	// replacesAnything is false for an empty folder, and for a stream that replaces only a file of its own name.
 	replacesAnything bool
 }
 
@@ -64,6 +74,8 @@ type rollback struct {
 func (r rollback) mayMean(other otherSeries) bool {
 	details := other.Details
 	switch {
+	case r.inPlace:
+		return r.leavesOut(other)
 	case other.inTurn:
 		return true
 	case details != nil && details.Top == r.own.Top:
@@ -78,6 +90,33 @@ func (r rollback) mayMean(other otherSeries) bool {
 	return slices.ContainsFunc(details.Paths, func(path string) bool {
 		return filepath.IsAbs(path) && (liesIn(path, r.dest) || r.replacesAnything && liesIn(r.dest, path))
 	})
+}
+
+// leavesOut reports whether the destination is also the top of another series, which holds more of it and may still be saved.
+// One that only came before a backup with the same top is taken for the same job, before its paths changed.
+func (r rollback) leavesOut(other otherSeries) bool {
+	if other.Details == nil || !filepath.IsAbs(other.Details.Top) || !sameFile(other.Details.Top, r.dest) {
+		return false
+	}
+	return !r.own.covers(other.Details) && (other.inTurn || other.recent && !sameFile(r.own.Top, r.dest))
+}
+
+// covers reports whether a backup names all that another does, or folders above that.
+func (d *Details) covers(other *Details) bool {
+	return !slices.ContainsFunc(other.Paths, func(path string) bool {
+		return !slices.ContainsFunc(d.Paths, func(own string) bool {
+			return tree.Within(api.Slashed([]byte(path)), strings.TrimSuffix(api.Slashed([]byte(own)), "/"))
+		})
+	})
+}
+
+// meetsOthersFiles reports whether a restore to a folder may replace more than an earlier copy of a stream.
+func (d *Details) meetsOthersFiles(dest string) bool {
+	if !d.isStream() {
+		return restore.HoldsFiles(dest)
+	}
+	found, err := os.Lstat(filepath.Join(dest, d.Top))
+	return err == nil && !found.Mode().IsRegular()
 }
 
 func (d *Details) isStream() bool { return d.Top != "" && !strings.ContainsAny(d.Top, `/\`) }

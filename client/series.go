@@ -5,6 +5,8 @@ import (
 	"context"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -26,13 +28,34 @@ func (c *Client) newestThatSaved(ctx context.Context, source, pattern string, at
 			continue
 		}
 		details, err := c.detailsOf(ctx, l)
+		if err == nil && details.names(pattern) {
+			err = c.dropKeptTop(ctx, l, details)
+		}
 		if err != nil || details.names(pattern) {
 			return l, err
 		}
-		// The names within a series differ only by their dates.
-		passed[l.Series] = l.Series != 0 && len(details.Paths) > 0 && !slices.ContainsFunc(details.Paths, mayHoldDate.MatchString)
+		// The names within a series differ only by their dates, and by what redactions have taken.
+		passed[l.Series] = l.Series != 0 && !details.mayBeRedacted && len(details.Paths) > 0 && !slices.ContainsFunc(details.Paths, mayHoldDate.MatchString)
 	}
 	return nil, vault.Errorf(NotFound, "no such backup: source %q has none of %q by then%s", source, pattern, c.unheardNote())
+}
+
+// dropKeptTop mends the details of a copy from which a release up to 0.6.0 redacted every named path. That left the top in
+// their place, and only the tree shows that it was not named.
+func (c *Client) dropKeptTop(ctx context.Context, l *Listing, details *Details) error {
+	if !details.mayNameKeptTop || l.Files > 0 {
+		return nil
+	}
+	s, err := c.openBackup(ctx, l.ID, ReadOptions{})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	top, err := s.Lookup("")
+	if err == nil && top.Implied {
+		details.Paths = nil
+	}
+	return err
 }
 
 var mayHoldDate = regexp.MustCompile(`\d{4}`)
@@ -69,7 +92,7 @@ type otherSeries struct {
 // A backup of a release that knew no series counts as one of its own.
 func othersAmong(all []*Listing, chosen *Listing) []otherSeries {
 	since := chosen.Created.Add(-seriesWindow)
-	inTurn := savedInTurn(slices.DeleteFunc(slices.Clone(all), func(l *Listing) bool {
+	inTurn := savedInTurn(slices.DeleteFunc(withForerunners(all), func(l *Listing) bool {
 		return l.Parked || l.Created.Before(since) || l.Created.After(chosen.Created)
 	}), chosen)
 	var first, rest []otherSeries
@@ -87,6 +110,19 @@ func othersAmong(all []*Listing, chosen *Listing) []otherSeries {
 	}
 	others := slices.Concat(first, rest)
 	return others[:min(len(others), maxOthers)]
+}
+
+// withForerunners adds to a listing the series and date of each removed backup that a listed one remembers.
+func withForerunners(all []*Listing) []*Listing {
+	known, listed := slices.Clone(all), map[uint32]time.Time{}
+	for _, l := range all {
+		if l.seriesBefore.After(listed[l.Series]) && !l.Parked {
+			known = append(known, &Listing{Series: l.Series, Created: l.seriesBefore})
+		}
+		listed[l.Series] = l.Created
+	}
+	slices.SortStableFunc(known, func(a, b *Listing) int { return a.Created.Compare(b.Created) })
+	return known
 }
 
 // savedInTurn returns the series that were saved again after a backup of chosen's. The listing ends with chosen.
@@ -126,6 +162,7 @@ func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) e
 	if slices.ContainsFunc(others, func(other otherSeries) bool { return other.Series == 0 }) {
 		c.addDetails(ctx, []*Listing{&own})
 	}
+	var inTurn []string
 	for _, other := range others {
 		details := other.Details
 		if details == nil && other.inTurn {
@@ -138,14 +175,21 @@ func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) e
 		case t.step.Saved != "" && !details.names(t.step.Saved), own.Details != nil && slices.Equal(details.Paths, own.Details.Paths):
 			continue
 		case other.inTurn:
-			return vault.Errorf(Invalid, `it saves several things, such as %q: give it a step with "saved" for each`, details.Top)
+			inTurn = append(inTurn, strconv.Quote(details.Top))
 		case !slices.Contains(t.Omitted, details.Top):
 			t.Omitted = append(t.Omitted, details.Top)
 		}
 		t.Beside = cmp.Or(t.Beside, other.Listing)
 	}
+	if len(inTurn) > 0 {
+		return vault.Errorf(Invalid, `it saves several things, such as %s: give it a step with "saved" for each`,
+			strings.Join(inTurn[:min(len(inTurn), maxNamed)], ", "))
+	}
 	return nil
 }
+
+// maxNamed bounds the other series that a refusal names.
+const maxNamed = 10
 
 // NewerParked returns the newest parked backup of l's source that was made after l and not after at, which may be zero.
 // It serves only for advice, so it also returns nil if it gets no answer.

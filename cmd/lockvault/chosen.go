@@ -14,8 +14,9 @@ import (
 type choice struct {
 	client.NewestOptions
 	at, alarmsSince human.Moment
-	// overwrites is the place whose contents the backup is to replace, if any.
+	// overwrites is the place whose contents the backup is to replace, if any, and paths the chosen ones there.
 	overwrites string
+	paths      []string
 }
 
 const alarmsSinceUsage = "for last-normal: unusual backups from before this `TIME` were false alarms (default: 30 days before the newest)"
@@ -58,7 +59,7 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 		return c, id, err
 	}
 	if of.overwrites != "" {
-		if err := c.CheckRollback(ctx, newest, of.overwrites); err != nil {
+		if err := c.CheckRollback(ctx, newest, of.overwrites, of.paths...); err != nil {
 			return c, id, err
 		}
 	}

@@ -66,7 +66,7 @@ one file is written straight to it.`,
 	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if !asTar && (options.Overwrite || options.Delete) {
-			source.overwrites = args[1]
+			source.overwrites, source.paths = args[1], options.Paths
 		}
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		defer limitMemory()()

@@ -82,6 +82,33 @@ func TestF1_LatestOverwritesNoPlaceThatMayBeAnotherJobs(t *testing.T) {
 		require.NoError(t, os.Mkdir(dest+"/.lockvault-restore-"+id+"-0", 0o700))
 		c.OK("restore", "latest", dest, "--source", "resumed", "--overwrite")
 	})
+	t.Run("F2a a dump has the name of a folder", func(t *testing.T) {
+		c.Backup(folders(t, "records"), "dump")
+		c.OK("backup", "--stdin-name", "records", "--source", "dump", "--", "echo", "dump")
+		refused(t, folders(t, "records"), "dump", "--overwrite")
+		dest := folders(t, "other")
+		for range 2 {
+			c.OK("restore", "latest", dest, "--source", "dump", "--overwrite")
+		}
+	})
+	for source, jobs := range map[string][]string{
+		"F2a-one-file-in-turn":  {".", "app.db", ".", "app.db"},
+		"F2a-one-file-once":     {".", "app.db"},
+		"F2a-two-under-one-top": {"share www", "app.db etc", "share www", "app.db etc"},
+	} {
+		t.Run(source, func(t *testing.T) {
+			root := folders(t, "share", "www", "etc")
+			e2e.WriteFile(t, root+"/app.db", []byte("rows"))
+			for _, paths := range jobs {
+				saveUnder(c, source, root, paths)
+			}
+			refused(t, root, source, "--delete")
+			refused(t, root, source, "--delete", "--path", ".")
+			c.OK("restore", "latest", root, "--source", source, "--delete", "--path", "app.db")
+			saveUnder(c, source, root, ".")
+			c.OK("restore", "latest", root, "--source", source, "--delete")
+		})
+	}
 	t.Run("a dump over a disk", func(t *testing.T) {
 		root := folders(t, "disk")
 		c.OK("backup", "--image", root+"/disk/disk.txt", "--name", "disk.img", "--source", "vm")
@@ -148,4 +175,22 @@ func TestF6_AJobWhosePathsChangedIsRecovered(t *testing.T) {
 	require.Zero(t, result.Code, result.Stderr)
 	require.FileExists(t, out+"/b/b.txt")
 	c.OK("restore", "latest", t.TempDir(), "--source", "web", "--overwrite")
+}
+
+func TestF6a_DumpsThatAreSavedInTurnAreKnownByTheirLastNight(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	night := func() {
+		for _, name := range []string{"db-records.sql", "db-billing.sql"} {
+			c.OK("backup", "--stdin-name", name, "--source", "db", "--", "echo", name)
+		}
+	}
+	night()
+	first := c.List()
+	night()
+	for _, b := range first {
+		c.OK("erase", b.ID, "--yes")
+	}
+	_, result := recoverStep(t, c, "db", "db-*.sql")
+	require.Equal(t, 2, result.Code, "a step that matches two dumps saved in turn fails, even if only one night is left")
 }

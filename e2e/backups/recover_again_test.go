@@ -116,7 +116,7 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 				require.NoError(t, os.Symlink(t.TempDir(), journals))
 			}
 			e2e.WriteFile(t, journals+"/other", nil)
-			plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{{Sources: []string{"db", "never"}, To: out + "/{source}", Delete: true}}}
+			plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{{Sources: []string{"db", "never"}, To: out + "/{source}", Paths: []string{"."}, Delete: true}}}
 			for try := range 2 {
 				_, err := direct.Recover(t.Context(), plan, client.RecoverOptions{Journal: journals + "/own", OtherJournals: journals})
 				require.ErrorIs(t, err, client.NotFound)

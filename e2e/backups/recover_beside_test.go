@@ -81,7 +81,7 @@ func TestRecoveriesThatRestBesideOthersForgetNothing(t *testing.T) {
 		require.ErrorContains(t, run(0, "0"), "holds other files")
 		e2e.WriteFile(t, live+"/home/file", []byte("damaged"))
 		c.Backup(live, "old")
-		steps[0].Delete = true
+		steps[0].Delete, steps[0].Paths = true, []string{"."}
 		require.NoError(t, run(0, "0"))
 		require.Equal(t, "good", string(must(os.ReadFile(out+"/mended/home/file"))))
 	})

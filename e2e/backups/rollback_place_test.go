@@ -84,7 +84,15 @@ func TestARedactedCopyIsReadAsItsOriginalWas(t *testing.T) {
 	})
 	run("F5-link", "www db mail/ann", "*.tmp", "mail/ann", keepsLink)
 	run("F5-link-in-a-named-path", ". mail/ann", "*.tmp", "mail/ann", keepsLink)
-	run("F5-longer-word", ".", "scanner", "patients/ann", deletes("/www/new"))
+	run("F5-longer-word", ".", "scanner", "patients/ann", func(t *testing.T, source, srv string) {
+		e2e.WriteFile(t, srv+"/www/new", nil)
+		result := rollBack(source, srv)
+		require.NoFileExists(t, srv+"/www/new")
+		require.FileExists(t, srv+"/db/live/live.txt")
+		require.FileExists(t, srv+"/scanner/scanner.txt")
+		require.Equal(t, 1, result.Code)
+		require.Contains(t, result.Stderr, "not restored: scanner:", "the copy knows only the length of that name")
+	})
 	run("F5-rules", ". sites/main", "*.tmp", "patients/ann", deletes("/sites/new"))
 	run("F5-lost-pattern", ".", "ann.txt", "patients/ann", func(t *testing.T, source, srv string) {
 		e2e.WriteFile(t, srv+"/www/new", nil)

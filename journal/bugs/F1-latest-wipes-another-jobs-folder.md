@@ -1,6 +1,6 @@
 # F1: `restore latest DEST --delete` replaced a folder by another job's
 
-Partly fixed. Two jobs with the same top still get past the guard ([F1a](F1a-rollback-wipes-a-folder-beside-the-named-paths.md)), and so do a dump with a folder's name and a job that saves one file of another's folder ([F2a](F2a-three-ways-past-the-rollback-guards.md)).
+Fixed. Testers got past the first fix in the ways of [F1a](F1a-rollback-wipes-a-folder-beside-the-named-paths.md) and [F2a](F2a-three-ways-past-the-rollback-guards.md).
 
 **Found by** a tester of the clients (a model).
 

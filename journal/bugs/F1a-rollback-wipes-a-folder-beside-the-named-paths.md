@@ -1,6 +1,6 @@
 # F1a: A rollback wipes a folder beside the named paths
 
-Open.
+Fixed. `--delete` removes files only from the folder that was saved, or from a copy of it.
 
 **Found by** a tester of the fixes (a model). Release 0.6.0 has it too.
 
@@ -11,6 +11,8 @@ Open.
 
 **Cause.** `mayMean` in `client/rollback.go` lets any destination pass if the other series has the same top. `isNoCopy` in `restore/fit.go` counts no spared name as lacking, and all outside the named paths is spared, so an ID does not help. In a newer folder it takes one shared name as proof of a copy.
 
-**What to try.** No fix has been tried. Compare the destination with the other series' paths even under the same top, pass over only names that a pattern spares, and ask that a copy has most of the top's names.
+**Fix.** The guards listed wrong destinations and let all others pass. Now a destination must show that it is a right one: see [where a rollback may delete](../rollback-places.md). `isNoCopy` is gone.
 
-**Test.** `TestKnownBug_F1a` shows the first way.
+**Cost.** A rollback of another folder walks the tree and that folder once more. One that is no copy needs `--path .`.
+
+**Test.** `TestF1a_DeleteRemovesFilesOnlyFromTheTopOrACopyOfIt`.

@@ -1,6 +1,6 @@
 # F2: A rollback wiped a folder above or below a top that was named through a link
 
-Partly fixed. Symbolic links are judged rightly, but a bind mount of a folder under the top is still wiped ([F2a](F2a-three-ways-past-the-rollback-guards.md)).
+Fixed. A bind mount got past the first fix: see [F2a](F2a-three-ways-past-the-rollback-guards.md).
 
 **Found by** a tester of the clients (a model).
 

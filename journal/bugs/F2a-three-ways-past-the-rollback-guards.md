@@ -1,6 +1,6 @@
 # F2a: Three more ways lead past the guards of a rollback
 
-Open.
+Fixed.
 
 **Found by** a tester of the fixes (a model). Release 0.6.0 has it too.
 
@@ -10,6 +10,9 @@ Open.
 - One job saves `/srv`, and another a stream named `records`. On a rescue system, `restore latest /mnt/srv --overwrite` deletes the folder `records`. `CheckRollback` assumes that a stream replaces only a file.
 - One job saves `/srv` and another `/srv/app.db`, in turn. `restore latest /srv --delete` rolls back only that file, and says nothing of the other job. `CheckRollback` allows any destination that holds all of the chosen backup.
 
-**What to try.** No fix has been tried. Read the mount's root from mountinfo, look for a folder with the stream's name, and refuse if another series names the destination itself.
+**Fix.** The bound folder is no copy of the top, so [the rule of F1a](../rollback-places.md) refuses it. Its path inside its volume also shows that it lies under the top.
+`CheckRollback` lets a stream in only if nothing but a plain file has its name. It refuses a backup's own place too, if that is the top of another series which holds more of it.
 
-**Test.** `TestKnownBug_F2a` shows the second way.
+**Cost.** With two jobs under one top, `latest` needs a `--path` or an ID to roll that top back. A job whose paths only became fewer is not refused, unless its top changed too.
+
+**Tests.** `TestF2a_AFolderUnderTheTopIsNotWipedThroughABindMount`, and the cases named F2a in `TestF1_LatestOverwritesNoPlaceThatMayBeAnotherJobs`.

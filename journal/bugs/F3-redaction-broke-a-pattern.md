@@ -1,6 +1,6 @@
 # F3: A rollback to a redacted copy deleted an excluded database
 
-Partly fixed. New copies are right, but a rollback to some that 0.6.0 redacted still deletes excluded files ([F3a](F3a-old-redacted-copy-deletes-excluded-files.md)).
+Fixed. Copies that 0.6.0 redacted needed a wider doubt than the one below: see [F3a](F3a-old-redacted-copy-deletes-excluded-files.md).
 
 **Found by** a tester of the clients (a model).
 

@@ -1,6 +1,6 @@
 # F3a: A rollback to a copy that 0.6.0 redacted deletes excluded files
 
-Open.
+Fixed.
 
 **Found by** a tester of the fixes (a model). Release 0.6.0 has it too.
 
@@ -8,6 +8,8 @@ Open.
 
 **Cause.** The first pattern matched by its own text, which the copy's `./Scans [2026]/*` does not. By reading, the second became `./*/*`, which misses `live.db`. `brokenBraces` in `api/coverage.go` knows only a stray comma and a `*` in braces.
 
-**What to try.** No fix has been tried. The first kind shows by a whole `*` part beside a bracket, brace or backslash. The second leaves no sign but the `*`, so every old copy with such a part would have to be doubted.
+**Fix.** Each pattern that an earlier redaction changed has a `*` for a whole part. So every such pattern in such a copy may have matched anything: the rollback deletes nothing, names what stays, and exits 1. Looking for signs of broken braces was the mistake, since the second way leaves none.
 
-**Test.** `TestKnownBug_F3a` asks the restore's scope about both patterns. It runs no node of 0.6.0.
+**Cost.** An old copy with a user's own `cache/*` is doubted too. The two are the same bytes.
+
+**Test.** `TestF3a_AnyPatternThatAnEarlierRedactionMayHaveChangedLeavesADoubt`.

@@ -1,6 +1,6 @@
 # F6: A `saved` pattern recovered one of three databases in silence
 
-Partly fixed. The other things are named now, but with one backup of each left the recovery still exits 0 ([F6a](F6a-one-night-left-of-several-dumps.md)).
+Fixed. The exit code with one backup of each left is [F6a](F6a-one-night-left-of-several-dumps.md).
 
 **Found by** a tester of the clients (a model).
 

@@ -1,6 +1,6 @@
 # F7: `saved: /srv` took the redacted copy of another job
 
-Partly fixed. `TestKnownBug_F7` shows what stays for an earlier release's empty copy.
+Fixed.
 
 **Found by** a tester of the clients (a model).
 
@@ -10,6 +10,6 @@ Partly fixed. `TestKnownBug_F7` shows what stays for an earlier release's empty 
 
 **Fix.** `Manifest.NamedPaths` leaves it out. Clients sort their paths, so a top that comes last of several was added. That holds for existing copies too, which a new field would not have done. With no named path left, the top is now added twice.
 
-**What stays.** An earlier release's copy from which every named path was redacted still passes for a backup of its top. It holds no file.
+An earlier release's copy from which every named path was redacted has the same manifest as a backup of its top. Its tree differs, since the top is only implied there. So a recovery opens such a copy, if it has no files, and looks. That costs an entry in the audit trail.
 
-**Tests.** `TestARedactedCopyIsReadAsItsOriginalWas` and `TestF7_ACopyWithNoNamedPathLeftKeepsItsTopAndDoesNotNameIt`.
+**Tests.** `TestF7_ARecoveryPassesOverAnOldCopyWithNoNamedPathLeft`, `TestARedactedCopyIsReadAsItsOriginalWas` and `TestF7_ACopyWithNoNamedPathLeftKeepsItsTopAndDoesNotNameIt`.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -54,13 +55,27 @@ func (j *job) checkFit(dest string) error {
 			}
 		}
 	}
-	meant := ""
-	if !f.isDest(f.top) {
-		meant = cmp.Or(f.aboveTop(), f.belowTop(), f.otherThanChosen())
+	onVolume, sameVolume := source.NewMatcher(j.snapshot.Manifest, dest).PathFromTop()
+	if f.isDest(f.top) || sameVolume && onVolume == "" {
+		return nil
 	}
-	if f.failure != nil || meant == "" {
+	underTop := f.pathsUnderTop()
+	if sameVolume {
+		underTop = append(underTop, onVolume)
+	}
+	meant := cmp.Or(f.aboveTop(), f.belowTop(underTop), f.otherThanChosen())
+	switch {
+	case f.failure != nil:
 		return f.failure
+	case meant != "":
+		return f.misfit(meant)
+	case j.Delete:
+		return f.checkCopy(len(underTop) > 0)
 	}
+	return nil
+}
+
+func (f *fitting) misfit(meant string) error {
 	return fmt.Errorf("the destination stands for the backup's top, %q, and does not fit it, so nothing was changed: restore to %q instead, or to an empty folder",
 		localPath(f.top), meant)
 }
@@ -112,20 +127,27 @@ func (f *fitting) aboveTop() string {
 }
 
 // belowTop returns the top, if the destination is a folder under it that was to be rolled back.
-func (f *fitting) belowTop() string {
-	for _, dest := range f.spellings() {
-		if dest == "" || !tree.Within(dest, f.top) {
-			continue
-		}
-		chosen := slices.ContainsFunc(f.absolute, func(name string) bool { return tree.Within(name, dest) })
-		if folder := strings.TrimPrefix(dest[len(f.top):], "/"); (f.Delete || chosen) && f.holdsUnder(folder) || f.Delete && f.isNoCopy(folder) {
+func (f *fitting) belowTop(underTop []string) string {
+	for _, folder := range underTop {
+		chosen := slices.ContainsFunc(f.absolute, func(name string) bool { return tree.Within(name, tree.Join(f.top, folder)) })
+		if (f.Delete || chosen) && f.holdsUnder(folder) {
 			return localPath(f.top)
 		}
 	}
 	return ""
 }
 
-// spellings returns the paths that the destination may have had in the backup, whatever links or bind mounts lead to it.
+// pathsUnderTop returns the ways from the top down to the destination.
+func (f *fitting) pathsUnderTop() (folders []string) {
+	for _, dest := range f.spellings() {
+		if dest != "" && tree.Within(dest, f.top) {
+			folders = append(folders, strings.TrimPrefix(dest[len(f.top):], "/"))
+		}
+	}
+	return folders
+}
+
+// spellings returns the paths that the destination may have had in the backup, whatever links lead to it.
 func (f *fitting) spellings() (paths []string) {
 	absolute, _ := filepath.Abs(f.dest)
 	resolved, _ := filepath.EvalSymlinks(absolute)
@@ -154,27 +176,6 @@ func pathFrom(folder os.FileInfo, absolute string) (rest string, under bool) {
 		rest = path.Join(filepath.Base(at), rest)
 	}
 	return "", false
-}
-
-// isNoCopy reports whether the destination, a folder under the top, holds files of its own and is no earlier copy of the top.
-// The backup has none of them if it left them out, if their volume was not mounted, or if they are newer.
-func (f *fitting) isNoCopy(folder string) bool {
-	spared := func(path string) bool { return f.reach.scope != nil && f.reach.scope.Spares(path, true) }
-	leftOut := slices.ContainsFunc(f.names, func(name string) bool { return spared(tree.Join(folder, name)) })
-	if !leftOut && (f.oneFile || !f.selection.Contains("")) { // a few files may be wanted anywhere
-		return false
-	}
-	shared, lacking := 0, 0
-	for _, name := range f.names {
-		// What the top's own patterns leave out says nothing either way.
-		if f.lookup(name) != nil {
-			shared++
-		} else if !spared(name) {
-			lacking++
-		}
-	}
-	// A folder that is newer than the backup was probably made for a copy, so one shared name is enough there.
-	return lacking > shared && (shared == 0 || leftOut || f.lookup(folder) != nil)
 }
 
 // otherThanChosen covers an absolute path that stands for the whole backup. It promises that

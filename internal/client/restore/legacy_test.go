@@ -39,7 +39,7 @@ func modeOf(t *testing.T, path string) os.FileMode {
 
 // modesAfter rolls home and home/ana back from the modes 750 and 700, and returns theirs and the paths that are named.
 func modesAfter(t *testing.T, g *gateways, dest string, paths []string, entries ...tree.Entry) ([2]os.FileMode, []string) {
-	g.madeOf("/srv")
+	g.madeOf(dest)
 	write(t, dest, map[string]string{"home/ana/thesis": "", "home/ana/bound/new": "", "home/bob/new": ""})
 	require.NoError(t, os.Chmod(dest+"/home", 0o750))
 	require.NoError(t, os.Chmod(dest+"/home/ana", 0o700))
@@ -153,7 +153,7 @@ func TestAnEmptyFileIsNotReplacedByAMaskOfAnotherKind(t *testing.T) {
 
 func TestDeleteNamesWhatStaysInOneOfSeveralPathsThatWasAMask(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
-	g.madeOf("/srv", "home", "var")
+	g.madeOf(dest, "home", "var")
 	write(t, dest, map[string]string{"home/ana/thesis": "", "home/lib/rows": "", "var/new": ""})
 	id := g.save(asMount(folder("home", 0o755)), folder("home/lib", 0o755), folder("var", 0o755))
 	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})

@@ -102,10 +102,10 @@ func (m *mirror) leave() (err error) {
 
 // walk gives each selected entry, and the folders that lead to them, to visit. It passes over lost parts of the tree.
 func (j *job) walk(m *mirror, visit func(*tree.Entry, twin) error) error {
-	return j.walkThrough(j.snapshot.Entries(j.selection, true), m, visit)
+	return m.walk(j.snapshot.Entries(j.selection, true), j.placed, visit)
 }
 
-func (j *job) walkThrough(entries iter.Seq2[*tree.Entry, error], m *mirror, visit func(*tree.Entry, twin) error) error {
+func (m *mirror) walk(entries iter.Seq2[*tree.Entry, error], skipped snapshot.Selection, visit func(*tree.Entry, twin) error) error {
 	defer func() {
 		for m.left = nil; m.at != nil; {
 			_ = m.leave() // only a left can fail
@@ -113,7 +113,7 @@ func (j *job) walkThrough(entries iter.Seq2[*tree.Entry, error], m *mirror, visi
 	}()
 	for e, err := range entries {
 		var t twin
-		if errors.Is(err, snapshot.ErrGap) && m.left == nil || err == nil && j.placed.Contains(e.Path) {
+		if errors.Is(err, snapshot.ErrGap) && m.left == nil || err == nil && skipped.Contains(e.Path) {
 			continue
 		}
 		if err == nil {

@@ -51,7 +51,7 @@ func (g *gateways) rollBack(t *testing.T, id vault.BackupID, dest string, option
 
 func TestDeleteSparesWhatAFolderAboveANamedPathStandsFor(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
-	g.madeOf("/srv", "", "disk/app").LeftOut = raw("disk")
+	g.madeOf(dest, "", "disk/app").LeftOut = raw("disk")
 	id := g.save(folder("disk", 0o755), folder("disk/app", 0o755))
 	write(t, dest, map[string]string{"disk/app/credential": "skipped", "new": ""})
 	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
@@ -64,7 +64,7 @@ func TestDeleteSparesWhatAFolderAboveANamedPathStandsFor(t *testing.T) {
 func TestDeleteSparesAFolderThatAnOlderBackupListedWithoutItsKey(t *testing.T) {
 	const docs, file = "KO5v-udgAOdrRrVvbTCWzvDjOGz8y7Ow", "-MYRRX4vcqYUqiDnMkPgCtHwWEVHN7Ie"
 	g, dest := newGateways(t), t.TempDir()
-	coverage := g.madeOf("/home", "")
+	coverage := g.madeOf(dest, "")
 	coverage.Rules, coverage.LeftOut = 0, raw("ana/"+docs+"/"+file, "bob/"+file, "eve/"+file)
 	id := g.save(folder("ana", 0o755), folder("ana/"+docs, 0o755), folder("bob", 0o755), g.file("bob/notes", nil), folder("eve", 0o755))
 	write(t, dest, map[string]string{"ana/docs/thesis": "", "ana/" + docs + "/" + file: "", "bob/new": "", "eve/todo": ""})
@@ -75,7 +75,7 @@ func TestDeleteSparesAFolderThatAnOlderBackupListedWithoutItsKey(t *testing.T) {
 
 func TestDeleteSparesAFolderThatAMountHidFromTheBackup(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
-	g.madeOf("/srv")
+	g.madeOf(dest)
 	mask, logs := folder("home", 0o500), folder("log", 0o755)
 	mask.ChangeTime, logs.ChangeTime = tree.MountPoint, tree.MountPoint
 	id := g.save(mask, logs, folder("log/app", 0o755))
@@ -93,7 +93,7 @@ func TestDeleteSparesAFolderThatAMountHidFromTheBackup(t *testing.T) {
 
 func TestDeleteSparesATopThatAMountHidFromTheBackup(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
-	g.madeOf("/home")
+	g.madeOf(dest)
 	mask := folder("", 0o500)
 	mask.ChangeTime = tree.MountPoint
 	write(t, dest, map[string]string{"ana/thesis": ""})
@@ -125,7 +125,7 @@ func TestAFileThatAMountHidFromTheBackupIsReplacedOnlyByName(t *testing.T) {
 func TestDeleteGoesByWhatARedactedCopyStillRecords(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
 	// The top is among the paths only to say where it is: the root's entry is implied.
-	coverage := g.madeOf("/srv", "way/app", "")
+	coverage := g.madeOf(dest, "way/app", "")
 	coverage.Partial, coverage.Exclude = true, raw("db/")
 	root, err := g.store.Build([]tree.Entry{{Kind: tree.Dir, Mode: 0o755, Implied: true}, folder("way", 0o755), folder("way/app", 0o755)})
 	require.NoError(t, err)
@@ -140,7 +140,7 @@ func TestDeleteGoesByWhatARedactedCopyStillRecords(t *testing.T) {
 func TestAFolderGivesWayOnlyIfTheBackupSpeaksForAllInIt(t *testing.T) {
 	for _, options := range []client.RestoreOptions{{Overwrite: true}, {Delete: true}} {
 		g, dest := newGateways(t), t.TempDir()
-		g.madeOf("/site").Exclude = raw("*.key")
+		g.madeOf(dest).Exclude = raw("*.key")
 		id := g.save(g.file("current", []byte("v1")), g.file("other", []byte("v1")))
 		write(t, dest, map[string]string{"current/deep/tls.key": "secret", "current/page": "", "other/deep/page": ""})
 		told, err := g.rollBack(t, id, dest, options)
@@ -161,7 +161,7 @@ func TestALinkThatTheBackupMayHaveFollowedIsNeverReplaced(t *testing.T) {
 	for _, c := range []struct{ named, chosen []string }{
 		{named: []string{"etc", "lib/systemd"}}, {named: []string{"", "lib/systemd"}}, {named: []string{"etc", "lib"}}, {chosen: []string{"lib/systemd"}},
 	} {
-		g.madeOf("/machine", c.named...)
+		g.madeOf(dest, c.named...)
 		told, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true, ReadOptions: client.ReadOptions{Paths: c.chosen}})
 		require.Error(t, err, c)
 		require.Equal(t, []string{"miss lib"}, told)
@@ -192,7 +192,7 @@ func TestDeleteOutlastsAnOutageOrFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for failing := 1; failing <= 5; failing++ {
 			g, dest := newGateways(t), t.TempDir()
-			g.manifest.Store(&api.Manifest{Paths: raw("/srv")})
+			g.manifest.Store(&api.Manifest{Paths: raw(dest)})
 			id := g.save(g.file("a", []byte("a")))
 			write(t, dest, map[string]string{"ransom-note": ""})
 			reads, until := 0, time.Time{}
@@ -220,7 +220,7 @@ func TestDeleteReachesIntoAFolderThatCannotBeListed(t *testing.T) {
 		t.Skip("root can list any folder")
 	}
 	g, dest := newGateways(t), t.TempDir()
-	g.madeOf("/srv")
+	g.madeOf(dest)
 	write(t, dest, map[string]string{"drop/new": ""})
 	t.Cleanup(func() { _ = os.Chmod(dest+"/drop", 0o700) })
 	_, err := g.client("").Restore(t.Context(), g.save(folder("drop", 0o333)), dest, client.RestoreOptions{Delete: true})
@@ -231,7 +231,7 @@ func TestDeleteReachesIntoAFolderThatCannotBeListed(t *testing.T) {
 
 func TestDeleteSparesAVolumesOwnFoldersAndSaysSo(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
-	g.madeOf("/srv")
+	g.madeOf(dest)
 	mountSmall(t, dest)
 	write(t, dest, map[string]string{".snapshot/nightly": "", "new": ""})
 	require.NoError(t, os.Mkdir(dest+"/lost+found", 0o700))
@@ -270,7 +270,7 @@ func TestDeleteDoubtsAFolderThatAnOlderBackupMayHaveMadeOfALink(t *testing.T) {
 		{"delete data/db/new", "delete data/other", "delete real/new"},
 	} {
 		dest := t.TempDir()
-		g.madeOf("/srv", "", "data/db", "real/db").Rules = uint32(rules)
+		g.madeOf(dest, "", "data/db", "real/db").Rules = uint32(rules)
 		write(t, dest, map[string]string{"data/other": "", "data/db/new": "", "real/new": ""})
 		told, _ := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true})
 		require.Equal(t, want, told)

@@ -102,8 +102,8 @@ func TestAChunkThatChangesAfterTheSurveyIsFetched(t *testing.T) {
 
 func TestDeleteEndsEqualToTheBackupAndSparesWhatItLeftOut(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
-	g.manifest.Store(&api.Manifest{Paths: [][]byte{[]byte("/srv")}, Coverage: &api.Coverage{
-		TopBytes: 4, Exclude: [][]byte{[]byte("*.tmp")}, LeftOut: [][]byte{[]byte("d/unreadable")},
+	g.manifest.Store(&api.Manifest{Paths: raw(dest), Coverage: &api.Coverage{
+		TopBytes: uint32(len(dest)), Exclude: [][]byte{[]byte("*.tmp")}, LeftOut: [][]byte{[]byte("d/unreadable")},
 	}})
 	lost := g.file("d/b", []byte("b"))
 	id := g.save(g.file("a", []byte("a")), folder("d", 0o555), lost, g.file("same", []byte("same")))
@@ -153,7 +153,7 @@ func TestDeleteEndsEqualToTheBackupAndSparesWhatItLeftOut(t *testing.T) {
 
 func TestDeleteAsksBeforeItGoesByAnOlderBackup(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
-	g.manifest.Store(&api.Manifest{Paths: [][]byte{[]byte("/srv/a"), []byte("/srv/b")}})
+	g.manifest.Store(&api.Manifest{Paths: raw(dest+"/a", dest+"/b")})
 	id := g.save(folder("a", 0o755), folder("b", 0o755))
 	write(t, dest, map[string]string{"a/new": "", "b/new": "", "c/never-saved": ""})
 	before, no := contents(t, dest), errors.New("no")
@@ -163,7 +163,7 @@ func TestDeleteAsksBeforeItGoesByAnOlderBackup(t *testing.T) {
 		require.Equal(t, before, contents(t, dest))
 	}
 	options := client.RestoreOptions{Delete: true, Confirm: func() error { return nil }}
-	for _, options.Paths = range [][]string{{"/srv/a"}, nil} {
+	for _, options.Paths = range [][]string{{dest + "/a"}, nil} {
 		require.FileExists(t, dest+"/b/new")
 		_, err := g.client("").Restore(t.Context(), id, dest, options)
 		require.NoError(t, err)
@@ -174,7 +174,7 @@ func TestDeleteAsksBeforeItGoesByAnOlderBackup(t *testing.T) {
 
 func TestNeitherDeleteNorOverwriteRemovesAnythingAtOrNearAMount(t *testing.T) {
 	g, dest := newGateways(t), t.TempDir()
-	g.manifest.Store(&api.Manifest{Paths: [][]byte{[]byte("/")}, Coverage: &api.Coverage{TopBytes: 1}})
+	g.manifest.Store(&api.Manifest{Paths: raw(dest), Coverage: &api.Coverage{TopBytes: uint32(len(dest))}})
 	for _, path := range []string{"saved", "extra/mount", "wasFolder/mount"} {
 		mountSmall(t, filepath.Join(dest, path))
 	}

@@ -180,6 +180,18 @@ func realPathOf(osPath string) string {
 // Where the backup recorded no system, any may be the same.
 func (m *Matcher) InPlace() bool { return m.inPlace }
 
+// PathFromTop returns the way from the folder that was backed up down to the destination, if that lies in it on the same
+// volume. It does not depend on where either is mounted.
+func (m *Matcher) PathFromTop() (rest string, under bool) {
+	for found := m.mounts.locate(m.dest, true); !same(m.record.GetTop(), found.digest("")); found.path = path.Dir(found.path) {
+		if len(found.path) <= 1 {
+			return "", false
+		}
+		rest = path.Join(path.Base(found.path), rest)
+	}
+	return rest, true
+}
+
 // Knows reports whether the backup recorded the volume of an entry that its tree marks.
 func (m *Matcher) Knows(path string) bool {
 	return m.record != nil && (path == "" || len(m.record.Mounts) > 0)

@@ -23,6 +23,7 @@ func PrecedentIn(r rsm.Reader, source string, series uint32) *Precedent {
 	last := newest
 	if !last.standsIn(series) {
 		last = LastInSeries(r, source, series)
+		p.SeriesBefore = last.GetCreated()
 	}
 	if last == nil {
 		last, series = newest, 0

@@ -18,6 +18,7 @@ const globMarks = `[]{}\`
 
 var (
 	globMark = regexp.MustCompile(`[\[\]{}\\]`)
+	notStar  = regexp.MustCompile(`[^*]`)
 	// globToken is an escaped letter, a class or a letter.
 	globToken = regexp.MustCompile(`(?s)\\.|\[[!^]?\]?(?:\\.|[^\]\\])*\]|.`)
 	// globStart says how a pattern is read, and names nothing.
@@ -34,9 +35,18 @@ func (h hiddenNames) patterns(text string) []string {
 	switch {
 	case !h.standIn(text):
 		return []string{text}
-	case text[0] == '!': // to match more would exclude less
-		return nil
+	case text[0] != '!':
+		return h.wider(text)
 	}
+	texts := h.wider(strings.TrimPrefix(text[1:], api.MayTakeBack[1:]))
+	for i := range texts {
+		texts[i] = api.MayTakeBack + texts[i]
+	}
+	return texts
+}
+
+// wider returns patterns that show no name, and together match all that one does.
+func (h hiddenNames) wider(text string) []string {
 	start := globStart.FindString(text)
 	text = text[len(start):]
 	glob := h.glob(text)
@@ -81,32 +91,36 @@ func (h hiddenNames) literal(path string) string {
 // leftOut returns a pattern for a path of the tree. What lies under the person's folder shows only by its depth.
 func (h hiddenNames) leftOut(path string) string {
 	parts := strings.Split(h.literal(path), "/")
-	if first := slices.Index(parts, api.Blur); first >= 0 {
-		copy(parts[first:], slices.Repeat([]string{api.Blur}, len(parts)))
+	if first := slices.IndexFunc(strings.Split(path, "/"), h.standIn); first >= 0 {
+		copy(parts[first+1:], slices.Repeat([]string{api.Blur}, len(parts)))
 	}
 	return "./" + strings.Join(parts, "/")
 }
 
-// stretch blurs a glob for one name. If a hidden name is a word of it, the other words may tell of the person, and all
-// goes. If that only stands in a longer word, as "ann" in "scanner", its own letters go.
+// stretch blurs a glob for one name. All of it goes, since the rest may tell of the person. If a hidden name only stands
+// in a longer word, as "ann" in "scanner", its length stays, so that a rollback is in doubt about fewer files.
 func (h hiddenNames) stretch(text string) string {
 	if text == "**" || !h.standIn(text) {
 		return text
 	}
-	if strings.ContainsAny(text, globMarks) {
+	if strings.ContainsAny(text, globMarks) || !isASCII(text) {
 		return api.Blur
 	}
 	for _, name := range h {
-		ascii := !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) // others have several spellings
 		for range strings.Count(text, name) {
 			before, after, _ := strings.Cut(text, name)
-			if !ascii || !oneWord(before, name) && !oneWord(name, after) {
+			if !oneWord(before, name) && !oneWord(name, after) {
 				return api.Blur
 			}
 			text = before + strings.Repeat("?", len(name)) + after
 		}
 	}
-	return text
+	return notStar.ReplaceAllString(text, "?")
+}
+
+// isASCII is false for a text that may have several spellings, of different lengths.
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII })
 }
 
 // oneWord reports whether two texts meet in the middle of a word of small letters, or of a number.

@@ -11,7 +11,6 @@ import (
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestF3_ABlurredPatternHidesTheNameAndMatchesNoLess(t *testing.T) {
@@ -50,7 +49,7 @@ func TestF5_APathThatWasLeftOutDoesNotGiveWayToItsFolder(t *testing.T) {
 		TopBytes: 4, StopsAtNamed: true, LeftOut: [][]byte{[]byte("patients/ann/scan"), []byte("www/banner"), []byte("www/scanner")},
 	}}
 	forget(manifest, []string{"patients/ann"})
-	require.Equal(t, []string{"./patients/?*/?*", "./www/sc???er"}, manifest.Coverage.Patterns())
+	require.Equal(t, []string{"./patients/?*/?*", "./www/???????"}, manifest.Coverage.Patterns())
 	require.Equal(t, [][]byte{[]byte("www/banner")}, manifest.Coverage.LeftOut, "no pattern excludes a named path")
 }
 
@@ -68,19 +67,28 @@ func TestF13_AMountOfTheSameNameElsewhereIsStillExpected(t *testing.T) {
 	require.Equal(t, []*api.Mount{other}, manifest.Coverage.Mounts)
 }
 
-func TestKnownBug_F5(t *testing.T) {
+func TestF5_WhatABlurredPatternMayHaveTakenBackIsInDoubt(t *testing.T) {
 	manifest := &api.Manifest{Paths: [][]byte{[]byte("/srv")}, Coverage: &api.Coverage{
-		TopBytes: 4, Rules: 3, Exclude: [][]byte{[]byte("./*"), []byte("!./scanner")},
+		TopBytes: 4, Rules: 3, Exclude: [][]byte{[]byte("./*"), []byte("!./scanner"), []byte("!./www/bob"), []byte("*.tmp")},
 	}}
 	require.False(t, source.KnownScope(manifest, nil).Spares("scanner/new", false))
-	forget(manifest, []string{"patients/ann"})
-	scope := source.KnownScope(manifest, nil)
-	knowntest.Expect(t, !scope.Spares("scanner/new", false) || scope.Doubts("scanner/new", false),
-		"a rollback deletes a new file that was not excluded, or fails")
+	for _, gone := range []string{"patients/ann", "patients/bob", "www"} {
+		forget(manifest, []string{gone})
+		scope := source.KnownScope(manifest, nil)
+		for path, doubted := range map[string]bool{"scanner/new": true, "records/rows": true, "db/rows": false, "scanner/x.tmp": false} {
+			require.True(t, scope.Spares(path, false), path)
+			require.Equal(t, doubted, scope.Doubts(path, false), path)
+		}
+	}
+	asOthersRead, err := source.ParsePatterns(manifest.Coverage.Patterns())
+	require.NoError(t, err)
+	_, excluded := asOthersRead.Match("/srv", "records")
+	require.True(t, excluded, "a client of 0.6.0 takes nothing back")
 }
 
-func TestKnownBug_F7(t *testing.T) {
-	// What 0.6.0 left of a backup of /srv/ann and /srv/mail/ann, once both were redacted.
-	manifest := &api.Manifest{Paths: [][]byte{[]byte("/srv")}, Coverage: &api.Coverage{TopBytes: 4, Partial: true}}
-	knowntest.Expect(t, len(manifest.NamedPaths()) == 0, "a recovery takes only a backup that named the path")
+func TestF120_ABlurredPatternShowsNoLetterBesideTheName(t *testing.T) {
+	record := &api.Coverage{Rules: 3, StopsAtNamed: true,
+		Exclude: [][]byte{[]byte("scanner"), []byte("./x/annsmith*.tmp")}, LeftOut: [][]byte{[]byte("x/annsmith/biopsy")},
+	}
+	require.Equal(t, []string{"???????", "./x/????????*????", "./x/????????/?*"}, blurred(record, []string{"patients/ann"}, nil).Patterns())
 }

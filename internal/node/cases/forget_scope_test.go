@@ -21,7 +21,7 @@ func TestARedactedCopyStillSaysWhatWasLeftOut(t *testing.T) {
 	}}
 	forget(manifest, []string{"patients/ana"})
 	require.Equal(t, &api.Coverage{
-		Partial: true, TopBytes: 4, Exclude: list("db/", "./patients/?*/tmp", "!keep"), LeftOut: list("disk", "patients"),
+		Partial: true, TopBytes: 4, Exclude: list("db/", "./patients/?*/tmp", api.MayTakeBack+"?*", "!keep"), LeftOut: list("disk", "patients"),
 	}, manifest.Coverage)
 }
 

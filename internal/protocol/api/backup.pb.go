@@ -320,7 +320,9 @@ type Timing struct {
 	// How far its date is behind the other site's clocks, if those agreed better with the client's.
 	DatedEarly int64 `protobuf:"varint,2,opt,name=dated_early,json=datedEarly,proto3" json:"dated_early,omitempty"`
 	// When its source first backed up, by the servers' clocks, if it had an earlier backup at the time.
-	SourceSince   int64 `protobuf:"varint,310,opt,name=source_since,json=sourceSince,proto3" json:"source_since,omitempty"`
+	SourceSince int64 `protobuf:"varint,310,opt,name=source_since,json=sourceSince,proto3" json:"source_since,omitempty"`
+	// Level 3. The date of its series' last backup before it, if the source saved something else in between.
+	SeriesBefore  int64 `protobuf:"varint,880,opt,name=series_before,json=seriesBefore,proto3" json:"series_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Timing) GetDatedEarly() int64 {
 func (x *Timing) GetSourceSince() int64 {
 	if x != nil {
 		return x.SourceSince
+	}
+	return 0
+}
+
+func (x *Timing) GetSeriesBefore() int64 {
+	if x != nil {
+		return x.SeriesBefore
 	}
 	return 0
 }
@@ -1182,12 +1191,13 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\bunparked\x18\xcd\x03 \x01(\x03R\bunparked\x12\x19\n" +
 	"\aclashes\x18\xce\x03 \x01(\bR\aclashes\x12&\n" +
 	"\x0eawaits_officer\x18\xcf\x03 \x01(\bR\rawaitsOfficer\x12+\n" +
-	"\x05churn\x18\xbc\x05 \x01(\v2\x14.lockvault.api.ChurnR\x05churn\"a\n" +
+	"\x05churn\x18\xbc\x05 \x01(\v2\x14.lockvault.api.ChurnR\x05churn\"\x87\x01\n" +
 	"\x06Timing\x12\x12\n" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +
 	"datedEarly\x12\"\n" +
-	"\fsource_since\x18\xb6\x02 \x01(\x03R\vsourceSince\"\x9e\x01\n" +
+	"\fsource_since\x18\xb6\x02 \x01(\x03R\vsourceSince\x12$\n" +
+	"\rseries_before\x18\xf0\x06 \x01(\x03R\fseriesBefore\"\x9e\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +

@@ -96,6 +96,7 @@ func (m *Timing) CloneVT() *Timing {
 	r.Took = m.Took
 	r.DatedEarly = m.DatedEarly
 	r.SourceSince = m.SourceSince
+	r.SeriesBefore = m.SeriesBefore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -710,6 +711,13 @@ func (m *Timing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeriesBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeriesBefore))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SourceSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceSince))
@@ -1595,6 +1603,9 @@ func (m *Timing) SizeVT() (n int) {
 	}
 	if m.SourceSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceSince))
+	}
+	if m.SeriesBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeriesBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2621,6 +2632,25 @@ func (m *Timing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeriesBefore", wireType)
+			}
+			m.SeriesBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeriesBefore |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5339,6 +5369,25 @@ func (m *Timing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeriesBefore", wireType)
+			}
+			m.SeriesBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeriesBefore |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2,12 +2,17 @@ package api
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
 // Blur stands in a pattern of a redacted copy for a name that it must not show. What only such a pattern matches may
 // or may not have been left out.
 const Blur = "?*"
+
+// MayTakeBack starts what is left of a "!" pattern that a redaction has blurred. That now matches more, and must not
+// take it all back. For a reader who does not know this, the zero byte makes it match nothing.
+const MayTakeBack = "!\x00"
 
 // MatchRules returns the Rules by which the patterns and LeftOut are read. Redactions up to 0.6.0 dropped that number,
 // but every release that records Symlinks reads them as 2 does.
@@ -18,27 +23,31 @@ func (c *Coverage) MatchRules() uint32 {
 	return c.GetRules()
 }
 
-// brokenBraces matches a "*" between slashes that lies in braces, or has a comma after it that lies in none.
-var brokenBraces = regexp.MustCompile(`\{[^}]*/\*/|(^|/)\*/[^{]*,`)
-
-// Patterns returns Exclude. Redactions up to 0.6.0 put "*" for all between two slashes, even a comma or a brace, so a
-// pattern of theirs that shows signs of it may have matched anything.
+// Patterns returns Exclude. Redactions up to 0.6.0 put "*" for all between two slashes, even commas and braces, so a
+// pattern of theirs that has such a part may have matched anything.
 func (c *Coverage) Patterns() (texts []string) {
 	for _, raw := range c.GetExclude() {
-		if c.Partial && c.Rules == 0 && brokenBraces.Match(raw) && raw[0] != '!' {
-			raw = []byte(Blur)
+		text := string(raw)
+		if c.Partial && c.Rules == 0 && !strings.HasPrefix(text, "!") && slices.Contains(strings.Split(text, "/"), "*") {
+			text = Blur
 		}
-		texts = append(texts, string(raw))
+		texts = append(texts, text)
 	}
 	return texts
 }
 
-// IsBlurred reports whether one of Patterns has lost a whole name to a redaction.
-func (c *Coverage) IsBlurred(pattern string) bool {
-	for stretch := range strings.FieldsFuncSeq(pattern, func(r rune) bool { return strings.ContainsRune("/{,}", r) }) {
-		if stretch == Blur {
-			return c.GetPartial() && pattern[0] != '!'
-		}
+// stretch matches the text between a pattern's slashes, braces and commas.
+var stretch = regexp.MustCompile(`[^/{,}]+`)
+
+// Unblurred narrows one of Patterns to what it surely excluded: a stretch that may have lost a name to a redaction matches nothing.
+func (c *Coverage) Unblurred(pattern string) string {
+	if !c.GetPartial() || strings.HasPrefix(pattern, "!") {
+		return pattern
 	}
-	return false
+	return stretch.ReplaceAllStringFunc(pattern, func(text string) string {
+		if strings.Trim(text, "?*") == "" && strings.Contains(text, "?") {
+			return "\x00"
+		}
+		return text
+	})
 }

@@ -39,7 +39,7 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error
 			return vault.Errorf(vault.Unavailable, "source %q is empty, and its earlier backups cannot be looked at: %v", b.Source, err.Error())
 		}
 	}
-	noteSourceAge(b, p)
+	s.noteEarlierDates(b, p)
 	if b.Independent {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -27,10 +28,14 @@ func (s *Service) timing(scan Scan) *api.Timing {
 	return timing
 }
 
-// noteSourceAge hands the date of a source's first backup on to its next, so that it outlasts the first's expiry.
-func noteSourceAge(b *catalog.Backup, p *catalog.Precedent) {
-	if p.GetSourceSince() != 0 {
-		b.Timing = cmp.Or(b.Timing, new(api.Timing))
-		b.Timing.SourceSince = p.SourceSince
+// noteEarlierDates hands the dates of a source's earlier backups on to its next, so that they outlast those.
+func (s *Service) noteEarlierDates(b *catalog.Backup, p *catalog.Precedent) {
+	if p.GetSourceSince() == 0 {
+		return
+	}
+	b.Timing = cmp.Or(b.Timing, new(api.Timing))
+	b.Timing.SourceSince = p.SourceSince
+	if s.config.Peers.Map().Level() >= vault.GuardLevel {
+		b.Timing.SeriesBefore = p.SeriesBefore
 	}
 }

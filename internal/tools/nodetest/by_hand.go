@@ -65,7 +65,9 @@ func (h *ByHand) Put(plain []byte) vault.Pointer {
 // Commit makes a backup of a root folder and the entries.
 func (h *ByHand) Commit(manifest *api.Manifest, entries ...tree.Entry) (client.BackupID, error) {
 	builder := tree.NewBuilder(nil)
-	require.NoError(h, builder.Add(&tree.Entry{Kind: tree.Dir, Mode: 0o755}))
+	if len(entries) == 0 || entries[0].Path != "" {
+		require.NoError(h, builder.Add(&tree.Entry{Kind: tree.Dir, Mode: 0o755}))
+	}
 	for i := range entries {
 		require.NoError(h, builder.Add(&entries[i]))
 	}

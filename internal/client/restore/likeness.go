@@ -1,0 +1,139 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// A backup shows that a file did not exist only for the folder that it was made of. So Delete removes files from
+// another folder only if that is a copy of the top, or if the user names the top among the paths.
+//
+// A copy is known by its files, and never by its path: links, bind mounts, shares and rescue systems give any folder any path.
+
+// likeness compares a destination with a backup. It counts entries that are not folders.
+type likeness struct {
+	saved     int // in the backup
+	shared    int // those of them whose path the destination has too
+	unchanged int // those of them that also have the saved size and time
+	doomed    int // in the destination, for Delete to remove
+	example   string
+}
+
+// isCopy asks for more of names than of sizes and times, since unrelated folders share names such as index.html.
+func (l likeness) isCopy() bool {
+	if 2*l.unchanged > l.saved || l.unchanged > l.doomed {
+		return true
+	}
+	hasHalf := 2*l.shared > l.saved || l.unchanged > 0 && 2*l.unchanged == l.saved
+	return hasHalf && l.shared >= l.doomed
+}
+
+// checkCopy refuses Delete in a destination that is not the top itself, unless that is harmless or plainly meant.
+func (f *fitting) checkCopy(underTop bool) error {
+	whole := f.selection.Contains("")
+	if whole && len(f.Paths) > 0 && !underTop {
+		return nil
+	}
+	chosen, err := f.compare(f.selection)
+	switch {
+	case err != nil || chosen.isCopy():
+		return err
+	case underTop && whole && !f.oneFile:
+		return f.misfit(localPath(f.top))
+	case chosen.doomed == 0:
+		return nil
+	}
+	if !whole {
+		if all, err := f.compare(snapshot.Selection{""}); err != nil || all.isCopy() {
+			return err
+		}
+	}
+	remedy := "add --path . (in a plan, paths: [.])"
+	if !whole {
+		remedy = "restore with --overwrite first"
+	}
+	return fmt.Errorf("%w; it is no copy of the top, and would lose files such as %q: to make it one all the same, %s",
+		f.misfit(localPath(f.top)), chosen.example, remedy)
+}
+
+// compare changes nothing. It stops at a lost part of the tree, as Delete does.
+func (f *fitting) compare(selection snapshot.Selection) (l likeness, _ error) {
+	top, found, err := openPath(f.dest)
+	if err != nil {
+		l.doom(".")
+		return l, nil //nolint:nilerr // what cannot be read may hold anything
+	}
+	defer top.closeTop()
+	m := newMirror(top, found)
+	m.left = func(at *level) error {
+		if selection.Contains(at.entry.Path) && !at.entry.Implied && at.folder != nil {
+			f.countDoomed(&l, *at.folder, at.found, at.entry.Path, at.saved)
+		} else if at.folder == nil {
+			l.doom(at.entry.Path)
+		}
+		return f.snapshot.Interrupted()
+	}
+	err = m.walk(f.snapshot.Entries(selection, true), nil, func(e *tree.Entry, now twin) error {
+		if e.Kind == tree.Dir {
+			return nil
+		}
+		l.saved++
+		switch {
+		case now.err != nil:
+		case now.isDir():
+			f.countDoomedUnder(&l, *now.in.folder, now.status, e.Path)
+		case now.size == e.Size && now.modified.Equal(e.ModTime):
+			l.shared, l.unchanged = l.shared+1, l.unchanged+1
+		default:
+			l.shared++
+		}
+		return nil
+	})
+	if err == nil || errors.Is(err, snapshot.ErrGap) {
+		return l, nil
+	}
+	return l, f.snapshot.Finish(err)
+}
+
+func (l *likeness) doom(path string) {
+	if l.doomed++; l.doomed == 1 {
+		l.example = path
+	}
+}
+
+// countDoomed takes a folder of the destination, and the names that the backup has in it.
+func (f *fitting) countDoomed(l *likeness, folder handle, found status, path string, saved map[string]bool) {
+	names, err := folder.names()
+	if err != nil {
+		l.doom(path)
+	}
+	for _, name := range names {
+		if saved[name] || isStaging(name) || ofTheVolume(folder, name) || f.snapshot.Interrupted() != nil {
+			continue
+		}
+		below, err := folder.stat(name)
+		switch path := tree.Join(path, name); {
+		case errors.Is(err, fs.ErrNotExist), below.startsVolume(found), f.reach.spares(path, below.isDir()), path == f.keep:
+		case below.isDir():
+			f.countDoomedUnder(l, folder, below, path)
+		default:
+			l.doom(path)
+		}
+	}
+}
+
+// countDoomedUnder takes a folder that the backup lacks, and the one that holds it.
+func (f *fitting) countDoomedUnder(l *likeness, in handle, found status, path string) {
+	_, name := tree.Split(path)
+	folder, err := in.openFolder(name)
+	if err != nil {
+		l.doom(path)
+		return
+	}
+	defer func() { _ = folder.close() }()
+	f.countDoomed(l, folder, found, path, nil)
+}

@@ -1,0 +1,19 @@
+# Where a rollback may delete
+
+**The problem.** `restore --delete` makes any folder a copy of the backup's top. Given the wrong folder or the wrong backup, it deletes files that no backup has.
+Three rounds of guards each named wrong folders by their paths: above the top, under it, behind a link. Testers (models) got past each, in [F1a](bugs/F1a-rollback-wipes-a-folder-beside-the-named-paths.md) and [F2a](bugs/F2a-three-ways-past-the-rollback-guards.md). On a rescue system none of them applied.
+
+**The rule.** A backup proves that a file did not exist only for the folder that it was made of. Any other folder must show by its files that it is a copy, or the user must name the top with `--path .`. The check is `restore/likeness.go`.
+
+| Option | Verdict |
+| --- | --- |
+| More guards by path, with the mount's root from the kernel's table | It mends bind mounts, but not shares, replaced disks or another job's backup. It is kept only to name the folder that was meant. |
+| Delete only in the saved folder itself | It is the simplest, but breaks every script and plan that refreshes a copy. |
+| Compare the names in the top folder | `/var` and `/` share `lib` and `tmp`, and the loss lies deeper. |
+| One file with the saved size and time | Folders from one package or skeleton share such files. |
+| Count files at all depths, and ask for a majority | Chosen. |
+| In doubt, overwrite and only keep the extra files | It would still replace files, and fill the wrong folder, which then passes for a copy. So nothing is changed. |
+
+**What it cannot tell.** Two installations of one program are copies of each other by any test of files. So is a folder into which the backup has been restored with `--overwrite`. And the folder at the saved path counts as the saved one on any machine, since that is how a replacement is restored.
+
+**Cost.** One more walk of the tree and the folder, except in the saved folder itself. Fifteen tests of the pruner rolled a backup of `/srv` back over an unrelated temporary folder, and were refused. They now say that the backup is of that folder, and assert what they did.
