@@ -15,6 +15,8 @@ type RestoreOptions struct {
 	// Delete is Overwrite, and afterwards removes what the backup shows not to have existed. It spares what the
 	// backup excluded, skipped or could not read, and other mounts. After a path was missed it removes nothing.
 	Delete bool
+	// AnyFolder lets Delete make a copy of the backup's top out of a folder that is none yet.
+	AnyFolder bool
 	// Confirm is asked before Delete goes by a backup that has no full record of what it left out.
 	// Unless it is set and returns nil, nothing is changed.
 	Confirm func() error
@@ -78,7 +80,7 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed,
 		OnlyAlike: options.onlyAlike, OnlyAdd: options.onlyAdd,
 		Delete: options.Delete, Confirm: options.Confirm, DryRun: options.DryRun, NumericOwners: options.NumericOwners, Changed: options.Changed,
-		Keep: options.keep,
+		Keep: options.keep, AnyFolder: options.AnyFolder,
 	})
 	return result, withKind(err)
 }

@@ -3,7 +3,7 @@
 **The problem.** `restore --delete` makes any folder a copy of the backup's top. Given the wrong folder or the wrong backup, it deletes files that no backup has.
 Three rounds of guards each named wrong folders by their paths: above the top, under it, behind a link. Testers (models) got past each, in [F1a](bugs/F1a-rollback-wipes-a-folder-beside-the-named-paths.md) and [F2a](bugs/F2a-three-ways-past-the-rollback-guards.md). On a rescue system none of them applied.
 
-**The rule.** A backup proves that a file did not exist only for the folder that it was made of. Any other folder must show by its files that it is a copy, or the user must name the top with `--path .`. The check is `restore/likeness.go`.
+**The rule.** A backup proves that a file did not exist only for the folder that it was made of. Any other folder must show by its files that it is a copy, or the user must vouch for it with `--yes` or `--path .`. The check is `restore/likeness.go`.
 
 | Option | Verdict |
 | --- | --- |
@@ -12,6 +12,7 @@ Three rounds of guards each named wrong folders by their paths: above the top, u
 | Compare the names in the top folder | `/var` and `/` share `lib` and `tmp`, and the loss lies deeper. |
 | One file with the saved size and time | Folders from one package or skeleton share such files. |
 | Count files at all depths, and ask for a majority | Chosen. |
+| Only `--path .` vouches | The recorded check rolls one folder between unrelated backups with `--delete --yes`, as a user's script may. That flag already accepts a deletion without full proof. |
 | In doubt, overwrite and only keep the extra files | It would still replace files, and fill the wrong folder, which then passes for a copy. So nothing is changed. |
 
 **What it cannot tell.** Two installations of one program are copies of each other by any test of files. So is a folder into which the backup has been restored with `--overwrite`. And the folder at the saved path counts as the saved one on any machine, since that is how a replacement is restored.

@@ -67,6 +67,7 @@ one file is written straight to it.`,
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if !asTar && (options.Overwrite || options.Delete) {
 			source.overwrites, source.paths = args[1], options.Paths
+			options.AnyFolder = *yes
 		}
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		defer limitMemory()()

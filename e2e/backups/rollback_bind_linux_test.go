@@ -18,5 +18,6 @@ func TestF2a_AFolderUnderTheTopIsNotWipedThroughABindMount(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(export, syscall.MNT_DETACH)) })
 	c := e2e.StartCluster(t)
 	c.Backup(srv, "web")
-	requireNoFit(t, c, "web", export)
+	require.Contains(t, c.Fails(1, "restore", "latest", export, "--source", "web", "--delete"), "does not fit")
+	require.FileExists(t, export+"/records.txt")
 }

@@ -43,6 +43,16 @@ func TestF2_ADestinationIsJudgedWhateverLeadsToIt(t *testing.T) {
 	}
 }
 
+func TestF1a_AFolderOfARescuedDiskIsWipedOnlyWithYes(t *testing.T) {
+	t.Parallel()
+	c, dest := e2e.StartCluster(t), folders(t, "ana")+"/ana"
+	id := c.Backup(folders(t, "ana", "bob"), "homes").ID
+	require.Contains(t, c.Fails(1, "restore", id, dest, "--delete"), "no copy of the top")
+	require.FileExists(t, dest+"/ana.txt")
+	c.OK("restore", id, dest, "--delete", "--yes")
+	require.NoFileExists(t, dest+"/ana.txt")
+}
+
 func TestARedactedCopyIsReadAsItsOriginalWas(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)

@@ -13,6 +13,6 @@ Fixed. `--delete` removes files only from the folder that was saved, or from a c
 
 **Fix.** The guards listed wrong destinations and let all others pass. Now a destination must show that it is a right one: see [where a rollback may delete](../rollback-places.md). `isNoCopy` is gone.
 
-**Cost.** A rollback of another folder walks the tree and that folder once more. One that is no copy needs `--path .`.
+**Cost.** A rollback of another folder walks the tree and that folder once more. One that is no copy needs `--yes` or `--path .`.
 
 **Test.** `TestF1a_DeleteRemovesFilesOnlyFromTheTopOrACopyOfIt`.

@@ -10,7 +10,7 @@ import (
 )
 
 // A backup shows that a file did not exist only for the folder that it was made of. So Delete removes files from
-// another folder only if that is a copy of the top, or if the user names the top among the paths.
+// another folder only if that is a copy of the top, or if the user vouches for it.
 //
 // A copy is known by its files, and never by its path: links, bind mounts, shares and rescue systems give any folder any path.
 
@@ -35,7 +35,7 @@ func (l likeness) isCopy() bool {
 // checkCopy refuses Delete in a destination that is not the top itself, unless that is harmless or plainly meant.
 func (f *fitting) checkCopy(underTop bool) error {
 	whole := f.selection.Contains("")
-	if whole && len(f.Paths) > 0 && !underTop {
+	if (f.AnyFolder || whole && len(f.Paths) > 0) && !underTop {
 		return nil
 	}
 	chosen, err := f.compare(f.selection)
@@ -52,12 +52,8 @@ func (f *fitting) checkCopy(underTop bool) error {
 			return err
 		}
 	}
-	remedy := "add --path . (in a plan, paths: [.])"
-	if !whole {
-		remedy = "restore with --overwrite first"
-	}
-	return fmt.Errorf("%w; it is no copy of the top, and would lose files such as %q: to make it one all the same, %s",
-		f.misfit(localPath(f.top)), chosen.example, remedy)
+	return fmt.Errorf("%w; it is no copy of the top, and would lose files such as %q: to make it one all the same, give --yes, "+
+		"or paths: [.] in a plan", f.misfit(localPath(f.top)), chosen.example)
 }
 
 // compare changes nothing. It stops at a lost part of the tree, as Delete does.
