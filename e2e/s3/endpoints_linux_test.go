@@ -45,6 +45,7 @@ func TestEndpoints(t *testing.T) {
 	run("G5 a listing names no other key", listingNamesNoOtherKey)
 	run("G6 what is not obeyed is refused", unobeyedIsRefused)
 	run("G6 a URL's arguments count as headers", argumentsCountAsHeaders)
+	run("F51 a document at a presigned URL fits its hash", presignedDocumentsFitTheirHash)
 	run("G6 conditions are read as in HTTP", conditionsAreHTTPs)
 	run("G7 signed chunks must reach their end", signedChunksMustEnd)
 	run("G9 right requests are taken", rightRequestsAreTaken)

@@ -71,8 +71,8 @@ func (u user) ask(method, target, body string, headers ...string) answer {
 	return u.send(u.sign(u.newRequest(method, target, headers), time.Now()), body)
 }
 
-func (u user) putPresigned(target, body string) answer {
-	request := u.newRequest(http.MethodPut, target+"&X-Amz-Expires=600", nil)
+func (u user) putPresigned(target, body string, headers ...string) answer {
+	request := u.newRequest(http.MethodPut, target+"&X-Amz-Expires=600", headers)
 	signed, _, err := signer.PresignHTTP(u.t.Context(), u.credentials(), request, unsigned, "s3", "us-east-1", time.Now())
 	require.NoError(u.t, err)
 	request.URL, err = url.Parse(signed)
@@ -108,6 +108,7 @@ func unobeyedIsRefused(t *testing.T, _ *e2e.S3, east, west user) {
 		require.Equal(t, 501, east.ask(request[0], "/only"+request[1], body, request[2:]...).status, request)
 	}
 	require.Equal(t, 400, east.ask("PUT", "/only", "", "X-Amz-Copy-Source: ").status)
+	require.Equal(t, 501, east.ask("PUT", "/summed", "", "X-Amz-Copy-Source: db-1/only", "X-Amz-Checksum-Crc32: AAAAAQ==").status)
 	west.requireHas("only", []byte("copy"))
 }
 
@@ -130,6 +131,15 @@ func argumentsCountAsHeaders(t *testing.T, _ *e2e.S3, east, west user) {
 	require.Equal(t, map[string]string{"ward": "7"}, got.Metadata)
 	require.EqualValues(t, "ON", got.ObjectLockLegalHoldStatus)
 	require.Equal(t, &until, got.ObjectLockRetainUntilDate)
+}
+
+func presignedDocumentsFitTheirHash(t *testing.T, _ *e2e.S3, east, west user) {
+	const tags = "<Tagging><TagSet><Tag><Key>ward</Key><Value>7</Value></Tag></TagSet></Tagging>"
+	hash := fmt.Sprintf("%s: %x", payloadHeader, sha256.Sum256([]byte(tags)))
+	require.Empty(t, codeOf(east.put("hashed", nil)))
+	require.Equal(t, 200, east.putPresigned("/hashed?tagging", tags, hash).status)
+	require.Equal(t, 400, east.putPresigned("/hashed?tagging", strings.Replace(tags, "7", "8", 1), hash).status)
+	require.Contains(t, west.ask("GET", "/hashed?tagging", "").body, "<Value>7<")
 }
 
 func conditionsAreHTTPs(t *testing.T, _ *e2e.S3, east, west user) {

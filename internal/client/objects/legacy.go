@@ -87,6 +87,15 @@ func (b *Bucket) unlessSoAlready(ctx context.Context, o *api.StoredObject, on bo
 	return nil
 }
 
+// unlessExists takes a refusal to create a bucket, which nodes of 0.6.0 give for any that exists.
+func (s *Session) unlessExists(ctx context.Context, asked *api.Bucket, refusal error) error {
+	b, err := s.fetchBucket(ctx, asked.Name)
+	if errors.Is(err, ErrNoBucket) || err == nil && asked.ObjectLock && !b.ObjectLock {
+		return refusal
+	}
+	return err
+}
+
 // keepOpen follows a put's commit, and takes that back if the bucket has been deleted.
 func (b *Bucket) keepOpen(ctx context.Context, put []byte) error {
 	now, err := b.session.fetchBucket(ctx, b.Name)

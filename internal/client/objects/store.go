@@ -6,6 +6,7 @@ package objects
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -148,11 +149,46 @@ func (s *Session) ChangeBucket(ctx context.Context, action api.BucketChange_Acti
 	if err := s.mayUse(bucket.Name); err != nil {
 		return err
 	}
+	creates := action == api.BucketChange_CREATE
+	if creates {
+		if err := s.endFormerUploads(ctx, bucket.Name); err != nil {
+			return vault.NoEffect(err)
+		}
+	}
 	err := s.config.ChangeBucket(ctx, &api.BucketChange{Action: action, Bucket: bucket, KeyName: s.Key.Name})
-	if vault.KindOf(err) == vault.NotFound {
+	switch kind := vault.KindOf(err); {
+	case kind == vault.NotFound:
 		return ErrNoBucket
+	case kind == vault.Locked && creates && !s.guarded():
+		return s.unlessExists(ctx, bucket, err)
 	}
 	return err
+}
+
+// endFormerUploads ends the multipart uploads that an interrupted Remove has left of an earlier bucket of the same name.
+// It looks for the bucket again after it has listed them, so none is of a bucket that a rival has just made.
+func (s *Session) endFormerUploads(ctx context.Context, name string) error {
+	if _, err := s.fetchBucket(ctx, name); !errors.Is(err, ErrNoBucket) {
+		return err
+	}
+	former := &Bucket{&api.Bucket{Name: name}, s}
+	former.Cell = uint32(s.config.Cluster.Map().CellFor(former.Source()))
+	uploads, err := former.openUploads(ctx)
+	if err != nil || len(uploads) == 0 {
+		return err
+	}
+	if _, err := s.fetchBucket(ctx, name); !errors.Is(err, ErrNoBucket) {
+		return err
+	}
+	return former.endUploads(ctx, uploads)
+}
+
+func (b *Bucket) openUploads(ctx context.Context) ([]*api.StoredObject, error) {
+	return b.all(ctx, (&api.Object{Kind: api.Object_UPLOAD}).Name())
+}
+
+func (b *Bucket) endUploads(ctx context.Context, uploads []*api.StoredObject) error {
+	return forEach(uploads, func(u *api.StoredObject) error { return b.EndUpload(ctx, u.Backup.Id) })
 }
 
 // A bucket's record and its objects may be in different cells, so its deletion and a put must find each other. The deletion
@@ -172,7 +208,7 @@ func (b *Bucket) Remove(ctx context.Context) error {
 	if err := b.checkEmpty(ctx); err != nil {
 		return err
 	}
-	uploads, err := b.all(ctx, (&api.Object{Kind: api.Object_UPLOAD}).Name())
+	uploads, err := b.openUploads(ctx)
 	if err != nil {
 		return err
 	}
@@ -181,7 +217,7 @@ func (b *Bucket) Remove(ctx context.Context) error {
 		return ErrNotEmpty
 	}
 	if err == nil {
-		_ = forEach(uploads, func(u *api.StoredObject) error { return b.EndUpload(ctx, u.Backup.Id) }) // if not, they expire
+		_ = b.endUploads(ctx, uploads) // if not, they expire
 	}
 	return err
 }

@@ -155,7 +155,10 @@ func (r *request) checkCall() error {
 			return err
 		}
 	}
-	return nil
+	if calls[at].sendsObject() {
+		return nil
+	}
+	return r.checkDocumentHash()
 }
 
 // isCallsArgument reports whether an argument bears on which call is made. Those that start with "x-amz-" stand for
@@ -191,7 +194,9 @@ func (c call) checkHeader(name, value string) error {
 	switch {
 	case name == copySourceHeader && value == "":
 		return vault.Errorf(vault.Invalid, "the header %s names no object", name)
-	case !asks, isChecksumHeader(name), listed(c.headers, name), listed(anyCallsHeaders, name), slices.Contains(limitedHeaders[name], value):
+	case isChecksumHeader(name) && !listed(c.headers, copySourceHeader): // a copy has no body that it could be of
+		return nil
+	case !asks, listed(c.headers, name), listed(anyCallsHeaders, name), slices.Contains(limitedHeaders[name], value):
 		return nil
 	}
 	return s3err.GetNotImplementedErr(name, "Lockvault does not implement what this header asks for.")
@@ -229,9 +234,12 @@ func (r *request) takeHeadersFromURL(c call) error {
 	return nil
 }
 
+// sendsObject reports whether the body is that of an object or a part. Any other is a document in XML.
+func (c call) sendsObject() bool { return listed(c.headers, "x-amz-trailer") }
+
 // readsEarly reports whether the library has acted on a header, or on its absence, before the request gets here.
 func (c call) readsEarly(name string) bool {
-	checkedAlready := isChecksumHeader(name) && !listed(c.headers, "x-amz-trailer") // any body but an object's
+	checkedAlready := isChecksumHeader(name) && !c.sendsObject()
 	return checkedAlready || listed(copySourceHeader+" x-amz-bucket-object-lock-enabled "+bodyHeaders, name)
 }
 

@@ -117,6 +117,7 @@ func (r *request) describeCopy(in *s3response.CopyObjectInput, from *original) (
 		if o.Tags, err = backend.ParseObjectTags(*in.Tagging); err != nil {
 			return nil, err
 		}
+		r.obeyOnceTag(o)
 	}
 	if o.Condition, err = r.condition(*in.Key); err != nil {
 		return nil, err

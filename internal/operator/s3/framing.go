@@ -64,10 +64,28 @@ func (r *request) checkFraming() error {
 // checkPayloadHash returns a body that fails unless it fits x-amz-content-sha256. The library sees to that itself,
 // except at a presigned URL.
 func (r *request) checkPayloadHash(body io.Reader) io.Reader {
-	payload := r.header(payloadHeader)
-	if !r.presigned() || payload == "" || utils.IsSpecialPayload(payload) {
+	if !r.statesUncheckedHash() {
 		return body
 	}
-	checked, _ := utils.NewHashReader(body, payload, utils.HashTypeSha256Hex) // it fails only for an unknown type
+	checked, _ := utils.NewHashReader(body, r.header(payloadHeader), utils.HashTypeSha256Hex) // it fails only for an unknown type
 	return checked
+}
+
+// checkDocumentHash is checkPayloadHash for a body that the library reads whole.
+func (r *request) checkDocumentHash() error {
+	if !r.statesUncheckedHash() {
+		return nil
+	}
+	if length := r.http.Request.Header.ContentLength(); length == unknownSize || length > maxDocumentBytes {
+		return notImplemented("At a presigned URL, Lockvault checks the hash of a document only if it has a length of 4 MiB at most.")
+	}
+	_, err := io.Copy(io.Discard, r.checkPayloadHash(bytes.NewReader(r.http.PostBody())))
+	return err
+}
+
+const maxDocumentBytes = 4 << 20
+
+func (r *request) statesUncheckedHash() bool {
+	payload := r.header(payloadHeader)
+	return r.presigned() && payload != "" && !utils.IsSpecialPayload(payload)
 }

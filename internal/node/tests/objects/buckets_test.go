@@ -174,3 +174,24 @@ func TestG3_TheCommitCarriesTheLegalHold(t *testing.T) {
 		}
 	})
 }
+
+func TestF52_ANewBucketHasNoUploadOfAnEarlierOne(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		ctx, upload := t.Context(), &api.Object{Kind: api.Object_UPLOAD, Key: []byte("dump")}
+		isOpen := func() bool {
+			found, err := s.east.Find(ctx, upload.Name(), nil)
+			require.NoError(t, err)
+			return found != nil
+		}
+		s.mustPut(s.east, &objects.Put{Object: upload})
+		s.change(api.BucketChange_CREATE, new(api.Bucket))
+		require.True(t, isOpen(), "to create a bucket that exists changes nothing")
+
+		// An endpoint dies after these steps of Remove.
+		mark := &api.Bucket{Name: bucketName, Closing: 1}
+		s.change(api.BucketChange_SET_CLOSING, mark)
+		require.NoError(t, s.session(0).ChangeBucket(ctx, api.BucketChange_DELETE, mark))
+		s.change(api.BucketChange_CREATE, new(api.Bucket))
+		require.False(t, isOpen())
+	})
+}
