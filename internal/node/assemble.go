@@ -429,7 +429,7 @@ func (n *node) openGateway() error {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		MergeMaps:   n.settings.MergeWithCells,
 		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), Credential: n.config.Credential, ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
-		Compared: n.rebuild.Compared, Covers: n.objects.Covers, Guard: n.guard,
+		Compared: n.rebuild.Compared, Covers: n.objects.Covers, KeptBy: n.objects.KeptBy, Guard: n.guard,
 	})
 	n.rebuild.UseHolds(logHolds)
 	details.Register(details.Config{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -395,6 +396,11 @@ func protectsOtherwise(reply, current answer, holdsTell bool) bool {
 		return listsOtherwise(ours, current.(*api.ListReply), holdsTell)
 	case *api.SourceHoldsReply:
 		return holdsTell && !slices.EqualFunc(ours.Holds, current.(*api.SourceHoldsReply).Holds, sameHold)
+	case *api.ObjectsReply:
+		return showsOtherwise(ours, current.(*api.ObjectsReply), holdsTell)
+	case *api.BucketsReply:
+		theirs := current.(*api.BucketsReply)
+		return !slices.EqualFunc(ours.Keys, theirs.Keys, equal) || !slices.EqualFunc(ours.Buckets, theirs.Buckets, equal)
 	case *api.CredentialList:
 		return lacksCredentials(ours, current.(*api.CredentialList))
 	case *api.CasesInReply:
@@ -434,6 +440,21 @@ func listsOtherwise(ours, theirs *api.ListReply, holdsTell bool) bool {
 		now := current[string(b.Id)]
 		return now != nil && (now.LockedUntil > b.LockedUntil || holdsTell && !slices.EqualFunc(now.Holds, b.Holds, sameHold))
 	})
+}
+
+func equal[M proto.Message](x, y M) bool { return proto.Equal(x, y) }
+
+// showsOtherwise is listsOtherwise for objects, which also have tags.
+func showsOtherwise(ours, theirs *api.ObjectsReply, holdsTell bool) bool {
+	tags := map[string]map[string]string{}
+	for _, o := range theirs.Objects {
+		tags[string(o.Backup.Id)] = o.Object.GetTags()
+	}
+	retagged := slices.ContainsFunc(ours.Objects, func(o *api.StoredObject) bool {
+		now, known := tags[string(o.Backup.Id)]
+		return known && !maps.Equal(now, o.Object.GetTags())
+	})
+	return retagged || listsOtherwise(&api.ListReply{Backups: listedIn(ours)}, &api.ListReply{Backups: listedIn(theirs)}, holdsTell)
 }
 
 // dropRemoved takes backups out of a listing, and counts those whose removal its site knew nothing of.

@@ -148,12 +148,8 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	if len(places) == 0 {
 		return nil, errNoSuchPath
 	}
-	covers, err := s.Covers(ctx, original, manifest.Object)
-	if err != nil {
+	if err := s.checkUncovers(ctx, original, manifest.Object); err != nil {
 		return nil, err
-	}
-	if covers {
-		return nil, api.ErrCovers(original.ID())
 	}
 	linked, err := linksUnder(reader, places)
 	if err != nil {

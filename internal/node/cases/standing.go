@@ -36,8 +36,28 @@ var standingCall = wire.NewMethod[StandingRequest, Share]("cases.standing", vaul
 // trail is how far a home has searched for a case. One that is stored is never changed.
 type trail struct {
 	after []byte
-	// holders may hold the paths. Those that could not be read are false.
-	holders map[vault.BackupID]bool
+	// holders may hold the paths.
+	holders map[vault.BackupID]holderState
+}
+
+// holderState is what is known of a backup that may hold a case's paths. All but a sure one are searched again at each look.
+type holderState int
+
+const (
+	sure holderState = iota
+	unread
+	// keptMarker is a delete marker over a protected version, which counts in its place.
+	keptMarker
+)
+
+func holderStateOf(f *api.Finding) holderState {
+	switch {
+	case f.Unreadable != "":
+		return unread
+	case f.Backup != nil: // see noteKeeper
+		return keptMarker
+	}
+	return sure
 }
 
 type trailKey struct {
@@ -91,12 +111,12 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 		key.parked, key.parkedStamp = alone.Parked, alone.Stamp
 	})
 	known, _ := f.trails.Get(key)
-	next := trail{known.after, map[vault.BackupID]bool{}}
+	next := trail{known.after, map[vault.BackupID]holderState{}}
 	var unsure []*catalog.Backup
 	f.Log.View(func(r rsm.Reader) {
-		for id, read := range known.holders {
-			if b := catalog.Successor(r, id); b != nil && b.ID() == id && read {
-				next.holders[id] = true
+		for id, how := range known.holders {
+			if b := catalog.Successor(r, id); b != nil && b.ID() == id && how == sure {
+				next.holders[id] = sure
 			} else if b != nil {
 				unsure = append(unsure, b)
 			}
@@ -128,7 +148,7 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 
 func (s *service) holdersAmong(
 	ctx context.Context, backups []*catalog.Backup, in scope, search *api.SearchRequest,
-) (holders map[vault.BackupID]bool, links []*api.Link, _ error) {
+) (holders map[vault.BackupID]holderState, links []*api.Link, _ error) {
 	findings := make([]*api.Finding, len(backups))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(searchedAtOnce)
@@ -141,10 +161,10 @@ func (s *service) holdersAmong(
 	if err := group.Wait(); err != nil {
 		return nil, nil, err
 	}
-	holders = map[vault.BackupID]bool{}
+	holders = map[vault.BackupID]holderState{}
 	for i, finding := range findings {
 		if finding != nil && !finding.OnlyLinks {
-			holders[backups[i].ID()] = finding.Unreadable == ""
+			holders[backups[i].ID()] = holderStateOf(finding)
 		}
 		links = append(links, finding.GetLinks()...)
 	}
@@ -152,13 +172,13 @@ func (s *service) holdersAmong(
 }
 
 // judge leaves it to the reader to see that the first lock's date has passed.
-func (s *service) judge(holders map[vault.BackupID]bool) *Share {
+func (s *service) judge(holders map[vault.BackupID]holderState) *Share {
 	state, release := s.Log.Snapshot()
 	defer release()
 	share, holds, owed := new(Share), catalog.GetHolds(state), s.Twin.OwedLocks(state)
-	for id := range holders {
+	for id, how := range holders {
 		switch b := catalog.GetBackup(state, id); {
-		case b == nil:
+		case b == nil || how == keptMarker:
 		case len(holds.Listing(b).Holds) > 0:
 			share.Held++
 		case b.Lock != nil || owed(b) != 0:
