@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -95,22 +96,30 @@ func requireEditedDisks(t *testing.T, c *client.Client) {
 }
 
 func requireObject(t *testing.T, c *client.Client) {
-	ctx, want := t.Context(), storedFiles("plain")["shared"]
-	keys, err := c.S3Keys(ctx)
+	bucket := storedBucket(t, c)
+	object, err := bucket.Find(t.Context(), (&api.Object{Key: []byte("dump")}).Name(), nil)
+	require.NoError(t, err)
+	requireHeldObject(t, c, bucket, object, storedFiles("plain")["shared"])
+}
+
+func storedBucket(t *testing.T, c *client.Client) *objects.Bucket {
+	keys, err := c.S3Keys(t.Context())
 	require.NoError(t, err)
 	require.Len(t, keys, 1)
-	session, err := c.ObjectStore().Open(ctx, keys[0].AccessKey, "db-1")
+	session, err := c.ObjectStore().Open(t.Context(), keys[0].AccessKey, "db-1")
 	require.NoError(t, err)
-	bucket, err := session.Bucket(ctx, "db-1")
+	bucket, err := session.Bucket(t.Context(), "db-1")
 	require.NoError(t, err)
-	object, err := bucket.Find(ctx, (&api.Object{Key: []byte("dump")}).Name(), nil)
-	require.NoError(t, err)
-	body, err := bucket.Read(ctx, object, 0, int64(len(want)))
+	return bucket
+}
+
+func requireHeldObject(t *testing.T, c *client.Client, bucket *objects.Bucket, object *api.StoredObject, want string) {
+	body, err := bucket.Read(t.Context(), object, 0, int64(len(want)))
 	require.NoError(t, err)
 	defer body.Close()
 	got, err := io.ReadAll(body)
 	require.NoError(t, err)
 	require.Equal(t, want, string(got))
-	_, err = c.Erase(ctx, client.BackupID(object.Backup.Id))
+	_, err = c.Erase(t.Context(), client.BackupID(object.Backup.Id))
 	require.ErrorIs(t, err, client.Locked)
 }

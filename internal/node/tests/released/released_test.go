@@ -3,32 +3,26 @@
 package released_test
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
 	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
-	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
 // Each archive is a stopped development cluster that a release wrote, with secrets
@@ -222,36 +216,6 @@ func unpack(t *testing.T, archive string) (dir string) {
 	out, err := exec.Command("/bin/sh", "-c", `PATH="$PATH:/usr/bin:/bin" tar -xzf "testdata/$1" -C "$0"`, dir, archive).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	return dir
-}
-
-// runStore starts a store's nodes, and calls check with a client of each site.
-func runStore(t *testing.T, dir string, check func(*client.Client)) {
-	network := &testnet.Memory{}
-	configs, err := filepath.Glob(filepath.Join(dir, "nodes", "*", "node.json"))
-	require.NoError(t, err)
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	for _, path := range configs {
-		cfg, err := config.LoadNode(path)
-		require.NoError(t, err)
-		cfg.Dev = false
-		running.Go(func() {
-			assert.NoError(t, node.RunOn(ctx, cfg, node.Host{FS: vfs.Default, Network: network, Logger: slog.New(slog.DiscardHandler)}))
-		})
-	}
-	secrets, err := config.LoadCluster(filepath.Join(dir, "dev-cluster.json"))
-	require.NoError(t, err)
-	credential, err := secrets.Client(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
-	require.NoError(t, err)
-	for _, site := range []string{"east", "west"} {
-		c, err := client.New(credential, client.Options{Site: site, Cache: client.NoCache{}, Network: network})
-		require.NoError(t, err)
-		defer c.Close()
-		require.NoError(t, c.WaitHealthy(ctx, 3*time.Minute))
-		check(c)
-	}
 }
 
 // openStore checks at each site the backups that every archive has, and then what else it holds.
