@@ -47,7 +47,7 @@ func (c *Client) run(ctx context.Context, job *backup.Job) (_ *backup.Result, er
 		return nil, diskError("cannot back up", image.Name, err)
 	}
 	defer image.Close()
-	flags := &imageFlags{client: c, source: job.Source}
+	flags := &imageFlags{client: c, source: job.Source, mayPark: job.Park}
 	image.IsFlagged, image.Flag = flags.has, flags.add
 	return backup.RunImage(ctx, job)
 }

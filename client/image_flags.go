@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"time"
+	"sync"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -13,60 +15,80 @@ import (
 type imageFlags struct {
 	client *Client
 	source string
+	// mayPark lets one site take a flag alone.
+	mayPark bool
+
+	sites  []*Client // those in reach
 	asked  bool
 	chains []uint64
+	err    error
 }
 
-// has asks the cluster once. A flag only warns, so nothing fails for want of an answer.
-func (f *imageFlags) has(ctx context.Context, chain uint64) bool {
+// has asks the cluster once.
+func (f *imageFlags) has(ctx context.Context, chain uint64) (bool, error) {
 	if !f.asked {
-		ctx, cancel := context.WithTimeout(ctx, detailsPatience)
-		defer cancel()
-		reply, _ := api.GetFlaggedChains.Call(ctx, f.client.anywhere(0).With(remote.Query), &api.FlaggedChainsRequest{Source: f.source})
-		f.asked, f.chains = true, append(reply.GetChains(), f.owed(ctx)...)
+		f.asked = true
+		f.chains, f.err = f.ask(ctx)
 	}
-	return slices.Contains(f.chains, chain)
+	return slices.Contains(f.chains, chain), f.err
 }
 
-// owed returns the chains that the source's newest backups could not flag, since they were parked.
-func (f *imageFlags) owed(ctx context.Context) (chains []uint64) {
-	newest, err := f.client.Newest(ctx, NewestOptions{Source: f.source})
-	if err != nil {
-		return nil
+// ask gathers the flags of each site in reach, since either may have taken one alone. One answer is enough.
+func (f *imageFlags) ask(ctx context.Context) (chains []uint64, err error) {
+	if len(f.sites) == 0 {
+		f.sites = f.client.inReach(ctx, f.client.cluster.Sites()...)
 	}
-	for _, l := range []*Listing{newest, f.client.NewerParked(ctx, newest, time.Time{})} {
-		if l != nil {
-			chains = append(chains, f.client.imageOf(ctx, l.ID).GetUnflagged()...)
-		}
+	ctx, cancel := context.WithTimeout(ctx, detailsPatience)
+	defer cancel()
+	replies, errs := make([]*api.FlaggedChains, len(f.sites)), make([]error, len(f.sites))
+	var asking sync.WaitGroup
+	for i, there := range f.sites {
+		asking.Go(func() {
+			replies[i], errs[i] = api.GetFlaggedChains.Call(ctx, there.anywhere(0).With(remote.Query), &api.FlaggedChainsRequest{Source: f.source})
+		})
 	}
-	return chains
-}
-
-// imageOf returns what a backup's manifest has of an image, or nil if that is nothing or cannot be had.
-func (c *Client) imageOf(ctx context.Context, id BackupID) *api.Image {
-	reply, err := c.details(ctx, id.Cell(), &api.DetailsRequest{Backups: [][]byte{id[:]}})
-	if err != nil || len(reply.Details) == 0 {
-		return nil
+	asking.Wait()
+	if !slices.Contains(errs, nil) {
+		return nil, cmp.Or(cmp.Or(errs...), vault.Errorf(Unavailable, "no site answers"))
 	}
-	return reply.Details[0].Manifest.GetImage()
+	for _, reply := range replies {
+		chains = append(chains, reply.GetChains()...)
+	}
+	return chains, nil
 }
 
 func (f *imageFlags) add(ctx context.Context, chain uint64) error {
-	flag := &api.ChainFlag{Source: f.source, Chain: chain}
-	_, err := judged(ctx, f.client.anywhere(0), mapJudge, api.FlagChain, flag, &flag.Ticket)
-	return err
+	c := f.client
+	flag := func(route remote.Route, judge remote.Judge, alone bool) error {
+		request := &api.ChainFlag{Source: f.source, Chain: chain, Alone: alone}
+		_, err := judged(ctx, route, judge, api.FlagChain, request, &request.Ticket)
+		return err
+	}
+	atBoth := func() error { return flag(c.anywhere(0), mapJudge, false) }
+	if !f.mayPark || c.cluster.Map().Level() < vault.GuardLevel {
+		return atBoth()
+	}
+	return c.orAlone(ctx, c.anywhere(0), 0, atBoth, func(at vault.Site) error {
+		return flag(c.anywhere(0).At(at), remote.Judge{Site: at}, true)
+	})
 }
 
 // suspects sets Listing.Suspect, and remembers the flags by source.
-type suspects map[string]*imageFlags
+type suspects struct {
+	bySource map[string]*imageFlags
+	sites    []*Client // those in reach
+}
 
 // mark takes what the backup's manifest has of an image, if anything.
-func (s suspects) mark(ctx context.Context, c *Client, l *Listing, image *api.Image) {
+func (s *suspects) mark(ctx context.Context, c *Client, l *Listing, image *api.Image) {
 	if !image.GetByBitmap() {
 		return
 	}
-	if s[l.Source] == nil {
-		s[l.Source] = &imageFlags{client: c, source: l.Source}
+	if s.bySource == nil {
+		s.bySource = map[string]*imageFlags{}
 	}
-	l.Suspect = s[l.Source].has(ctx, image.Chain)
+	flags := cmp.Or(s.bySource[l.Source], &imageFlags{client: c, source: l.Source, sites: s.sites})
+	flagged, err := flags.has(ctx, image.Chain)
+	s.bySource[l.Source], s.sites = flags, flags.sites
+	l.Suspect, l.MayBeSuspect = flagged, err != nil // a flag only warns, so nothing fails for want of an answer
 }

@@ -80,6 +80,8 @@ type JobState struct {
 	Job       string `json:"job"`
 	Running   bool   `json:"running"`
 	DoneBytes uint64 `json:"done_bytes"`
+	// Given is when the machine got the job, if no run of it has ended yet.
+	Given time.Time `json:"given,omitzero"`
 	// The rest is of the last run that ended. Cause is empty if that saved everything.
 	Ended time.Time `json:"ended,omitzero"`
 	Cause string    `json:"cause,omitempty"`
@@ -106,7 +108,7 @@ func (m *Machine) Cause() string {
 	return "waiting"
 }
 
-// Machines returns the machines whose agents have called since the nodes started, in order of source.
+// Machines returns the machines whose agents have called, in order of source.
 func (c *Client) Machines(ctx context.Context) ([]*Machine, error) {
 	all, request := []*Machine{}, new(api.MachinesRequest)
 	for more := true; more; {
@@ -128,6 +130,9 @@ func machineFrom(m *api.Machine) *Machine {
 		state := JobState{Job: j.Job, Running: j.Running, DoneBytes: j.DoneBytes, Cause: j.Cause, Error: j.Error}
 		if j.Ended != 0 {
 			state.Ended = time.UnixMilli(j.Ended)
+		}
+		if j.Given != 0 {
+			state.Given = time.UnixMilli(j.Given)
 		}
 		out.Jobs = append(out.Jobs, state)
 	}

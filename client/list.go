@@ -41,6 +41,8 @@ type Listing struct {
 	// Suspect marks an image that was saved by a dirty bitmap which was later found to have missed a write, so that
 	// some ranges may hold older bytes. It is set only along with Details, and for ReadOptions.Opened.
 	Suspect bool
+	// MayBeSuspect says that it was saved by a dirty bitmap, and that the cluster gave no answer about its flags.
+	MayBeSuspect bool
 	// ShrunkFrom, if not 0, is the size of its series' last backup that had not shrunk. This one is under half of it.
 	ShrunkFrom uint64
 	// Churn is nil if it was compared with nothing. Unusual means that it replaced far more than is its series' habit, as after ransomware.

@@ -155,7 +155,7 @@ func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOption
 		s.Close()
 		return nil, err
 	}
-	suspects{}.mark(ctx, c, listing, s.Manifest.GetImage())
+	new(suspects).mark(ctx, c, listing, s.Manifest.GetImage())
 	options.Opened(listing)
 	return s, nil
 }

@@ -27,6 +27,7 @@ type listingJSON struct {
 	Incomplete   bool            `json:"incomplete"`
 	Damaged      bool            `json:"damaged"`
 	Suspect      bool            `json:"suspect"`
+	MayBeSuspect bool            `json:"may_be_suspect,omitempty"`
 	Shrunk       bool            `json:"shrunk"`
 	Holds        []holdJSON      `json:"holds"`
 	Unusual      bool            `json:"unusual"`
@@ -79,7 +80,7 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 		return nil
 	}
 	out := &listingJSON{
-		ID: l.ID, Source: l.Source, Suspect: l.Suspect, State: stateOf(l), LogicalBytes: l.LogicalBytes,
+		ID: l.ID, Source: l.Source, Suspect: l.Suspect, MayBeSuspect: l.MayBeSuspect, State: stateOf(l), LogicalBytes: l.LogicalBytes,
 		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: human.Exact{Time: l.Created},
 		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Shrunk: l.ShrunkFrom > 0, Holds: []holdJSON{}, listing: l,
 		Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes,
@@ -183,6 +184,9 @@ func remarks(l *client.Listing) string {
 	}
 	if l.Suspect {
 		all = append(all, "suspect")
+	}
+	if l.MayBeSuspect {
+		all = append(all, "flags unknown")
 	}
 	if l.Damaged {
 		all = append(all, "damaged")

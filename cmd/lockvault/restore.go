@@ -121,6 +121,9 @@ func (a *app) noteIncomplete(l *client.Listing) {
 	if l.Suspect {
 		a.note("backup %s is suspect: its dirty bitmap was later found to miss writes, so it may hold older bytes in places", l.ID)
 	}
+	if l.MayBeSuspect {
+		a.note("backup %s was made by a dirty bitmap, and cell 0 did not say whether that has missed writes", l.ID)
+	}
 	if l.Incomplete {
 		a.note("backup %s is incomplete: when it was made, some files could not be read or kept changing", l.ID)
 	}

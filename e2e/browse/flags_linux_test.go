@@ -1,14 +1,13 @@
 package browse
 
 import (
+	"encoding/json"
 	"fmt"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // missWrites returns a backup by bitmap, after which all of the disk is written behind the bitmap's back.
@@ -24,15 +23,22 @@ func (h host) parkFlag(t *testing.T) (wrong string) {
 	t.Helper()
 	wrong = h.missWrites()
 	h.Dev("cut")
-	h.serving("-r -B nightly disk.qcow2", func(uri string) {
-		parked := h.Run(imageBackup(uri, "--dirty-bitmap", "nightly", "--since", wrong, "--park", "--site", "east")...)
-		require.Equal(t, 9, parked.Code)
-		require.Contains(t, parked.Stderr, "differs")
-	})
+	h.parkNightAfter(wrong, "east")
 	return wrong
 }
 
-func TestKnownBug_I9aAParkedFlagIsLostBehindTheOtherSitesBackup(t *testing.T) {
+func (h host) parkNightAfter(wrong, site string) (saved e2e.Saved) {
+	h.T.Helper()
+	h.serving("-r -B nightly disk.qcow2", func(uri string) {
+		parked := h.Run(imageBackup(uri, "--dirty-bitmap", "nightly", "--since", wrong, "--park", "--site", site, "--json")...)
+		require.Equal(h.T, 9, parked.Code, parked.Stderr)
+		require.Contains(h.T, parked.Stderr, "differs")
+		require.NoError(h.T, json.Unmarshal([]byte(parked.Stdout), &saved))
+	})
+	return saved
+}
+
+func TestI9a_AFlagOutlastsANightThatIsParkedAtTheOtherSite(t *testing.T) {
 	h := newHost(t)
 	wrong := h.parkFlag(t)
 	h.serving("-r disk.qcow2", func(uri string) {
@@ -42,7 +48,30 @@ func TestKnownBug_I9aAParkedFlagIsLostBehindTheOtherSitesBackup(t *testing.T) {
 	h.WaitHealthy()
 	e2e.Eventually(t, "the parked backups' commits", func() bool { return len(h.List()) == 4 })
 	h.night("")
-	knowntest.Expect(t, regexp.MustCompile(wrong+".*suspect").MatchString(h.OK("list")), "an image that was found wrong stays flagged")
+	for _, site := range e2e.BothSites {
+		require.Regexp(t, wrong+".*suspect", h.OK("list", "--site", site))
+	}
+}
+
+func TestI9a_AFlagOutlastsTheParkedBackupThatSetItAndARestartAlone(t *testing.T) {
+	h := newHost(t)
+	wrong := h.missWrites()
+	h.Dev("cut")
+	parked := h.parkNightAfter(wrong, "west")
+	for range 4 { // a client picks either site
+		require.Regexp(t, wrong+".*suspect", h.OK("list"))
+	}
+	h.Dev("heal")
+	h.WaitHealthy()
+	e2e.Eventually(t, "the parked backup's commit", func() bool { return len(h.List()) == 3 })
+	h.OK("erase", parked.ID, "--yes")
+	require.Regexp(t, wrong+".*suspect", h.OK("list", "--site", "east"))
+
+	h.Dev("kill", "west")
+	h.Dev("kill", "east")
+	h.Dev("start", "east")
+	e2e.Eventually(t, "east to list", func() bool { return h.Run("list", "--site", "east").Code == 0 })
+	require.Contains(t, h.Run("restore", wrong, t.TempDir(), "--site", "east").Stderr, "is suspect")
 }
 
 func TestI9_AParkedNightStillFlagsTheWrongImages(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // window returns hours that lie so far from now.
@@ -182,21 +181,4 @@ func TestI12_ARestartForgetsNoAgentThatHasStopped(t *testing.T) {
 	require.Len(t, machines, 1)
 	failed.Error = "" // no node writes that down
 	require.Equal(t, []client.JobState{failed}, machines[0].Jobs)
-}
-
-func TestKnownBug_N63AStoppedAgentIsForgottenWithItsNodesDisk(t *testing.T) {
-	t.Parallel()
-	c := e2e.StartCluster(t)
-	stopFailedAgent(c)
-	c.Dev("down")
-	for _, node := range c.Nodes() {
-		if _, err := os.Stat(node.DataDir + "/agents"); err == nil {
-			t.Log("the agent has called", node.Name)
-			require.NoError(t, os.RemoveAll(node.DataDir))
-		}
-	}
-	c.Dev("up")
-	var machines []client.Machine
-	c.JSON(&machines, "job", "status")
-	knowntest.Expect(t, len(machines) == 1, "a machine whose agent has stopped is reported")
 }

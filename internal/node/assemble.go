@@ -191,7 +191,8 @@ func (n *node) openRecords() error {
 	}
 	quotas := &quota.Admin{Store: n.records, Old: &n.oldQuotas, Spread: n.settings.Spread}
 	quotas.Register(twinChecked{n})
-	images.Flags{Store: n.records}.Register(twinChecked{n})
+	twinAway := func(ctx context.Context) bool { return n.twin.TwinAway(ctx) }
+	images.Flags{Store: n.records, Peers: n.peers, TwinAway: twinAway}.Register(twinChecked{n})
 	n.moveOutOfMap(quotas.Move())
 	return nil
 }
@@ -400,7 +401,7 @@ func (n *node) openGateway() error {
 	})
 	n.start(n.objects.Run)
 	n.start(jobs.Register(jobs.Config{
-		Peers: n.peers, Server: twinChecked{n}, Store: n.records, Guard: n.guard, CheckLock: n.twin.CheckLockOf,
+		Peers: n.peers, Server: twinChecked{n}, Store: n.records, Log: n.cell, Guard: n.guard, CheckLock: n.twin.CheckLockOf,
 		FS: n.host.FS, Dir: n.dir("agents"), Logger: n.logger,
 	}))
 	buckets.Register(buckets.Config{

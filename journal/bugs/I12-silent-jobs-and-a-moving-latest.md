@@ -1,6 +1,6 @@
 # I12: A job that had stopped was hidden, and a copy of `latest` mixed two backups
 
-Partly fixed. A stopped agent is still forgotten if the nodes that it called, at most one at each site, are down or lose their disks.
+Fixed. The rest is in [N63](N63-one-job-hides-another.md) and [F141](F141-job-that-never-ended-was-hidden.md).
 
 **Found by** a reviewer of the known issues (a model), by reading.
 
@@ -17,4 +17,3 @@ To call every source incomplete that a job covers and no node remembers needs no
 **Cost.** One file is rewritten at most as often as an agent calls. A mount that runs for days keeps an old `latest`.
 
 **Tests.** `TestI12_ARestartForgetsNoAgentThatHasStopped`, `TestI12_ATimersBackupDoesNotHideAJobThatNeverGetsItsTurn` and `TestAMountShowsBackupsAsTheyWereSaved`.
-`TestKnownBug_N63AStoppedAgentIsForgottenWithItsNodesDisk` shows what is open.

@@ -1,6 +1,6 @@
 # I9: The flag on wrong images was dropped or hidden
 
-Partly fixed. The flag is still lost if the next night is parked at the other site: see [I9a](I9a-parked-flag-is-lost.md).
+Fixed. The first fix, which is told here, still lost flags. [I9a](I9a-parked-flag-is-lost.md) replaced its carrier with a record.
 
 **Found by** a tester of the client (a model).
 

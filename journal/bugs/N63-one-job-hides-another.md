@@ -1,6 +1,25 @@
 # N63: a job that saved hid one that failed
 
-[I12](I12-silent-jobs-and-a-moving-latest.md) has the present state. What follows is as of 0.6.0.
+Fixed. [I12](I12-silent-jobs-and-a-moving-latest.md) made nodes remember agents across restarts.
+
+**Found by** a tester of the agent (a model).
+
+**What was left.** Only the node that an agent called knew of it. With that node down or emptied, a stopped agent was not reported.
+
+**Fix.** Each node of cell 0 copies the others' rosters, at both sites. A copy is dated from the moment at which it was asked for, so that passing it on never makes a silent machine look fresher.
+
+| Option | Verdict |
+| --- | --- |
+| A keyed record for each machine | 52,000 changes at both sites, one at a time and each with an audit entry, and none in a cut. It would say nothing of the jobs. |
+| The agent calls more nodes | Only new agents would, and disks that are replaced one by one still lose all. |
+| Nodes push their news | A paused receiver would date it too late, and a sender must notice each emptied node. |
+| **Nodes pull** | Chosen. An emptied node asks for everything by itself. |
+
+**Cost.** Level 3. While any job exists, each node makes one small call to each other every 5 seconds, and holds the whole fleet in memory. A machine's last word can be lost with its node in those 5 seconds.
+
+**Test.** `TestN63_AStoppedAgentIsReportedWithoutTheNodeThatItCalled`. It replaces a test that emptied every node which had a roster, as all now have.
+
+## As of 0.6.0
 
 A machine had two jobs, one for its files and one for a dump. The dump failed every night, and the report said "0 missed, 0 incomplete". No alert fired.
 The report asked only whether a source had any backup in the window, and read the agents' word only to explain a miss. No release had it.

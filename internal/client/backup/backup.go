@@ -287,8 +287,6 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 	}
 	if r.Image != nil {
 		r.check(r.Image.failure(r.Image.Unchanged()))
-	} else if owed := r.parent.image.GetUnflagged(); len(owed) > 0 {
-		manifest.Image = &api.Image{Unflagged: owed} // the next image learns of them only from this backup
 	}
 	r.finishReview(manifest)
 	if r.counts.Files == 0 && r.counts.Unreadable > 0 {

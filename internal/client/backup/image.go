@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -33,11 +32,8 @@ type Image struct {
 	// TrustBitmap takes the caller's word that the bitmap belongs to that backup's disk.
 	TrustBitmap bool
 	// IsFlagged and Flag read and set the cluster's flag on a chain of this source: see api.Image.
-	IsFlagged func(ctx context.Context, chain uint64) bool
+	IsFlagged func(ctx context.Context, chain uint64) (bool, error)
 	Flag      func(ctx context.Context, chain uint64) error
-
-	// unflagged are the chains that are owed a flag. Each backup carries them on until one can set it.
-	unflagged []uint64
 }
 
 // Errors that end an attempt which goes by a bitmap. The next one reads everything.
@@ -69,10 +65,7 @@ func RunImage(ctx context.Context, job *Job) (*Result, error) {
 	if wrong {
 		const earlier = "the backups that the bitmap has made since the last full read may hold old bytes"
 		if err := job.Image.Flag(ctx, missed.chain); err != nil {
-			if !job.Park || job.Cluster.Map().Level() < vault.GuardLevel {
-				return nil, vault.NoEffect(err) // the next try takes the same samples
-			}
-			job.Image.unflagged = append(job.Image.unflagged, missed.chain)
+			return nil, vault.NoEffect(err) // the next try takes the same samples
 		}
 		warn(earlier + ", and are now flagged as suspect")
 	}
@@ -85,7 +78,6 @@ func (p *pipeline) image(manifest *api.Manifest) error {
 	if size := p.Image.Size(); size >= tree.MaxFileSize || size == 0 && !p.AllowEmpty {
 		return p.Image.failure(fmt.Errorf("its size is %d bytes", size))
 	}
-	p.Image.settleFlags(p.ctx, p.parent.image.GetUnflagged())
 	p.start() // a lone batch would split no chunk
 	root := source.ImpliedFolder("")
 	p.add(step{node: &root})
@@ -102,18 +94,10 @@ func (p *pipeline) image(manifest *api.Manifest) error {
 		manifest.Image = &api.Image{Chain: rand.Uint64()}
 		err = disk.PlanWhole(p.Image, s)
 	}
-	manifest.Image.Origin, manifest.Image.Unflagged = origin.Digests(), p.Image.unflagged
+	manifest.Image.Origin = origin.Digests()
 	s.next.last = true
 	s.addStep()
 	return p.Image.failure(err)
-}
-
-// settleFlags sets the flags that are owed, those of the parent too, as far as it can.
-func (i *Image) settleFlags(ctx context.Context, parents []uint64) {
-	i.unflagged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(i.unflagged, parents))))
-	for len(i.unflagged) > 0 && i.Flag(ctx, i.unflagged[0]) == nil {
-		i.unflagged = i.unflagged[1:]
-	}
 }
 
 // failure is the error of a backup whose disk has failed, or nil.
@@ -142,10 +126,15 @@ func (r *run) mayUseBitmap(old *tree.Entry, origin disk.Origin) bool {
 		doubt = "the last backup was read from another file or server, and may be of a clone, or by release 0.6.0"
 	case !origin.IsSeen() && !image.TrustBitmap && !strings.Contains(strings.ToLower(image.Bitmap), strings.ToLower(r.parent.id)):
 		doubt = "nothing shows that its dirty bitmap belongs to the last backup's disk: put that backup's ID in the bitmap's name, or give --trust-bitmap"
-	case image.IsFlagged(r.ctx, r.parent.image.Chain):
-		doubt = "its dirty bitmap has missed a write"
 	default:
-		return true
+		switch flagged, err := image.IsFlagged(r.ctx, r.parent.image.Chain); {
+		case err != nil:
+			doubt = fmt.Sprintf("the cluster does not say whether its dirty bitmap has missed a write: %v", err)
+		case flagged:
+			doubt = "its dirty bitmap has missed a write"
+		default:
+			return true
+		}
 	}
 	r.tell(Note{Warning, r.Image.Name, "all of it is read, since " + doubt})
 	return false

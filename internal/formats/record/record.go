@@ -32,6 +32,8 @@ const (
 	S3Key Kind = 4
 	// FlaggedImages has a source as its key, and an api.FlaggedChains as its value.
 	FlaggedImages Kind = 30
+	// FlaggedAlone has a source, the byte 0 and a chain (8, big-endian) as its key, and the byte 1 as its value.
+	FlaggedAlone Kind = 80
 	// Approval has a slot's number (4, big-endian) as its key, and an api.Approval as its value.
 	Approval Kind = 40
 	// ErasurePass has such a key, and an api.ErasurePass as its value.
@@ -47,9 +49,12 @@ const (
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.
 func (k Kind) OnNodes() bool { return k == Quota || k == Revocation || k == Suspension || k == Officer }
 
+// Addable reports whether one site alone may add to a kind (R26).
+func (k Kind) Addable() bool { return k.OnNodes() || k == FlaggedAlone }
+
 // Marked reports whether the high-water marks name the changes to a kind (R16). A node's own copy outlasts old disks without them.
 // Officers have both, since the marks also guard their credentials' records, and an operator can overrule the marks.
-func (k Kind) Marked() bool { return !k.OnNodes() || k == Officer }
+func (k Kind) Marked() bool { return !k.Addable() || k == Officer }
 
 // AnyKind accepts every kind.
 func AnyKind(Kind) bool { return true }

@@ -226,8 +226,8 @@ func (m *machine) add(c *Change) error {
 	}
 	for _, w := range c.Writes {
 		kind := record.Kind(w.Kind)
-		if len(w.Value) == 0 || !kind.OnNodes() {
-			return vault.Errorf(vault.Invalid, "one site alone can only add, and only to the kinds that nodes keep")
+		if len(w.Value) == 0 || !kind.Addable() {
+			return vault.Errorf(vault.Invalid, "one site alone can only add, and only to flags and the kinds that nodes keep")
 		}
 		if len(Get(m, kind, w.Key).GetVersions()) >= MaxVersions {
 			return vault.Errorf(vault.Failed, "the record has %d versions, which is the limit for one site alone", MaxVersions)

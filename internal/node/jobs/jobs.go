@@ -1,7 +1,7 @@
 // Package jobs keeps the jobs, tells each machine's agent its own, and remembers what the agents say.
 //
-// Jobs and requests for a run are two-site records. An agent's word is only at the node of cell 0 that it called,
-// which keeps it in a file too. It repeats all of it at each call.
+// Jobs and requests for a run are two-site records. An agent's word goes to one node of cell 0, and the others copy it
+// from there. Each keeps it in a file too. The agent repeats all of it at each call.
 package jobs
 
 import (
@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,6 +36,7 @@ type Config struct {
 	Peers  site.Peers
 	Server wire.Registrar
 	Store  *recordstore.Store
+	Log    rsm.Log
 	Guard  api.Guard
 	FS     vfs.FS
 	Dir    string
@@ -59,7 +61,14 @@ func Register(config Config) (keepRoster func(context.Context)) {
 	api.CheckIn.Handle(s.Server, s.checkIn)
 	api.ListMachines.Handle(s.Server, s.listMachines)
 	rosterCall.Handle(s.Server, s.serveRoster)
-	return s.keepRoster
+	return func(ctx context.Context) {
+		var copying sync.WaitGroup
+		if s.Peers.Self().Cell == 0 {
+			copying.Go(func() { s.copyRosters(ctx) })
+		}
+		s.keepRoster(ctx)
+		copying.Wait()
+	}
 }
 
 // jobsIn decodes records. Of several values, a job counts before a removal.

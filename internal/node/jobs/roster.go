@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 	callsPerSecond = 20
 	leastPause     = 2 * time.Second
 	// A node remembers up to maxMachines. When it has that many, it forgets those that have been silent for a week.
-	maxMachines = 1 << 16
+	maxMachines = 1 << 18
 	forgetAfter = 7 * 24 * time.Hour
 	// A page of the listing ends after pageBytes.
 	pageBytes       = 512 << 10
@@ -32,10 +33,11 @@ const (
 
 var rosterCall = wire.NewMethod[api.MachinesRequest, api.Machines]("jobs.roster", vault.RoleNode, wire.AnyMember)
 
-// roster is what the agents that call this node last said.
+// roster is what the agents last said, to this node or to another.
 type roster struct {
 	mu       sync.Mutex
 	bySource btree.Map[string, heard]
+	callers  int // how many of those are first-hand
 	swept    time.Time
 	// changed rings when the file is out of date, and copied is when that was last made.
 	changed pace.Bell
@@ -45,6 +47,8 @@ type roster struct {
 type heard struct {
 	machine *api.Machine
 	at      time.Time
+	// firstHand says that the call was to this node, since its start.
+	firstHand bool
 }
 
 func checkMachine(m *api.Machine) error {
@@ -66,18 +70,51 @@ func (r *roster) note(said *api.Machine, jobs []*api.Job) time.Duration {
 		if state.Cause != "" && !slices.Contains(api.Causes, state.Cause) {
 			state.Cause = api.CauseOther
 		}
+		state.Given = 0
+		if state.Ended == 0 {
+			state.Given = time.Now().UnixMilli()
+		}
 		kept.Jobs = append(kept.Jobs, state)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.keep(heard{kept, time.Now(), true})
+	return pauseAmong(r.callers)
+}
+
+// keep takes a machine's word unless it has a later one. The caller holds mu.
+func (r *roster) keep(h heard) {
 	r.makeRoom()
-	if last, known := r.bySource.Get(kept.Source); known || r.bySource.Len() < maxMachines {
-		r.bySource.Set(kept.Source, heard{kept, time.Now()})
-		if !known || !slices.EqualFunc(last.machine.Jobs, kept.Jobs, sameOutcome) || time.Since(r.copied) > api.LongestAgentPause {
-			r.changed.Ring()
+	last, known := r.bySource.Get(h.machine.Source)
+	if !known && r.bySource.Len() >= maxMachines || known && !h.firstHand && !h.at.After(last.at) {
+		return
+	}
+	inherit(h.machine, last.machine)
+	r.bySource.Set(h.machine.Source, h)
+	r.callers += h.calls() - last.calls()
+	if !known || !slices.EqualFunc(last.machine.Jobs, h.machine.Jobs, sameOutcome) || time.Since(r.copied) > api.LongestAgentPause {
+		r.changed.Ring()
+	}
+}
+
+func (h heard) calls() int {
+	if h.firstHand {
+		return 1
+	}
+	return 0
+}
+
+// inherit gives a machine's word what only an earlier one has of the same runs. That may be nil.
+func inherit(later, earlier *api.Machine) {
+	for _, job := range later.Jobs {
+		if at := slices.IndexFunc(earlier.GetJobs(), func(old *api.JobState) bool { return sameOutcome(old, job) }); at >= 0 {
+			old := earlier.Jobs[at]
+			job.Error = cmp.Or(job.Error, old.Error)
+			if old.Given != 0 && (job.Given == 0 || old.Given < job.Given) {
+				job.Given = old.Given
+			}
 		}
 	}
-	return pauseAmong(r.bySource.Len())
 }
 
 func sameOutcome(a, b *api.JobState) bool { return a.Job == b.Job && a.Ended == b.Ended }
@@ -94,16 +131,31 @@ func (r *roster) makeRoom() {
 	for _, h := range r.bySource.Values() {
 		if time.Since(h.at) > forgetAfter {
 			r.bySource.Delete(h.machine.Source)
+			r.callers -= h.calls()
 		}
 	}
 }
 
 func (s *service) serveRoster(_ context.Context, _ *vault.Identity, request *api.MachinesRequest) (*api.Machines, error) {
-	s.roster.mu.Lock()
-	defer s.roster.mu.Unlock()
+	page := s.roster.page(request)
+	if s.Peers.Map().Level() < vault.GuardLevel {
+		for _, m := range page.Machines {
+			for _, job := range m.Jobs {
+				job.Given = 0
+			}
+		}
+	}
+	return page, nil
+}
+
+func (r *roster) page(request *api.MachinesRequest) *api.Machines {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	page, size := new(api.Machines), 0
-	s.roster.bySource.Ascend(request.After+"\x00", func(source string, h heard) bool {
-		if !vault.SourceMatches(request.Sources, source) {
+	since := time.Now().Add(-time.Duration(request.HeardWithin))
+	r.bySource.Ascend(request.After+"\x00", func(source string, h heard) bool {
+		isNews := h.firstHand && h.at.After(since)
+		if request.HeardWithin != 0 && !isNews || !vault.SourceMatches(request.Sources, source) {
 			return true
 		}
 		if page.More = size >= pageBytes; page.More {
@@ -114,7 +166,12 @@ func (s *service) serveRoster(_ context.Context, _ *vault.Identity, request *api
 		page.Machines, size = append(page.Machines, m), size+m.SizeVT()
 		return true
 	})
-	return page, nil
+	return page
+}
+
+// keepers returns the nodes that agents call.
+func (s *service) keepers() []*site.Node {
+	return slices.Concat(s.Peers.Map().Members(0, 0), s.Peers.Map().Members(1, 0))
 }
 
 // listMachines asks all of cell 0, at both sites. The agents of a node that does not answer turn to another.
@@ -124,7 +181,7 @@ func (s *service) listMachines(ctx context.Context, from *vault.Identity, reques
 	if request.Sources = vault.AnySource; !from.Has(vault.RoleAuditor|vault.RoleAdmin) && !from.MayRead(vault.AnySource) {
 		request.Sources = from.Source
 	}
-	nodes := slices.Concat(s.Peers.Map().Members(0, 0), s.Peers.Map().Members(1, 0))
+	nodes := s.keepers()
 	pages := make([]*api.Machines, len(nodes))
 	var all sync.WaitGroup
 	for i, n := range nodes {
@@ -154,6 +211,12 @@ func merge(pages []*api.Machines) *api.Machines {
 	slices.SortFunc(all, func(a, b *api.Machine) int {
 		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.SilentFor, b.SilentFor))
 	})
+	for i, latest := 1, 0; i < len(all); i++ {
+		if all[i].Source != all[latest].Source {
+			latest = i
+		}
+		inherit(all[latest], all[i])
+	}
 	merged, size := new(api.Machines), 0
 	for _, m := range slices.CompactFunc(all, func(a, b *api.Machine) bool { return a.Source == b.Source }) {
 		merged.Machines, size = append(merged.Machines, m), size+m.SizeVT()

@@ -73,7 +73,7 @@ func (r *roster) decode(body []byte) error {
 	}
 	age := max(time.Since(time.UnixMilli(int64(binary.BigEndian.Uint64(body[1:])))), 0)
 	for _, m := range all.Machines {
-		r.bySource.Set(m.Source, heard{m, time.Now().Add(-age - time.Duration(m.SilentFor))})
+		r.bySource.Set(m.Source, heard{machine: m, at: time.Now().Add(-age - time.Duration(m.SilentFor))})
 	}
 	return nil
 }

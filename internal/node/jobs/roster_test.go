@@ -26,7 +26,7 @@ func TestAListingHasEachMachinesLatestWordOnce(t *testing.T) {
 		for more := true; more; {
 			pages := make([]*api.Machines, len(nodes)+1) // the last does not answer
 			for i := range nodes {
-				pages[i], _ = nodes[i].serveRoster(t.Context(), nil, request)
+				pages[i] = nodes[i].roster.page(request)
 			}
 			page := merge(pages)
 			require.Less(t, len(page.Machines), machines)

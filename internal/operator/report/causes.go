@@ -18,7 +18,8 @@ const unknownCause = "unknown"
 // outOfReach is the cause of a machine whose agent has stopped calling.
 const outOfReach = "out-of-reach"
 
-// A job is overdue if its last run ended more than this before the window. It may wait behind another that never ends.
+// A job is overdue if its last run ended more than this before the window, or if it was given then and none has.
+// It may wait behind another that never ends.
 const overdueAfter = 24 * time.Hour
 
 // Cause counts the missed sources whose agents give one reason. See client.Machine.Cause.
@@ -82,7 +83,7 @@ func (t *tally) failureOf(source string) string {
 		}
 	}
 	for _, job := range m.Jobs {
-		if !job.Ended.IsZero() && time.Since(job.Ended) > t.Made.Sub(t.Window.From)+overdueAfter {
+		if since := cmp.Or(job.Ended, job.Given); !since.IsZero() && time.Since(since) > t.Made.Sub(t.Window.From)+overdueAfter {
 			return m.Cause()
 		}
 	}

@@ -323,6 +323,18 @@ func TestI12_ATimersBackupDoesNotHideAJobThatNeverGetsItsTurn(t *testing.T) {
 	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
 }
 
+func TestF141_ATimersBackupDoesNotHideAJobThatHasNeverEnded(t *testing.T) {
+	f := &fake{status: client.Status{Time: now}}
+	for source, ago := range map[string]time.Duration{"db-1": 3 * day, "db-2": time.Hour} {
+		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-2 * time.Hour)})
+		job := client.JobState{Job: "dump", Given: time.Now().Add(-ago)}
+		f.machines = append(f.machines, &client.Machine{Source: source, LastContact: time.Now(), Jobs: []client.JobState{job}})
+	}
+	r, err := Make(t.Context(), f, LastDay, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
+}
+
 func TestF26_ACredentialThatOnlyRestoresNeitherRetiresNorAddsASource(t *testing.T) {
 	restore := []string{"restore"}
 	r, err := Make(t.Context(), &fake{

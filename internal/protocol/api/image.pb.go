@@ -31,9 +31,7 @@ type Image struct {
 	// As in a Coverage, for the samples of those ranges.
 	RoundEnd uint32 `protobuf:"fixed32,3,opt,name=round_end,json=roundEnd,proto3" json:"round_end,omitempty"`
 	// Digests of the NBD server that it was read from, and of that server's files. The next backup uses a bitmap only from there.
-	Origin []uint64 `protobuf:"fixed64,640,rep,packed,name=origin,proto3" json:"origin,omitempty"`
-	// Chains of this source that have missed a write, and could not be flagged while a site was away. Level 3.
-	Unflagged     []uint64 `protobuf:"fixed64,900,rep,packed,name=unflagged,proto3" json:"unflagged,omitempty"`
+	Origin        []uint64 `protobuf:"fixed64,640,rep,packed,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,19 +94,14 @@ func (x *Image) GetOrigin() []uint64 {
 	return nil
 }
 
-func (x *Image) GetUnflagged() []uint64 {
-	if x != nil {
-		return x.Unflagged
-	}
-	return nil
-}
-
 // ChainFlag says that a dirty bitmap has missed a write somewhere in one of a source's chains.
 type ChainFlag struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Chain         uint64                 `protobuf:"fixed64,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	Ticket        *Ticket                `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Chain  uint64                 `protobuf:"fixed64,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Ticket *Ticket                `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The site that gave the ticket takes the flag by itself, since the other is away. Level 3.
+	Alone         bool `protobuf:"varint,900,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +155,13 @@ func (x *ChainFlag) GetTicket() *Ticket {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *ChainFlag) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 type FlaggedChainsRequest struct {
@@ -257,17 +257,17 @@ var File_internal_protocol_api_image_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_image_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/image.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"\x8f\x01\n" +
+	"!internal/protocol/api/image.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"p\n" +
 	"\x05Image\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x1b\n" +
 	"\tby_bitmap\x18\x02 \x01(\bR\bbyBitmap\x12\x1b\n" +
 	"\tround_end\x18\x03 \x01(\aR\broundEnd\x12\x17\n" +
-	"\x06origin\x18\x80\x05 \x03(\x06R\x06origin\x12\x1d\n" +
-	"\tunflagged\x18\x84\a \x03(\x06R\tunflagged\"i\n" +
+	"\x06origin\x18\x80\x05 \x03(\x06R\x06origin\"\x80\x01\n" +
 	"\tChainFlag\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\x06R\x05chain\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\".\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x15\n" +
+	"\x05alone\x18\x84\a \x01(\bR\x05alone\".\n" +
 	"\x14FlaggedChainsRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\"'\n" +
 	"\rFlaggedChains\x12\x16\n" +

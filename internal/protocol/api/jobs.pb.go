@@ -306,7 +306,9 @@ type JobState struct {
 	Ended int64  `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	Cause string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
 	// It may name paths, so no node logs or stores it.
-	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// Until a run has ended: when a node first gave the machine this job, by that node's clock. Only nodes set it. Level 3.
+	Given         int64 `protobuf:"varint,900,opt,name=given,proto3" json:"given,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *JobState) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *JobState) GetGiven() int64 {
+	if x != nil {
+		return x.Given
+	}
+	return 0
 }
 
 // Machine is all that an agent has to say. It repeats it at each call.
@@ -521,7 +530,9 @@ type MachinesRequest struct {
 	// The page starts after this source.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Between nodes: the pattern of those that the client may see.
-	Sources       string `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`
+	Sources string `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`
+	// Between nodes, if not 0: only those whose last call was to this node, within so many nanoseconds. Level 3.
+	HeardWithin   int64 `protobuf:"varint,900,opt,name=heard_within,json=heardWithin,proto3" json:"heard_within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +579,13 @@ func (x *MachinesRequest) GetSources() string {
 		return x.Sources
 	}
 	return ""
+}
+
+func (x *MachinesRequest) GetHeardWithin() int64 {
+	if x != nil {
+		return x.HeardWithin
+	}
+	return 0
 }
 
 // Machines is a page, in order of source.
@@ -651,7 +669,7 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"1\n" +
 	"\aJobList\x12&\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\"\x97\x01\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\"\xae\x01\n" +
 	"\bJobState\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\bR\arunning\x12\x1d\n" +
@@ -659,7 +677,8 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"done_bytes\x18\x03 \x01(\x04R\tdoneBytes\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\x03R\x05ended\x12\x14\n" +
 	"\x05cause\x18\x05 \x01(\tR\x05cause\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05error\"\x87\x01\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\x12\x15\n" +
+	"\x05given\x18\x84\a \x01(\x03R\x05given\"\x87\x01\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12+\n" +
@@ -669,10 +688,11 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x06Orders\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12\x14\n" +
-	"\x05pause\x18\x03 \x01(\x03R\x05pause\"A\n" +
+	"\x05pause\x18\x03 \x01(\x03R\x05pause\"e\n" +
 	"\x0fMachinesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
-	"\asources\x18\x02 \x01(\tR\asources\"R\n" +
+	"\asources\x18\x02 \x01(\tR\asources\x12\"\n" +
+	"\fheard_within\x18\x84\a \x01(\x03R\vheardWithin\"R\n" +
 	"\bMachines\x122\n" +
 	"\bmachines\x18\x01 \x03(\v2\x16.lockvault.api.MachineR\bmachines\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04moreB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"

@@ -117,6 +117,7 @@ func (m *JobState) CloneVT() *JobState {
 	r.Ended = m.Ended
 	r.Cause = m.Cause
 	r.Error = m.Error
+	r.Given = m.Given
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -190,6 +191,7 @@ func (m *MachinesRequest) CloneVT() *MachinesRequest {
 	r := new(MachinesRequest)
 	r.After = m.After
 	r.Sources = m.Sources
+	r.HeardWithin = m.HeardWithin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -525,6 +527,13 @@ func (m *JobState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Given != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Given))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
 		copy(dAtA[i:], m.Error)
@@ -719,6 +728,13 @@ func (m *MachinesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardWithin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardWithin))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Sources) > 0 {
 		i -= len(m.Sources)
@@ -933,6 +949,9 @@ func (m *JobState) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Given != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Given))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1000,6 +1019,9 @@ func (m *MachinesRequest) SizeVT() (n int) {
 	l = len(m.Sources)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeardWithin != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardWithin))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1962,6 +1984,25 @@ func (m *JobState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Given", wireType)
+			}
+			m.Given = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Given |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2383,6 +2424,25 @@ func (m *MachinesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sources = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardWithin", wireType)
+			}
+			m.HeardWithin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardWithin |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3512,6 +3572,25 @@ func (m *JobState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Error = stringValue
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Given", wireType)
+			}
+			m.Given = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Given |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3946,6 +4025,25 @@ func (m *MachinesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Sources = stringValue
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardWithin", wireType)
+			}
+			m.HeardWithin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardWithin |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -145,6 +145,14 @@ func (s *Store) level(ctx context.Context) error {
 	return s.copyIfBehind(ctx, twin, theirs.Vector)
 }
 
+// TakeAdditions logs what the other site has added alone, which otherwise comes some seconds after the two are in touch again.
+func (s *Store) TakeAdditions(ctx context.Context) error {
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	return s.Copy(ctx, site.Twin(s.config.Peers), false)
+}
+
 func (s *Store) serveLevel(ctx context.Context, from *vault.Identity, theirs *Standing) (*Standing, error) {
 	if err := s.checkOpen(); err != nil {
 		return nil, err
