@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"os/exec"
-	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -61,6 +60,7 @@ type Input struct {
 func Paths(paths ...string) Input { return Input{paths: paths} }
 
 // Stream is one file with the given name. An error from r fails the backup.
+// So does a write to r meanwhile, if that is an *os.File of a regular file or a block device.
 //
 // Backup never returns while it is reading r, so r can be rewound for another try. A backup that fails or is cancelled
 // interrupts a Read that is under way if it can: it closes an *io.PipeReader, and it sets and then clears the read
@@ -69,6 +69,7 @@ func Stream(name string, r io.Reader) Input { return Input{name: name, stream: r
 
 // Command is one file with the given name, which holds a command's standard
 // output. The backup starts the command, and fails unless it exits with status 0.
+// It also fails if the command's Stdin is a regular file or a block device, and is written meanwhile.
 func Command(name string, command *exec.Cmd) Input { return Input{name: name, command: command} }
 
 // Checked has a Stream or a Command call check at the end of the data. An error from it fails the backup.
@@ -171,13 +172,13 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		return nil, err
 	}
 	defer removeSnapshot()
-	done, err := input.open(job, &options, config.SecretFiles{Of: c.config})
+	ctx, release := c.untilClosed(ctx)
+	defer release()
+	done, err := input.open(ctx, job, &options, config.SecretFiles{Of: c.config})
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	ctx, release := c.untilClosed(ctx)
-	defer release()
 	made, err := c.run(ctx, job)
 	if vault.KindOf(err) == vault.Stale {
 		err = vault.Rekind(Unavailable, err) // a later backup will succeed
@@ -222,8 +223,7 @@ func (o *BackupOptions) check(input Input) error {
 }
 
 // open points the job at the input. Call done afterwards.
-func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Secrets) (done func(), err error) {
-	job.CheckStream = in.check
+func (in Input) open(ctx context.Context, job *backup.Job, options *BackupOptions, secrets source.Secrets) (done func(), err error) {
 	switch {
 	case in.image != nil:
 		job.StreamName, job.Paths, job.Image = in.name, []string{in.name}, new(*in.image)
@@ -233,22 +233,10 @@ func (in Input) open(job *backup.Job, options *BackupOptions, secrets source.Sec
 		job.Tree = source.Virtual(in.files)
 		return func() {}, nil
 	case in.stream != nil:
-		if pipe, ok := in.stream.(syscall.Conn); ok {
-			source.WidenPipe(pipe)
-		}
-		job.StreamName, job.Paths, job.Stream = in.name, []string{in.name}, func() (io.Reader, error) { return in.stream, nil }
+		in.openStream(ctx, job)
 		return func() {}, nil
 	case in.command != nil:
-		var running *source.Command
-		job.StreamName, job.Paths, job.Stream = in.name, []string{in.name}, func() (_ io.Reader, err error) {
-			running, err = source.StartCommand(in.command)
-			return running, err
-		}
-		return func() {
-			if running != nil {
-				running.Close()
-			}
-		}, nil
+		return in.openCommand(ctx, job), nil
 	}
 	disk, err := in.openDisk(options.Filter)
 	if err != nil {

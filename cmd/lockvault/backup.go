@@ -100,11 +100,13 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	// Gains fewer files read again (not measured). Off, since a changed inode is one sign of a replaced file. Turn it on when a share
 	// renumbers its files at each mount. See journal/bugs/C13-no-change-time.md.
 	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed")
+	// Gains reading only the dirty ranges. Off, since a clone in the disk's place would get the other disk's bytes. Turn it on
+	// for a remote server whose bitmaps cannot be named after backups. See journal/bugs/I3-disk-no-longer-in-use.md.
+	flags.BoolVar(&f.TrustBitmap, "trust-bitmap", false, "use a remote server's dirty bitmap, though its name lacks the ID that --since gives")
+	trustRestartsFlag(command, &f.TrustRestarts)
 	// Gains reading a thirtieth of a share's unchanged files, and not all. Off, since a file server can show the
 	// same times for other bytes. Turn it on when a share is too large to read each night.
 	// See journal/bugs/N13-unproved-files-were-not-read.md.
-	flags.BoolVar(&f.TrustBitmap, "trust-bitmap", false, "use a remote server's dirty bitmap, though its name lacks the ID that --since gives")
-	trustRestartsFlag(command, &f.TrustRestarts)
 	flags.BoolVar(&f.TrustShareTimes, "trust-share-times", false,
 		"on network shares and FUSE, read only the files that look changed, and a thirtieth of the rest")
 	// Gains a listing that needs no cluster (not measured). Off, since it saves nothing. Turn it on when trying out exclusions. It has no
@@ -155,7 +157,7 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 }
 
 // backupInput also prepares the process to outlive its terminal.
-func (a *app) backupInput(ctx context.Context, f *backupFlags, args []string) (client.Input, error) {
+func (a *app) backupInput(f *backupFlags, args []string) (client.Input, error) {
 	a.outliveOutput()
 	if f.image.disk != "" {
 		return f.image.input(), nil
@@ -163,7 +165,7 @@ func (a *app) backupInput(ctx context.Context, f *backupFlags, args []string) (c
 	if f.stdinName == "" {
 		return f.pathInput(args), nil
 	}
-	return a.streamInput(ctx, f, args)
+	return a.streamInput(f, args)
 }
 
 func (f *backupFlags) pathInput(args []string) client.Input {
@@ -223,7 +225,7 @@ func (j *backupJSON) setCounts(c client.Counts) {
 
 func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	defer limitMemory()() // before the heap is large enough for a first collection
-	input, err := a.backupInput(ctx, f, args)
+	input, err := a.backupInput(f, args)
 	if err != nil {
 		return err
 	}

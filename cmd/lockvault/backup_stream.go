@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/client/disk"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
@@ -36,7 +34,7 @@ func trustsPipes() bool {
 }
 
 // streamInput returns the command's output if there is a command, and otherwise standard input.
-func (a *app) streamInput(ctx context.Context, f *backupFlags, command []string) (client.Input, error) {
+func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error) {
 	if len(command) > 0 {
 		return a.commandInput(f, command)
 	}
@@ -45,7 +43,7 @@ func (a *app) streamInput(ctx context.Context, f *backupFlags, command []string)
 	case human.IsTerminal(a.stdin):
 		return client.Input{}, vault.Errorf(vault.Invalid, "standard input is a terminal: give a command after --, or a file after <")
 	case pipe == nil:
-		return watchedInput(ctx, f.stdinName, a.stdin)
+		return client.Stream(f.stdinName, a.stdin), nil
 	case !f.trustPipe:
 		return client.Input{}, vault.Errorf(vault.Invalid,
 			"no backup was made: standard input is a pipe or a socket, which cannot tell whether its writer failed. "+
@@ -104,24 +102,6 @@ func (w *withheldPipe) refusal() error {
 			"its writer failed. Have the backup run the writer too: -- bash -o pipefail -c 'WRITER | COMMAND'. "+
 			"If the command needs no input, add </dev/null. If you check the writer yourself, add --trust-pipe or set %s=1",
 		trustPipeVariable)
-}
-
-var errInputChanged = errors.New("the file on standard input changed while it was read: " +
-	"try again once it is whole, or name it as a PATH to save it even so")
-
-// watchedInput returns input that fails if it is a file or a block device, and is written while it is read.
-func watchedInput(ctx context.Context, name string, input io.Reader) (client.Input, error) {
-	file, ok := input.(*os.File)
-	if !ok {
-		return client.Stream(name, input), nil
-	}
-	stream, held, err := disk.Watch(ctx, file)
-	return client.Stream(name, stream).Checked(func() error {
-		if !held() {
-			return errInputChanged
-		}
-		return nil
-	}), err
 }
 
 // inputPipe returns standard input if that is a pipe or a socket, and otherwise nil.

@@ -105,7 +105,7 @@ func TestKnownBug_N37ACloneThatIsCopiedInPlaceGetsTheOtherDisksBytes(t *testing.
 	knowntest.Expect(t, differs == nil, "a backup has the bytes of the disk that it was made of")
 }
 
-func TestKnownBug_I3a_ACloneBehindAForwarderGetsTheOtherDisksBytes(t *testing.T) {
+func TestI3a_ACloneBehindAForwarderGetsItsOwnBytes(t *testing.T) {
 	needTools(t, "socat")
 	h := newHost(t)
 	h.sh(`qemu-img bitmap --add disk.qcow2 nightly; cp disk.qcow2 clone.qcow2; qemu-io -c 'write -P 1 5M 1' disk.qcow2`)
@@ -124,9 +124,7 @@ func TestKnownBug_I3a_ACloneBehindAForwarderGetsTheOtherDisksBytes(t *testing.T)
 			h.JSON(&last, imageBackup(export+"socket="+h.dir+"/tunnel", "--dirty-bitmap", "nightly", "--since", last.ID)...)
 		})
 	}
-	h.sh(`lockvault restore %s out`, last.ID)
-	_, differs := h.operate(`cmp out/disk.img first.img`)
-	knowntest.Expect(t, differs == nil, "a backup has the bytes of the disk that it was made of")
+	h.restores(last.ID, "first.img")
 }
 
 func TestI3_TheRecipeRefusesADiskThatTheMachineHasLeft(t *testing.T) {

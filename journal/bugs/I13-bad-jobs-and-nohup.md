@@ -10,6 +10,8 @@ Partly fixed. A hang-up still fails the backup of a command or a pipe, even unde
 
 **Fix.** `job set` parses the patterns, and takes an item that looks like several only in quotes within a list. Jobs that are stored already are not judged again.
 
+**Cost.** A job file that 0.6.0 took may be refused when it is set again. A source or a path with a space in it must then be written as `['a b']`. Only the client parses patterns, so one of 0.6.0 can still store a bad one. No format or speed changed.
+
 **An attempt that was undone.** Under `nohup`, a command ran in a process group of its own, and only a hang-up of that group failed the backup.
 A tester of the fix (a model) then closed the terminal on `nohup lockvault backup ... -- gzip -c <(dump) &`. The dump stayed in the shell's group and died, `gzip` saw a clean end, and 15 of 40 rows were committed.
 To look for inherited pipes would miss a FIFO that a script opens by itself. So every hang-up fails the backup again, and C48 stays open.

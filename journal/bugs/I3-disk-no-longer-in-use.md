@@ -1,6 +1,6 @@
 # I3: The QEMU recipe saved a disk that the machine had left
 
-Partly fixed. The recipe is right. Outside it, a clone that is copied over the disk's file in place is still taken for the disk. So is one behind a local forwarder ([I3a](I3a-clone-behind-a-forwarder.md)).
+Partly fixed. The recipe is right. Outside it, a clone that is copied over the disk's file in place is still taken for the disk. That is [N37](N37-bitmap-of-a-clone.md).
 
 **Found by** a tester who went by public reports on other tools (a model).
 

@@ -1,6 +1,6 @@
 # I4a: A received btrfs snapshot is saved without a nested subvolume, and nothing is said
 
-Open.
+Fixed.
 
 **Found by** a tester of the fix of [I4](I4-subvolume-saved-as-empty.md) (a model). Release 0.6.0 has it too.
 
@@ -8,8 +8,11 @@ Open.
 
 **Cause.** A snapshot has an empty stub for each nested subvolume, but a received copy has none. `lackedBySnapshot` judges only the entries that the snapshot lists.
 
-**Fixes left to try.** None has been tried yet. The backup could ask the live path for its subvolumes, and name each that the snapshot lacks.
+**Fix.** If the snapshot and the live path are both on btrfs, and the one was not made directly from the other, each folder is compared with its live twin.
+A subvolume or a mount that only the live folder has is named, unless the subvolume is younger than the copy, or is a read-only snapshot of the live one. Patterns and `--one-file-system` apply as they do to stubs.
 
-**What to do.** Save the snapshot itself instead of a received copy. Find the nested subvolumes with `btrfs subvolume list -o PATH`, and back up each by itself.
+On a machine without the live path nothing can tell: `btrfs send` writes nothing at all of a nested subvolume.
 
-**Test.** `TestKnownBug_I4a_AReceivedSnapshotHidesASubvolume`, which needs root.
+**Cost.** One more listing for each folder of such a copy. A subvolume that was made between the snapshot and its receipt is named too.
+
+**Test.** `TestI4a_TheSubvolumesThatAReceivedSnapshotLacksAreNamed`, which needs root.

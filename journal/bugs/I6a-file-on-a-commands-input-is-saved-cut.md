@@ -1,15 +1,17 @@
 # I6a: A file on a command's standard input is saved cut short
 
-Open.
+Fixed.
 
 **Found by** a tester of the fix of [I6](I6-image-or-stream-saved-torn.md) (a model). Release 0.6.0 has it too.
 
 **How it showed.** A dump was saved through a filter, as in `lockvault backup --stdin-name dump -- gzip <dump.sql`, and was truncated while the filter read it. The backup exited 0 with 1 of 8 MiB.
 
-**Cause.** The backup watches a file on standard input only if it reads the file itself (`watchedInput`). `commandInput` hands the file to the command with no watch, and the command takes the cut for the end.
+**Cause.** Only the command line watched a file, and only if the backup read it itself. A command took the cut for the end. Go's `client.Stream` watched nothing either.
 
-**Fixes left to try.** None has been tried yet. Comparing the file's size and times before and after the command would catch this case.
+**Fix.** The client package now watches any regular file or block device that is a `Stream`, or a `Command`'s standard input. For a command it reads the file before the start, and again at the end unless its stamps prove it unchanged.
+It does not ask whether the command has read the file: the shared offset shows neither a read through `/dev/stdin` nor a cut before the first read.
 
-**What to do.** Let nothing write the file until the backup ends, or leave out the filter, so that the backup reads the file itself.
+**Cost.** A file on a command's standard input is read once more, or twice. A command that ignores such a file fails all the same if that is written meanwhile, and the message says to add `</dev/null`.
+A Go program that streams a growing log from an `*os.File` must wrap it, as in `io.LimitReader`.
 
-**Test.** `TestKnownBug_I6a_AFileOnACommandsInputIsSavedCutShort`.
+**Tests.** `TestI6a_AFileOnACommandsInputIsNotSavedCutShort` and `TestI6a_AFileThatIsCutShortUnderAStreamCommitsNothing`.

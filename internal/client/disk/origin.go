@@ -27,6 +27,8 @@ type Origin struct {
 	address, process uint64   // of the server; 0 if not known
 	images           []uint64 // of the qcow2 files that it has open
 	keepers          []uint64 // of those among them that store bitmaps, and are of the export's size
+	// hasDisk says that it has a file or device of the export's size open, which a forwarder such as ssh has not.
+	hasDisk bool
 }
 
 // Digests returns what a backup records of its origin.
@@ -51,16 +53,16 @@ func (o Origin) Matches(earlier []uint64) bool {
 	return allKnown(o.address)
 }
 
-// IsSeen reports whether the server's files are in sight, and at most one of them can store the bitmap.
+// IsSeen reports whether the server has the disk open in sight, and at most one of its files can store the bitmap.
 // Otherwise another disk could be offered in this one's place, and would match too.
 func (o Origin) IsSeen() bool {
-	return o.process != 0 && len(slices.Compact(slices.Sorted(slices.Values(o.keepers)))) <= 1
+	return o.hasDisk && len(slices.Compact(slices.Sorted(slices.Values(o.keepers)))) <= 1
 }
 
-// serverImage is a qcow2 file that a server has open.
+// serverImage is a file or device that a server has open.
 type serverImage struct {
-	identity      string
-	size          int64 // of the disk in it
+	identity      string // "" unless it is a qcow2 file
+	size          int64  // of the disk in it
 	storesBitmaps bool
 }
 
@@ -83,6 +85,11 @@ func (e export) Origin() (o Origin) {
 		o.process = digest(process)
 	}
 	for _, image := range images {
+		const sectorBytes = 512 // QEMU rounds a raw file's size up
+		o.hasDisk = o.hasDisk || image.size <= e.Size() && e.Size() < image.size+sectorBytes
+		if image.identity == "" {
+			continue
+		}
 		o.images = append(o.images, digest(image.identity))
 		if image.storesBitmaps && image.size == e.Size() {
 			o.keepers = append(o.keepers, digest(image.identity))

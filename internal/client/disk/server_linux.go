@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -13,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// describeServer identifies the process at the other end of a local connection, and the qcow2 files that it has open.
+// describeServer identifies the process at the other end of a local connection, and the files and devices that it has open.
 // It returns nothing of a process that this user may not inspect.
 func describeServer(conn net.Conn) (process string, images []serverImage) {
 	folder := serverFolder(conn)
@@ -94,7 +95,8 @@ func imageAt(link string) (image serverImage, found bool) {
 		AutoclearFeatures uint64
 	}
 	if binary.Read(file, binary.BigEndian, &header) != nil || header.Magic != qcow2Magic {
-		return image, false
+		size, err := file.Seek(0, io.SeekEnd)
+		return serverImage{size: size}, err == nil && size > 0
 	}
 	var stat unix.Statx_t
 	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat) // the path still tells

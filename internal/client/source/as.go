@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -27,6 +28,7 @@ type standIn struct {
 	osPath, realPath string
 	livePath         string // real
 	isFile           bool
+	received         time.Time // see receivedAt
 }
 
 // OpenSnapshot is OpenDisk for one path, whose files are read from a snapshot of it. The path itself need not exist.
@@ -47,6 +49,9 @@ func OpenSnapshot(snapshot, as string, filter Filter) (*Disk, error) {
 	if (info.IsDir() || info.Mode().IsRegular()) && s.isPlaceholder() {
 		return nil, vault.Errorf(vault.Failed,
 			"cannot back up %s: it is another file system or subvolume, which %s does not hold: take a snapshot of it by itself", as, snapshot)
+	}
+	if !s.isFile {
+		s.received = s.receivedAt()
 	}
 	return openDisk([]string{as}, filter, s)
 }
@@ -117,7 +122,12 @@ func isSiblingOrGone(in handle, livePath string) bool {
 		return true
 	}
 	// Only root can ask that. To others, a name that has gone may have been renamed.
-	h, err := openNamed(livePath, true)
+	return isPristineCopy(livePath, origin)
+}
+
+// isPristineCopy reports whether a path is an unchanged snapshot of the subvolume that holds origin.
+func isPristineCopy(path string, origin handle) bool {
+	h, err := openNamed(path, true)
 	if err != nil {
 		return false
 	}

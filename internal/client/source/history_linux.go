@@ -101,9 +101,17 @@ func (h handle) isSnapshotOf(live handle) bool {
 }
 
 // isStub reports whether a folder in h only stands for a subvolume that a snapshot has left out.
-func (h handle) isStub(n *Node) bool {
+func (h handle) isStub(n *Node) bool { return n.Inode == btrfs.StubInode && h.isOnBtrfs() }
+
+func (h handle) isOnBtrfs() bool {
 	var fs unix.Statfs_t
-	return n.Inode == btrfs.StubInode && unix.Fstatfs(int(h), &fs) == nil && uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC
+	return unix.Fstatfs(int(h), &fs) == nil && uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC
+}
+
+// hasSubvolume reports whether a name in h is the top of a btrfs subvolume.
+func (h handle) hasSubvolume(name string) bool {
+	var n Node
+	return h.lstat(name, &n) == nil && n.Inode == btrfs.TopInode && h.isOnBtrfs()
 }
 
 // hidesNoFiles reports whether the subvolume behind a stub in h is proved to be deleted, or a pristine snapshot of h's own origin.

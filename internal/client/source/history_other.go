@@ -13,3 +13,5 @@ func (handle) isSnapshotOf(handle) bool                                    { ret
 func (handle) isStub(*Node) bool                                           { return false }
 func (handle) isPristine() bool                                            { return false }
 func (handle) hidesNoFiles(string) bool                                    { return false }
+func (handle) isOnBtrfs() bool                                             { return false }
+func (handle) hasSubvolume(string) bool                                    { return false }

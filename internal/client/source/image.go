@@ -74,6 +74,16 @@ func OpenImage(ctx context.Context, osPath string) (_ File, size int64, _ error)
 
 func (f *imageFile) Held() bool { return f.watch.held(f.readTwice.Held) }
 
+// WatchFile returns a regular file's content, as far as its present size. held follows the last read, and reports false after any write.
+func WatchFile(ctx context.Context, file *os.File) (content io.ReaderAt, held func() bool, _ error) {
+	w, err := startWatch(handleOf(file))
+	if err != nil {
+		return nil, nil, err
+	}
+	readings := NewReadings(ctx, io.NewSectionReader(file, 0, w.opened.Size))
+	return readings, func() bool { return w.held(readings.Hold) }, nil
+}
+
 // FileStream reads a regular file from its present offset on.
 type FileStream struct {
 	file     *os.File

@@ -1,0 +1,28 @@
+//go:build unix
+
+package client_test
+
+import (
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+)
+
+func TestI6a_AFileThatIsCutShortUnderAStreamCommitsNothing(t *testing.T) {
+	c, err := client.Open(configPath(), client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	dump, err := os.Create(t.TempDir() + "/dump")
+	require.NoError(t, err)
+	defer dump.Close()
+	require.NoError(t, dump.Truncate(4<<30)) // more than a backup reads ahead
+	cut := sync.OnceFunc(func() { assert.NoError(t, dump.Truncate(1)) })
+	_, err = c.Backup(t.Context(), client.Stream("dump", dump), client.BackupOptions{Source: "cut", Progress: func(uint64) { cut() }})
+	require.ErrorContains(t, err, "changed while it was read")
+	require.Equal(t, client.Failed, client.KindOf(err))
+}
