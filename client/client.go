@@ -88,6 +88,10 @@ func (c *Client) anywhere(cell vault.CellID) remote.Route {
 	return c.cluster.Anywhere(cell).With(remote.Change)
 }
 
+// FollowNodes learns of the cluster's new nodes until ctx ends. A program that keeps one client for long should run it
+// in the background, or it cannot fail over to a site that has been replaced meanwhile.
+func (c *Client) FollowNodes(ctx context.Context) { c.anywhere(0).FollowNodes(ctx) }
+
 // Close ends the client's connections, and fails any call that is still running.
 func (c *Client) Close() {
 	c.end(vault.Errorf(Unavailable, "the client is closed"))

@@ -27,12 +27,13 @@ import (
 type S3 struct {
 	*Cluster
 	EndpointConfig string
+	EndpointCache  string
 	Key            client.S3Key
 }
 
 // WithS3 issues both, as docs/s3.md says.
 func (c *Cluster) WithS3() *S3 {
-	s := &S3{Cluster: c, EndpointConfig: filepath.Join(c.T.TempDir(), "s3.json")}
+	s := &S3{Cluster: c, EndpointConfig: filepath.Join(c.T.TempDir(), "s3.json"), EndpointCache: c.T.TempDir()}
 	c.OK("credential", "issue", "s3-east-1", "--role", "source", "--source", "s3:*", "--out", s.EndpointConfig)
 	c.JSON(&s.Key, "s3-key", "issue", "tester", "--bucket", "*")
 	return s
@@ -48,6 +49,7 @@ type Endpoint struct {
 func (s *S3) Start(flags ...string) *Endpoint {
 	e := &Endpoint{Address: fmt.Sprint("127.0.0.1:", FreePorts(s.T, 1))}
 	e.process = exec.Command(S3Binary(s.T), append([]string{"--config", s.EndpointConfig, "--listen", e.Address}, flags...)...)
+	e.process.Env = append(os.Environ(), "XDG_CACHE_HOME="+s.EndpointCache)
 	e.process.Stderr, e.process.SysProcAttr = s.T.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(s.T, e.process.Start())
 	s.T.Cleanup(e.Kill)

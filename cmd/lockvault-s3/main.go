@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/operator/s3"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 )
 
 type options struct {
@@ -71,11 +72,16 @@ func (o *options) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c, err := client.Open(configFile, client.Options{Site: o.site, Cache: newMemoryCache()})
+	own, err := config.LoadClient(configFile)
+	if err != nil {
+		return err
+	}
+	c, err := client.New(own, client.Options{Site: o.site, Cache: newMemoryCache(own)})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	go c.FollowNodes(ctx)
 	store, logger := c.ObjectStore(), slog.New(slog.NewTextHandler(os.Stderr, nil))
 	// An endpoint may start before its cluster, but one with the wrong credential would refuse every request.
 	ctx, fail := context.WithCancelCause(ctx)

@@ -34,6 +34,7 @@ func (a *app) mountCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		go c.FollowNodes(ctx)
 		options.Read.Opened = a.noteEachBackupOnce(ctx, c)
 		options.Failed = a.noteFailures()
 		options.Mounted = func() { a.serving("dir", args[0], "serving backups in %s until it is unmounted") }

@@ -38,6 +38,7 @@ func (a *app) nbdCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		go c.FollowNodes(ctx)
 		options.Opened = a.noteEachBackupOnce(ctx, c)
 		backup := c.OpenFS(ctx, id, options)
 		defer backup.Close()

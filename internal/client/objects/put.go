@@ -63,7 +63,7 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 		return nil, body.failure
 	case api.RefusedWith(err, api.ErrBucketGone):
 		return nil, ErrNoBucket
-	case api.RefusedWith(err, api.ErrUploadEnded):
+	case api.RefusedWith(err, api.ErrUploadEnded), kind == vault.NotFound && b.hasEnded(ctx, o): // its parts went with it
 		return nil, ErrNoUpload
 	case kind == vault.Locked && o.Condition != nil:
 		return nil, ErrCondition
@@ -76,6 +76,15 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	}
 	o.Versioned = *made.Versioned
 	return stored, nil
+}
+
+// hasEnded reports whether an object is of a multipart upload that is known to be over.
+func (b *Bucket) hasEnded(ctx context.Context, o *api.Object) bool {
+	if len(o.Upload) == 0 {
+		return false
+	}
+	upload, err := b.Find(ctx, (&api.Object{Kind: api.Object_UPLOAD, Key: o.Key}).Name(), o.Upload)
+	return err == nil && upload == nil
 }
 
 // body keeps the caller's own error, which a backup would only quote.

@@ -131,19 +131,18 @@ func supersedes(m, known *site.Map) bool {
 		(m.Version > known.Version || m.Sites[0].Incarnation > known.Sites[0].Incarnation || m.Sites[1].Incarnation > known.Sites[1].Incarnation)
 }
 
-// A cached map is its SHA-256 hash and then its encoding.
-
-func mapKey(m *site.Map) [32]byte { return sha256.Sum256(append([]byte("map v1 "), m.ClusterId...)) }
+// MapKey is where a cache keeps a cluster's map: its SHA-256 hash, and then its encoding.
+func MapKey(m *site.Map) [32]byte { return sha256.Sum256(append([]byte("map v1 "), m.ClusterId...)) }
 
 func saveMap(kept cache.Cache, m *site.Map) {
 	if raw, err := m.MarshalVT(); err == nil {
 		sum := sha256.Sum256(raw)
-		kept.Put(mapKey(m), append(sum[:], raw...))
+		kept.Put(MapKey(m), append(sum[:], raw...))
 	}
 }
 
 func loadMap(kept cache.Cache, of *site.Map) *site.Map {
-	value, m := kept.Get(mapKey(of)), new(site.Map)
+	value, m := kept.Get(MapKey(of)), new(site.Map)
 	if len(value) < sha256.Size || sha256.Sum256(value[sha256.Size:]) != [sha256.Size]byte(value) || m.UnmarshalVT(value[sha256.Size:]) != nil {
 		return nil
 	}

@@ -36,8 +36,8 @@ func TestR8_TheNewestMapIsRememberedUnlessDamaged(t *testing.T) {
 	}
 	saveMap(kept, mapAt(2, 1))
 	require.EqualValues(t, 1, incarnation())
-	value := kept.Get(mapKey(mapAt(1, 0)))
+	value := kept.Get(MapKey(mapAt(1, 0)))
 	value[len(value)-1]++
-	kept.Put(mapKey(mapAt(1, 0)), value)
+	kept.Put(MapKey(mapAt(1, 0)), value)
 	require.EqualValues(t, 0, incarnation())
 }

@@ -42,6 +42,16 @@ func (m *machine) unfileMultipart(b *Backup) {
 	}
 }
 
+// PartsOf returns what is left of the parts of a source's multipart upload, hidden ones included.
+func PartsOf(r rsm.Reader, source string, upload vault.BackupID) (parts []vault.BackupID) {
+	for k, of := range rsm.ScanPrefix(r, partTable.key().name(source)) {
+		if vault.BackupID(of) == upload {
+			parts = append(parts, idAtEnd(k))
+		}
+	}
+	return parts
+}
+
 // ChargedTwice returns the bytes that a source's account has both for versions and for their parts, which are about to go.
 // completing is an upload whose version is about to be committed with a charge, or nil.
 func ChargedTwice(r rsm.Reader, source string, completing []byte, charge *Charge) (twice uint64) {

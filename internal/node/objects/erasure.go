@@ -30,6 +30,9 @@ func (s *Service) PrepareErasure(ctx context.Context, b *catalog.Backup, change 
 	if err := s.endUploadOf(ctx, b.ID()); err != nil {
 		return err
 	}
+	if err := s.discardPartsOf(ctx, b); err != nil {
+		return err
+	}
 	if !change.Overwritten {
 		if err := s.hideOlder(ctx, b); err != nil {
 			return err
@@ -39,6 +42,15 @@ func (s *Service) PrepareErasure(ctx context.Context, b *catalog.Backup, change 
 		in.OtherNames = s.otherNames(ctx, b)
 	}
 	return nil
+}
+
+// discardPartsOf discards the parts that a version was made of, since they hold the same bytes.
+func (s *Service) discardPartsOf(ctx context.Context, version *catalog.Backup) error {
+	var parts []vault.BackupID
+	if upload, none := vault.ID16[vault.BackupID](version.Object.Completes); none == nil {
+		s.Log.View(func(state rsm.Reader) { parts = catalog.PartsOf(state, version.Source, upload) })
+	}
+	return s.discardAll(ctx, parts)
 }
 
 // endUploadOf discards the multipart upload that a version was made of, which would be open again without that version.

@@ -52,8 +52,12 @@ func (x *index) discardLeftovers(ctx context.Context) error {
 		}
 	}
 	x.suspects = suspects
-	for some := range slices.Chunk(overdue, discardsAtOnce) {
-		if err := rsm.InParallel(ctx, site.CallTimeout, some, x.discard); err != nil {
+	return x.discardAll(ctx, overdue)
+}
+
+func (s *Service) discardAll(ctx context.Context, ids []vault.BackupID) error {
+	for some := range slices.Chunk(ids, discardsAtOnce) {
+		if err := rsm.InParallel(ctx, site.CallTimeout, some, s.discard); err != nil {
 			return err
 		}
 	}

@@ -178,3 +178,21 @@ func TestG2_ACompletionWhoseEndpointHasGoneSoonFreesItsKey(t *testing.T) {
 		s.requireShows("k", "v")
 	})
 }
+
+func TestF55_AnErasureTakesThePartsThatAHoldHadKept(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		ctx, officer, u := t.Context(), s.Client(""), s.beginUpload("scan", "private")
+		s.mustPut(s.east, text("other", "so that the source exists"))
+		_, err := officer.HoldSources(ctx, source, "court", "an order")
+		require.NoError(t, err)
+		version := s.mustPut(s.west, u.completion())
+		require.NoError(t, s.west.EndUpload(ctx, u.id))
+		require.NoError(t, s.west.DropParts(ctx, u.id))
+		_, err = officer.ReleaseSources(ctx, source, "court", "it has ended")
+		require.NoError(t, err)
+
+		_, err = officer.Erase(ctx, vault.BackupID(version.Backup.Id))
+		require.NoError(t, err)
+		require.ErrorIs(t, s.ReadAt("east", vault.BackupID(u.part.Backup.Id)), vault.NotFound)
+	})
+}
