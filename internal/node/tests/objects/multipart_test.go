@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -180,7 +181,8 @@ func TestG2_ACompletionWhoseEndpointHasGoneSoonFreesItsKey(t *testing.T) {
 }
 
 func TestF55_AnErasureTakesThePartsThatAHoldHadKept(t *testing.T) {
-	withStore(t, func(t *testing.T, s *store) {
+	slowToExpire := func(m *site.Map) { m.Settings.MaxSkew = int64(time.Hour) }
+	withStoreMap(t, slowToExpire, func(t *testing.T, s *store) {
 		ctx, officer, u := t.Context(), s.Client(""), s.beginUpload("scan", "private")
 		s.mustPut(s.east, text("other", "so that the source exists"))
 		_, err := officer.HoldSources(ctx, source, "court", "an order")

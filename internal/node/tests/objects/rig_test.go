@@ -33,8 +33,11 @@ func withStore(t *testing.T, test func(*testing.T, *store)) {
 
 // withStoreAt is withStore for a cluster at a format level.
 func withStoreAt(t *testing.T, level vault.Level, test func(*testing.T, *store)) {
-	setLevel := func(m *site.Map) { m.Settings.FormatLevel = uint32(level) }
-	nodetest.WithSteeredMap(t, 1, setLevel, func(t *testing.T, cluster *nodetest.Steered) {
+	withStoreMap(t, func(m *site.Map) { m.Settings.FormatLevel = uint32(level) }, test)
+}
+
+func withStoreMap(t *testing.T, edit func(*site.Map), test func(*testing.T, *store)) {
+	nodetest.WithSteeredMap(t, 1, edit, func(t *testing.T, cluster *nodetest.Steered) {
 		key, err := cluster.Client("").IssueS3Key(t.Context(), "databases", "db-*")
 		require.NoError(t, err)
 		s := &store{Steered: cluster, key: key}
