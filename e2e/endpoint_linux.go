@@ -90,13 +90,6 @@ func (s *S3) Recipes(dir string) map[string][]string {
 	return blocks
 }
 
-// Needs skips a test unless a program is installed.
-func Needs(t testing.TB, program string) {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skipf("%s is not installed: see .ci/run", program)
-	}
-}
-
 // certify writes a certificate for loopback that is its own authority, and its key.
 func certify(t testing.TB, dir string) (certFile, keyFile string) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

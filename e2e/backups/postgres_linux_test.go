@@ -10,19 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
-
-func postgresPrograms(t *testing.T) (folder string) {
-	found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
-	if len(found) == 0 {
-		t.Skip("PostgreSQL is not installed: apt-get install postgresql")
-	}
-	return filepath.Dir(found[len(found)-1])
-}
 
 func TestAPostgreSQLDumpRestoresIntoAnEqualDatabase(t *testing.T) {
 	t.Parallel()
-	bin, home := postgresPrograms(t), openToAll(t)
+	bin, home := needtest.PostgreSQL(t), openToAll(t)
 	c := e2e.StartCluster(t)
 	// The server listens only on a socket in the test's own folder.
 	line := func(program string, args ...string) []string {

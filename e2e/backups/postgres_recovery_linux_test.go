@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 // recipe follows the code blocks of docs/postgresql.md as they are printed.
@@ -25,7 +26,7 @@ type recipe struct {
 
 // newRecipe also makes a server's folder, called "old".
 func newRecipe(t *testing.T) *recipe {
-	bin, home := postgresPrograms(t), openToAll(t)
+	bin, home := needtest.PostgreSQL(t), openToAll(t)
 	c := e2e.StartCluster(t)
 	for name, from := range map[string]string{"lockvault": e2e.Binary(t), "client.json": c.Config} {
 		content, err := os.ReadFile(from)
@@ -205,7 +206,7 @@ func TestThePostgreSQLRecipesBaseBackupOutlastsCheckpoints(t *testing.T) {
 set -o pipefail
 %s/pg_basebackup "$@" | { dd bs=512 count=1 status=none; while [ ! -e go-on ]; do sleep 0.1; done; cat; } && [ ! -e fail ]
 `
-	require.NoError(t, os.WriteFile(r.home+"/pg_basebackup", fmt.Appendf(nil, slow, postgresPrograms(t)), 0o755))
+	require.NoError(t, os.WriteFile(r.home+"/pg_basebackup", fmt.Appendf(nil, slow, needtest.PostgreSQL(t)), 0o755))
 	backup := r.shell(r.baseBackup)
 	backup.Stderr = t.Output()
 	require.NoError(t, backup.Start())

@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 // s3Recipe returns a server whose folder is "old", and the code blocks under a heading of docs/s3-clients.md.
 func s3Recipe(t *testing.T, program, heading string) (*recipe, []string) {
 	t.Parallel()
-	e2e.Needs(t, program)
-	e2e.Needs(t, "aws")
+	needtest.Program(t, program)
+	needtest.Program(t, "aws")
 	r := newRecipe(t)
 	recipes := r.WithS3().Recipes(r.home)
 	r.env = append(r.env, strings.Fields(strings.ReplaceAll(recipes[""][0], "export ", ""))...)

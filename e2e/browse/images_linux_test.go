@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 // A host's disk has data in its first half.
@@ -26,7 +27,7 @@ type host struct {
 func newHost(t *testing.T) host { return newHostWith(t, "8KiB") }
 
 func newHostWith(t *testing.T, chunkSize string) host {
-	needTools(t, "qemu-img", "qemu-io", "qemu-nbd")
+	needtest.Programs(t, "qemu-img", "qemu-io", "qemu-nbd")
 	t.Parallel()
 	// Cleanup waits out the skew and killed uploads.
 	h := host{e2e.StartCluster(t, "--chunk-size", chunkSize, "--max-skew", "2s", "--upload-timeout", "10s"), e2e.ShortTempDir(t)}
@@ -271,7 +272,7 @@ func TestAnImageIsRestoredToADiskWithItsZeros(t *testing.T) {
 }
 
 func TestARunningMachineIsBackedUpAsTheManualSays(t *testing.T) {
-	needTools(t, "qemu-system-x86_64", "socat", "jq")
+	needtest.Programs(t, "qemu-system-x86_64", "socat", "jq")
 	h := newHost(t)
 	const startMachine = `flock running qemu-system-x86_64 -accel tcg -m 16 -display none -nodefaults -daemonize -pidfile pid \
 		-drive file=disk.qcow2,format=qcow2,if=virtio,node-name=disk0 \

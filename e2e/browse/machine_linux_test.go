@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 const asTheManual = "-drive file=disk.qcow2,format=qcow2,if=virtio,node-name=disk0"
@@ -28,7 +29,7 @@ const machineFunctions = `
 
 // newMachine returns a host whose machine runs.
 func newMachine(t *testing.T, disk string) host {
-	needTools(t, "qemu-system-x86_64", "socat", "jq")
+	needtest.Programs(t, "qemu-system-x86_64", "socat", "jq")
 	h := newHost(t)
 	h.sh(`qemu-system-x86_64 -accel tcg -m 16 -display none -nodefaults %s -qmp unix:qmp,server=on,wait=off -qmp unix:guest,server=on,wait=off &`, disk)
 	e2e.Eventually(t, "the machine to start", func() bool {
@@ -106,7 +107,7 @@ func TestKnownBug_N37ACloneThatIsCopiedInPlaceGetsTheOtherDisksBytes(t *testing.
 }
 
 func TestI3a_ACloneBehindAForwarderGetsItsOwnBytes(t *testing.T) {
-	needTools(t, "socat")
+	needtest.Programs(t, "socat")
 	h := newHost(t)
 	h.sh(`qemu-img bitmap --add disk.qcow2 nightly; cp disk.qcow2 clone.qcow2; qemu-io -c 'write -P 1 5M 1' disk.qcow2`)
 	var last e2e.Saved

@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/stores/twin"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 func namesIn(t *testing.T, dir string) (names []string) {
@@ -92,7 +93,7 @@ func TestAMountShowsBackupsAsTheyWereSaved(t *testing.T) {
 	alone := mount(t, c.User, "--site", "west", "--source", "ward")
 	require.Equal(t, []string{"ward"}, namesIn(t, alone.path))
 	require.Equal(t, e2e.DescribeTree(t, files), e2e.DescribeTree(t, alone.path+"/ward/latest/files"))
-	needTools(t, "fusermount3")
+	needtest.Programs(t, "fusermount3")
 	run(t, "fusermount3", "-uz", alone.path)
 	require.NoError(t, alone.Wait())
 }

@@ -11,10 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 func TestQEMUAndLibnbdReadAnImageUntilItIsErased(t *testing.T) {
-	needTools(t, "qemu-img", "nbdcopy", "nbdinfo")
+	needtest.Programs(t, "qemu-img", "nbdcopy", "nbdinfo")
 	t.Parallel()
 	c := e2e.StartCluster(t)
 	source := t.TempDir()

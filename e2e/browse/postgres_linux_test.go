@@ -2,12 +2,12 @@ package browse
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 func TestPostgreSQLAnswersFromAMountedBackupAsTheManualSays(t *testing.T) {
@@ -20,12 +20,11 @@ func TestAMountedPostgreSQLLeavesTheRealServersWALAlone(t *testing.T) {
 
 func requireMountedPostgreSQLAnswers(t *testing.T, initFlags string) {
 	needFUSE(t)
-	programs, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
-	if os.Geteuid() != 0 || len(programs) == 0 {
-		t.Skip("this needs root and Debian's PostgreSQL")
+	if os.Geteuid() != 0 {
+		t.Skip("this needs root")
 	}
 	t.Parallel()
-	c, dir, bin := e2e.StartCluster(t), e2e.ShortTempDir(t), filepath.Dir(programs[0])
+	c, dir, bin := e2e.StartCluster(t), e2e.ShortTempDir(t), needtest.PostgreSQL(t)
 	c.Env = []string{"dir=" + dir, "bin=" + bin}
 	c.Shell(`install -d -o postgres $dir $dir/wal; cd $dir
 		runuser -u postgres -- $bin/initdb --pgdata live --no-sync --locale C ` + initFlags + `

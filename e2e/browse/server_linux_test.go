@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 // server is a running mount or nbd.
@@ -52,15 +53,7 @@ func needFUSE(t *testing.T) {
 	}
 	_ = device.Close()
 	if os.Geteuid() != 0 {
-		needTools(t, "fusermount3")
-	}
-}
-
-func needTools(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("%s is not installed: see .ci/run", name)
-		}
+		needtest.Programs(t, "fusermount3")
 	}
 }
 

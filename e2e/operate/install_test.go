@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/operator/install"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 // TestInstallToDisaster follows docs/install.md, from a plan to the loss of a site.
@@ -137,9 +138,7 @@ func checkRenewal(t *testing.T, secretsPath string) {
 
 func TestDebianPackage(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("dpkg-deb"); err != nil {
-		t.Skip("dpkg-deb is not installed")
-	}
+	needtest.Program(t, "dpkg-deb")
 	run := func(name string, args ...string) string {
 		command := exec.CommandContext(t.Context(), name, args...)
 		var stderr strings.Builder

@@ -29,21 +29,13 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 const alertRules = "../../packaging/prometheus/alerts.yml"
 
-// tool returns a program's path, or skips the test.
-func tool(t *testing.T, name string) string {
-	path, err := exec.LookPath(name)
-	if err != nil {
-		t.Skip(name, "is not installed")
-	}
-	return path
-}
-
 func promtool(t *testing.T, stdin string, args ...string) {
-	command := exec.Command(tool(t, "promtool"), args...)
+	command := exec.Command(needtest.Program(t, "promtool"), args...)
 	command.Stdin = strings.NewReader(stdin)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -174,7 +166,7 @@ global: {scrape_interval: 2s, evaluation_interval: 1s}
 rule_files: [alerts.yml]
 scrape_configs: [{job_name: lockvault, static_configs: [{targets: ["%s"]}]}, {job_name: report, static_configs: [{targets: [%q]}]}]`,
 		strings.Join(targets, `", "`), board))
-	server := exec.CommandContext(t.Context(), tool(t, "prometheus"), "--config.file", dir+"/prometheus.yml", "--storage.tsdb.path", dir+"/data", "--web.listen-address", address)
+	server := exec.CommandContext(t.Context(), needtest.Program(t, "prometheus"), "--config.file", dir+"/prometheus.yml", "--storage.tsdb.path", dir+"/data", "--web.listen-address", address)
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	queries := []string{

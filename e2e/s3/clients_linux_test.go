@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 // The test runs the manual's own commands.
@@ -23,7 +24,7 @@ func TestClientsRoundTripATreeByTheManual(t *testing.T) {
 		"restic": recipes["restic"][0] + anotherSnapshot + recipes["restic"][1],
 	} {
 		t.Run(program, func(t *testing.T) {
-			e2e.Needs(t, program)
+			needtest.Program(t, program)
 			home := t.TempDir()
 			for seed, file := range []struct {
 				name string

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 // mountExFAT returns a volume that folds case and has private folders, as a Mac's does.
@@ -35,8 +36,9 @@ func mountExFAT(t *testing.T) (dir string, remount func()) {
 		loop = attached
 		return exec.CommandContext(t.Context(), "mount.exfat-fuse", "-o", "umask=077", loop, dir).Run()
 	}
-	if mount(`which mount.exfat-fuse >/dev/null && truncate -s 20M $1 && mkfs.exfat $1 >/dev/null`) != nil {
-		t.Skip("this needs root, exfatprogs and exfat-fuse")
+	needtest.Programs(t, "mount.exfat-fuse", "mkfs.exfat")
+	if mount(`truncate -s 20M $1 && mkfs.exfat $1 >/dev/null`) != nil {
+		t.Skip("this needs root, loop devices and FUSE")
 	}
 	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
 	// It mounts a copy. Any mount namespace that was made meanwhile keeps the first alive, and the same device would get its cache back.
@@ -76,9 +78,10 @@ func TestTwoSpellingsNeverPassForOneFile(t *testing.T) {
 }
 
 func TestFilesRestoredThroughFUSEAreOnTheDisk(t *testing.T) {
+	needtest.Program(t, "bindfs")
 	g, disk, dest := newGateways(t), t.TempDir(), t.TempDir()
 	if exec.CommandContext(t.Context(), "bindfs", disk, dest).Run() != nil {
-		t.Skip("this needs bindfs, and the right to mount")
+		t.Skip("this needs the right to mount")
 	}
 	t.Cleanup(func() { assert.NoError(t, exec.Command("fusermount", "-uz", dest).Run()) })
 	var entries []tree.Entry

@@ -15,12 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 func TestJ3_AStalledNBDServerGetsNoByteAfterAnErasure(t *testing.T) {
-	if _, err := exec.LookPath("qemu-nbd"); err != nil {
-		t.Skip("qemu-nbd is not installed: see .ci/run")
-	}
+	needtest.Program(t, "qemu-nbd")
 	t.Chdir(t.TempDir()) // a socket's path must be short
 	g, image := newGateways(t), bytes.Repeat([]byte("patient "), 2<<20)
 	g.leaseFor.Store(int64(shortLease))

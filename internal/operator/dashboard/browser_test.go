@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -20,6 +19,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/health"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder for pictures of the pages")
@@ -28,10 +28,7 @@ const browserPatience = 3 * time.Minute
 
 // browse starts Chromium, and logs in to the handler's pages.
 func browse(t *testing.T, handler http.Handler, link string) *browser {
-	program, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not installed")
-	}
+	program := needtest.Program(t, "chromium")
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.WSURLReadTimeout(browserPatience),
