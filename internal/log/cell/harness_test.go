@@ -134,6 +134,9 @@ func (c *cluster) run(h *host) {
 }
 
 func (c *cluster) restart(p *process) {
+	if c.restarts.Load()%200 == 199 {
+		time.Sleep(time.Second) // or a node that restarts without pause would stop simulated time
+	}
 	c.power.Lock()
 	defer c.power.Unlock()
 	if p.host.process.Load() == p {

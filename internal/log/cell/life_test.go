@@ -228,6 +228,32 @@ func TestR16_ALifeThatIsNotConfirmedGivesWayToDisksPutForward(t *testing.T) {
 	})
 }
 
+func TestF57_ANewLifeWaitsForTheEndOfOneThatItOutdoes(t *testing.T) {
+	scenario(t, 12, noTwin, func(t *testing.T, c *cluster) {
+		old := c.voters()[:5]
+		rest, putBack := without(c.hosts, old...), c.image(old...)
+		for _, h := range old {
+			c.crash(h)
+			time.Sleep(15 * time.Second) // another node takes its vote
+		}
+		c.writeThrough(rest[0], 5)
+		all := c.ackedSoFar()
+		c.crash(rest...)
+		c.alone.Store(true)
+		putBack()
+		c.start(old...)
+		time.Sleep(10 * time.Second)
+
+		// The first to return makes the old ones poll, so they are resting from that when the others come.
+		c.start(rest[0])
+		time.Sleep(lastPollPause / 2)
+		c.start(rest[1:]...)
+		c.settle()
+		require.Less(t, int(c.restarts.Load()), 2*len(c.hosts))
+		c.requireHolds(c.leader().cell(), all)
+	})
+}
+
 func TestR16_ANodeKeepsWhatTheCellHasLostUntilALifeIsConfirmed(t *testing.T) {
 	scenario(t, 8, noTwin, func(t *testing.T, c *cluster) {
 		late := c.hosts[0]
