@@ -6,6 +6,7 @@ package wal
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,6 +25,11 @@ var historyFile = regexp.MustCompile(`^[0-9A-F]{8}\.history$`)
 func IsHistory(name string) bool { return historyFile.MatchString(name) }
 
 func timelineOf(name string) string { return name[:timelineDigits] }
+
+func numberOf(name string) uint64 {
+	timeline, _ := strconv.ParseUint(timelineOf(name), 16, 32) // its pattern has matched
+	return timeline
+}
 
 func placeOf(name string) string { return name[timelineDigits:segmentDigits] }
 
@@ -80,10 +86,20 @@ func (a Archive) After(missing string) (next Sequel, _ error) {
 		case left.place < placeOf(missing) && left.atTarget && !a.ToTheEnd:
 			// An earlier recovery threw away what this one has replayed. A second try to a later moment must pass it.
 		case first != "":
-			number, _ := strconv.ParseUint(timelineOf(history), 16, 32) // its pattern has matched
-			next.Branches = append(next.Branches, number)
+			next.Branches = append(next.Branches, numberOf(first))
 		}
 	}
+	// A history file expires long before its timeline ends. Without it, nothing shows that the timeline is another's.
+	for _, first := range slices.Sorted(maps.Values(firsts)) {
+		switch {
+		case timelineOf(first) <= timelineOf(missing) || slices.Contains(histories, timelineOf(first)+".history"):
+		case placeOf(first) > placeOf(missing):
+			return Sequel{Later: first}, nil
+		default:
+			next.Branches = append(next.Branches, numberOf(first))
+		}
+	}
+	slices.Sort(next.Branches)
 	return next, nil
 }
 

@@ -70,6 +70,20 @@ func TestI1_ARecoveryOfEverythingStopsForASisterTimeline(t *testing.T) {
 	}
 }
 
+func TestF142_ALaterTimelineCountsThoughItsHistoryHasExpired(t *testing.T) {
+	for stored, want := range map[string]Sequel{
+		segment(3, 90): {Later: segment(3, 90)},
+		segment(3, 10): {Branches: []uint64{3}},
+		segment(1, 90): {},
+	} {
+		for _, all := range []bool{false, true} {
+			next, err := Archive{Names: []string{stored}, ToTheEnd: all}.After(segment(2, 10))
+			require.NoError(t, err)
+			require.Equal(t, want, next)
+		}
+	}
+}
+
 func TestI1_AForksPlaceGoesByTheSizeOfTheSegments(t *testing.T) {
 	archive := archiveOf([]string{segment(1, 9)}, failover(1, 1))
 	archive.Size = func(string) (uint64, error) { return 1 << 20, nil }
