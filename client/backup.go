@@ -111,6 +111,7 @@ type BackupOptions struct {
 	// See journal/bugs/N13-unproved-files-were-not-read.md.
 	TrustShareTimes bool
 	// TrustRestarts takes a file on ext4 as unchanged across a restart, if the volume was unmounted cleanly and shows no edit.
+	// It does the same for a file on btrfs that has no checksums.
 	// It gains reading a thirtieth of the files after a restart, and not all. It is off, since a write to the unmounted disk
 	// leaves no trace. Turn it on where nothing else can reach the disk. See journal/bugs/I8-unchanged-without-proof.md.
 	TrustRestarts bool

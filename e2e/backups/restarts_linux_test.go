@@ -162,3 +162,17 @@ func TestI8_AnEditOfAnUnmountedDiskIsSavedAtOnce(t *testing.T) {
 	m.sh(noteLive + stopClean + note + spoil("disk", 7) + mountAgain)
 	require.Equal(t, volumeFiles, m.night("m/srv", "m/srv"))
 }
+
+func TestF143_AnEditOfAnUnmountedBtrfsWithoutChecksumsIsSavedAtOnce(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t, e2e.StartCluster(t), newBtrfs+fillSrv+`mkdir m/srv/vm; chattr +C m/srv/vm
+		fill() { for i in 1 2 3; do (echo as-it-was; head -c 16K /dev/urandom) >m/srv/$1$i; done; }
+		fill vm/disk; mount -o remount,nodatasum m; fill plain; sleep 0.1`)
+	nights := func() (most int) {
+		return max(m.night("m/srv", "m/srv"), m.night("m/srv", "m/srv", "--snapshot", "--source", "snapshots"))
+	}
+	nights()
+	m.sh(stopClean + `for at in $(grep -abo as-it-was disk | cut -d: -f1); do printf edited | dd of=disk bs=1 seek=$at conv=notrunc; done
+		` + patiently(`mount -o loop disk m`) + `grep -q edited m/srv/vm/disk1; grep -q edited m/srv/plain1`)
+	require.LessOrEqual(t, nights(), 6+mostInTurn)
+}

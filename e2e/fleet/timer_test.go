@@ -33,7 +33,8 @@ func TestI5_TheTimerStandsDownOnlyForPathsThatAJobHasSaved(t *testing.T) {
 		job    string
 		covers bool
 	}{
-		{"paths: [@, @/link]\nexclude: '*.tmp'", true},
+		{"paths: [@, @/link]\nexclude: '*.iso'", true},
+		{"paths: [@, @/link]\nexclude: '*.tmp'", false},
 		{"paths: [@]", false},
 		{"paths: [@, @/link]\nexclude: @/home", false},
 		{"paths: [@, @/link]\nexclude: @/home/*", false},

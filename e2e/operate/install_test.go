@@ -160,6 +160,7 @@ func TestDebianPackage(t *testing.T) {
 	for _, line := range []string{"StartLimitIntervalSec=0", "TimeoutStartSec=6h", "NotifyAccess=all", "Environment=LOCKVAULT_NOTIFY=1"} {
 		require.Contains(t, string(unit), "\n"+line+"\n", "neither failures nor a hang may cost the next night's backup")
 	}
+	require.Regexp(t, `\nRestartPreventExitStatus=.* 9\n`, string(unit), "a parked backup is not made again and again")
 	require.FileExists(t, filepath.Join(root, "lib/systemd/system/lockvault-backup.timer"))
 	require.FileExists(t, filepath.Join(root, "lib/systemd/system/lockvault-s3.service"))
 	require.Contains(t, run(filepath.Join(root, "usr/bin/lockvault-s3"), "--help"), "--tls-cert")

@@ -1,8 +1,13 @@
 # C48: A lost terminal committed a cut-off dump
 
+Partly fixed. No cut-off dump is committed, but a hang-up still fails one that could have gone on.
+
 [I13](I13-bad-jobs-and-nohup.md) tells of a further attempt, which committed a cut-off dump and was undone.
 
 Since [N2](N2-failed-pipe-is-committed.md), any hang-up that reaches the backup fails a stream, under `nohup` too. That is the safe answer, and it stays.
+
+For a pipe, no fix exists. Take a writer that ignores the hang-up and finishes, and one that traps it, writes the same bytes as the first part of a longer dump, and exits 0. The backup sees the same signal, bytes and end in both.
+For a command, the same holds of any program that feeds it from outside, as through a FIFO that it opens by itself. To rule that out, the backup would have to trace all that the command opens. Three attempts without that each committed a cut dump or lost control of the command.
 
 **As of 0.5.0:** Partly fixed. The cut-off dump is not committed and `nohup` reaches a command after `--`, but without `nohup` a hang-up still fails that command.
 

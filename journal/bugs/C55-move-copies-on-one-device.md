@@ -1,6 +1,6 @@
 # C55: A file that moved on an overlay or between bind mounts was missed
 
-Partly fixed. Such a file or folder is named, with exit 7, unless its two folders are on two mounts only for the program that moved it.
+Partly fixed. Such a file or folder is named, with exit 7, unless it was moved between mounts of which the backup can see no trace.
 
 **How it showed.** Found by a tester of the clients. `mv` from ahead of the walk to behind it lost the file with exit 0, in a container and between two named bind mounts of one disk.
 
@@ -10,9 +10,12 @@ Partly fixed. Such a file or folder is named, with exit 7, unless its two folder
 
 **Failed attempt.** Applying the rule everywhere names that file too. It also gives exit 7 for any file that is copied in with its old time while a later folder changes, so a busy disk's backups would never be complete.
 
-**Open.** `mv` in a container, between two volumes that are one mount to the backup, can be missed with exit 0. It leaves what a copy from outside and an unrelated deletion leave. The next backup has the file.
+**Containers.** `mv` between two volumes of a container copies, though they are one mount to the backup. Once a folder has changed, the backup now reads the mounts of every process, and a move into any folder that one of them has mounted counts as one between mounts.
+
+**Open.** That misses a container that has ended by then or is hidden, and a move out of a volume into the container's own layer. Such a move leaves what a copy from outside and an unrelated deletion leave. The next backup has the file.
+This is no limit: a second walk before the real one would know every file that was there. That was not built. It would double the listing time of every backup.
 A program that copies a file and deletes the original has made a new one, which the manual leaves for the next backup.
 
-**Tests.** `TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed` and `TestKnownBug_C55_AFileIsMovedBetweenMountsThatAreOneHere`.
+**Tests.** `TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed`, `TestC55_AFileThatAContainerMovesBetweenItsVolumesIsNamed` and `TestKnownBug_C55_AFileIsMovedBetweenMountsThatAreOneHere`.
 
-**Cost.** In those places a file that is copied in with its old time gives exit 7, if another folder has changed and is listed later.
+**Cost.** In those places, which include the folders that systemd binds for a service, a file that is copied in with its old time gives exit 7, if another folder has changed and is listed later.

@@ -1,6 +1,6 @@
 # C80: A file that was renamed twice was missed with exit 0
 
-Partly fixed. A folder that changes while it is searched is searched again, up to eight times, and is named if it changes during them all ([I8](I8-unchanged-without-proof.md)). A file that keeps moving among many folders can still be missed.
+Partly fixed. The cases that testers showed are saved or named. A file whose moves happen to elude each of eight looks is still missed.
 
 **How it showed.** Found by a tester of the client. A file was renamed about every 100 ms in a folder of 20,000 names. In 9 of 40 backups it was neither saved nor named.
 
@@ -8,10 +8,19 @@ Partly fixed. A folder that changes while it is searched is searched again, up t
 
 **Fix.** `walkLog.recheck` goes on until no searched folder has changed meanwhile. The same script then missed none in 160 backups.
 
-**Open.** A tester of I8's fix (a model) moved a file among 3,000 folders each millisecond, and 23 of 25 backups lacked it with exit 0. With 10 ms between moves none did.
-By reading, the file has left the changed folders before they are searched, so they seem to be at rest. Only a look at every folder that finds no change would prove rest. That was not tried.
-No listing is atomic, and a file that is gone at each look cannot be told from a queue's new files that come and go. To name every folder that never rests would make each backup of a busy machine incomplete. A backup of a snapshot has no such race.
+**Many folders.** A tester of the fix of [I8](I8-unchanged-without-proof.md) (a model) moved a file among 3,000 folders each millisecond, and 23 of 25 backups lacked it with exit 0.
+The file had left the changed folders before they were searched, so they seemed to be at rest, and the looks ended.
 
-**Tests.** `TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed` and `TestKnownBug_C80_AFileKeepsMovingAmongManyFolders`.
+Now they end early only if a look at every folder finds no change. Each changed folder is also searched at the moment at which the look meets it. A tree in which a further folder changes every 10 ms is not at rest.
+The script then missed none of 75, with 0, 1 and 3 ms between moves. Renames within one tick of the clock left a folder's time alone too, so a folder with a fresh time is now compared by its names as well.
 
-**Cost.** While some folder keeps changing, a backup ends with up to eight looks at every folder's time, and at the entries of those that change.
+**Open.** No listing is atomic. A file that goes from ahead of each look to behind it leaves only changed folders, as do new files that come and go. By arithmetic, one that moves at random eludes a look about one time in three, and seven in a row about once in a thousand, if it moves several times in each look and under a hundred times a second.
+
+| Option | Verdict |
+| --- | --- |
+| Exit 7 unless some look finds no change | A proof. But one look at a million folders takes seconds, so every backup of a live file server would be incomplete. That is worse than the bug. |
+| Follow renames with inotify or fanotify | Not built. The one needs a watch on each folder and the other root, and neither sees a share's other clients. It would narrow the gap on Linux, and not close it. |
+
+**Tests.** `TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed`, `TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed` and `TestKnownBug_C80_AFileMovesInStepWithEveryLook`.
+
+**Cost.** If any folder has changed, a backup ends with two to eight looks at every folder's time, at least 20 ms apart. Those that change are listed up to four times in each.

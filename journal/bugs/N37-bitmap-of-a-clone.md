@@ -1,6 +1,17 @@
 # N37: A disk's bitmap was applied to its clone's backup
 
-[I3](I3-disk-no-longer-in-use.md) has the present state. What follows is as of 0.6.0.
+Partly fixed. Outside the manual's recipe, a clone that is copied over the disk's file in place is still taken for the disk. [I3](I3-disk-no-longer-in-use.md) and [I3a](I3a-clone-behind-a-forwarder.md) closed the other ways.
+
+| Tried for that case | Result |
+| --- | --- |
+| Trust no bitmap without the parent's ID in its name, or `--trust-bitmap` | It fixes the bug, and was built and tested. It was undone, since the command line's contract says that a bitmap of any name spares the reading. It is one condition in `mayUseBitmap`. |
+| Look for a trace in the qcow2 file | A disk and its clone, each written once and with its bitmap cleared, differed in that one byte of data alone. |
+| Compare the file's extents | On ext4, `dd conv=notrunc` moved no block of data, and one of two runs of `cp` got the very blocks back that it had freed, as far as they were compared. |
+| Take more samples | Not built. One byte eludes any share short of all. |
+
+So the contract and the fix exclude each other, as the last section proves. `TestKnownBug_N37ACloneThatIsCopiedInPlaceGetsTheOtherDisksBytes` shows the bug.
+
+## As of 0.6.0
 
 Fixed before any release, but for a limit that is proved below.
 

@@ -102,6 +102,25 @@ func TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed(t *testing.T) {
 }
 
 // A container sees two folders of this mount as two volumes, so its mv copies the file and deletes it.
+func TestC55_AFileThatAContainerMovesBetweenItsVolumesIsNamed(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	for script, want := range map[string]string{
+		"mv z/sub/scan a":                  "a/scan",
+		"cp -a z/sub/scan a; touch z/new":  "",
+		"echo new >a/fresh; rm z/sub/scan": "",
+	} {
+		dir, container := t.TempDir(), t.TempDir()
+		writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/sub/scan": "333"})
+		for _, volume := range []string{"/a", "/z"} {
+			mount(t, dir+volume, container+volume, "", unix.MS_BIND, "")
+		}
+		require.Equal(t, want, missedDuring(t, dir, "cd "+container+"; "+script, dir), script)
+	}
+}
+
+// That container has ended before the backup does.
 func TestKnownBug_C55_AFileIsMovedBetweenMountsThatAreOneHere(t *testing.T) {
 	dir := t.TempDir()
 	writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/sub/scan": "333"})

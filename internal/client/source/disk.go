@@ -44,9 +44,9 @@ type Filter struct {
 	OneFileSystem bool
 	// ExcludeCaches saves only the tag of a folder that has a CACHEDIR.TAG.
 	ExcludeCaches bool
-	// FolderExcluded, if set, is told the absolute path of each folder that Exclude leaves out or empties.
+	// Excluded, if set, is told the absolute path of each file or folder that Exclude leaves out.
 	// It may be told more than once, and by several goroutines at a time.
-	FolderExcluded func(path string) `json:"-"`
+	Excluded func(path string) `json:"-"`
 }
 
 // Secrets recognizes files that no backup should hold by their content.
@@ -86,9 +86,10 @@ type Disk struct {
 
 	snapshot *standIn // nil unless one is read in place of the named path
 
-	machineMounts mounts              // when the backup began
-	mounts        mounts              // the same, but see standIn.view
-	everyMount    mounts              // with those that are bound on themselves, which no rename crosses either
+	machineMounts mounts // when the backup began
+	mounts        mounts // the same, but see standIn.view
+	everyMount    mounts // with those that are bound on themselves, which no rename crosses either
+	boundFolders  func() boundFolders
 	mountParents  map[string]bool     // the real paths of the folders that have mount points in them
 	atTop         *api.Volumes        // when the backup began
 	expected      []*api.Mount        // kept for a further attempt, which may have no parent
@@ -112,6 +113,7 @@ func OpenDisk(paths []string, filter Filter) (*Disk, error) { return openDisk(pa
 
 func openDisk(paths []string, filter Filter, snapshot *standIn) (_ *Disk, err error) {
 	d := &Disk{filter: filter, snapshot: snapshot, places: map[string]*place{}, boot: thisBoot(), sight: thisSight()}
+	d.boundFolders = sync.OnceValue(readBoundFolders)
 	if d.patterns, err = ParsePatterns(filter.Exclude); err != nil {
 		return nil, err
 	}

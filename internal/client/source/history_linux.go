@@ -38,9 +38,10 @@ func (d *Disk) btrfsHistory(h handle, sub btrfs.Subvolume) *api.VolumeHistory {
 	if !btrfs.MaySearch(int(h)) || sub.ID == (btrfs.UUID{}) {
 		return nil
 	}
+	loading := max(uint32(d.lastingIdentity(d.boot, h.loading(0))), 1)
 	if sub.Pristine {
 		identity := d.lastingIdentity("btrfs", sub.FileSystem, sub.Origin)
-		return &api.VolumeHistory{Identity: identity, Position: sub.MadeIn, Snapshot: true}
+		return &api.VolumeHistory{Identity: identity, Position: sub.MadeIn, Snapshot: true, MountedAt: loading}
 	}
 	if d.committed[sub.FileSystem] == 0 {
 		generation, err := btrfs.Commit(int(h))
@@ -50,7 +51,7 @@ func (d *Disk) btrfsHistory(h handle, sub btrfs.Subvolume) *api.VolumeHistory {
 		d.committed[sub.FileSystem] = generation
 	}
 	identity := d.lastingIdentity("btrfs", sub.FileSystem, sub.ID)
-	return &api.VolumeHistory{Identity: identity, Position: d.committed[sub.FileSystem]}
+	return &api.VolumeHistory{Identity: identity, Position: d.committed[sub.FileSystem], MountedAt: loading}
 }
 
 // bridge returns one between two records of the volume that holds h, or nil.
@@ -68,19 +69,24 @@ func (d *Disk) bridge(h handle, before, now *api.VolumeHistory, earlier blockSum
 	if err != nil {
 		return nil
 	}
+	needsChecksums := now.MountedAt != before.MountedAt && !d.TrustRestarts // the disk may have been written while it was unmounted
 	return func(file *Node, _ *tree.Entry) bool {
-		_, found := slices.BinarySearch(written, file.Inode)
-		return !found && (before.Snapshot || !d.mayBeOverwritten(file))
+		if _, found := slices.BinarySearch(written, file.Inode); found {
+			return false
+		}
+		if before.Snapshot && !needsChecksums {
+			return true
+		}
+		opened, err := d.open(file, false)
+		if err != nil {
+			return false
+		}
+		defer opened.Close()
+		if needsChecksums && !btrfs.HasChecksums(int(opened), file.Inode) {
+			return false
+		}
+		return before.Snapshot || !btrfs.MayBeOverwritten(int(opened))
 	}
-}
-
-func (d *Disk) mayBeOverwritten(file *Node) bool {
-	h, err := d.open(file, false)
-	if err != nil {
-		return true
-	}
-	defer h.Close()
-	return btrfs.MayBeOverwritten(int(h))
 }
 
 // listsChanges reports whether h is in a snapshot whose own history bridges it to the other snapshots of its volume.

@@ -42,6 +42,8 @@ type walkLog struct {
 type zone struct {
 	device uint32
 	mount  string
+	// bound is the folder around it that some process, such as a container's, has as a mount of its own, or "".
+	bound string
 }
 
 type listedFolder struct {
@@ -146,64 +148,9 @@ func (l *walkLog) add(n *Node, vanished bool) {
 	l.folders = append(l.folders, l.describe(n))
 }
 
-// recheck looks again at each folder, and searches those that have changed for what was missed.
-// A file can elude a search as it did the walk, so there is another if a folder changes while it is searched.
-// If some folder changes during every one of them, those that did so during the last are named.
-func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
-	l.leftBy = map[zone]time.Time{}
-	told, rested := map[string]bool{}, false
-	var restless []string
-	for looks := range maxLooks {
-		changed := l.findChanged(ctx, d, looks == 0, missed)
-		if len(changed) == 0 {
-			return
-		}
-		if looks == 0 {
-			slices.Sort(l.met)
-		}
-		l.mounts = d.readMounts()
-		before := d.changeTimes(changed)
-		for _, f := range changed {
-			d.anyChild(ctx, &Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
-				if d.places[n.Path] == nil && !told[n.Path] && l.wasMissed(ctx, d, in, n, time.Time{}) {
-					told[n.Path] = true
-					missed(n.Path, errMoved)
-				}
-				return false
-			})
-		}
-		restless = nil
-		for i, now := range d.changeTimes(changed) {
-			if !now.Equal(before[i]) {
-				restless = append(restless, changed[i].path)
-			}
-		}
-		rested = rested || len(restless) == 0
-		if !slices.ContainsFunc(changed, func(f openFolder) bool {
-			n, was := Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}, l.folders[f.index]
-			return was.recent || d.restat(&n) != nil || l.describe(&n).changed != was.changed
-		}) {
-			return
-		}
-	}
-	for i := 0; !rested && i < len(restless); i++ {
-		missed(restless[i], errRestless)
-	}
-}
-
-// changeTimes has zero for a folder that has gone.
-func (d *Disk) changeTimes(folders []openFolder) []time.Time {
-	times := make([]time.Time, len(folders))
-	for i, f := range folders {
-		if n := (Node{Entry: tree.Entry{Path: f.path, Kind: tree.Dir}}); d.restat(&n) == nil {
-			times[i] = n.ChangeTime
-		}
-	}
-	return times
-}
-
 // findChanged returns the folders that may have changed since they were last looked at, and notes their times.
-func (l *walkLog) findChanged(ctx context.Context, d *Disk, first bool, missed func(path string, why error)) (changed []openFolder) {
+// It calls found as soon as it meets each.
+func (l *walkLog) findChanged(ctx context.Context, d *Disk, first bool, missed func(path string, why error), found func(path string)) (changed []string) {
 	path, rest, began := "", string(l.paths), time.Now()
 	for i, was := range l.folders {
 		if ctx.Err() != nil {
@@ -223,7 +170,8 @@ func (l *walkLog) findChanged(ctx context.Context, d *Disk, first bool, missed f
 			continue
 		case !there || now.key != was.key:
 		case now.changed != was.changed || was.recent:
-			changed = append(changed, openFolder{path, i})
+			changed = append(changed, path)
+			found(path)
 			l.folders[i].changed, l.folders[i].recent = now.changed, !Settled(&n.Entry).Before(began)
 		default:
 			continue
@@ -247,7 +195,14 @@ func (l *walkLog) noteChange(d *Disk, path string, was listedFolder) {
 }
 
 func (d *Disk) zoneOf(path string, device uint32) zone {
-	return zone{device, d.everyMount.holding(d.realPath(path))}
+	realPath := d.realPath(path)
+	point := d.everyMount.holding(realPath)
+	return zone{device, point, d.boundFolders().around(d.everyMount[point], realPath[len(point):])}
+}
+
+// isApartFrom reports whether a move from another zone into this one may make a copy.
+func (z zone) isApartFrom(from zone) bool {
+	return z.device != from.device || z.mount != from.mount || z.bound != "" && z.bound != from.bound
 }
 
 // timesMet counts the sightings of a node by one of its traits.
@@ -335,7 +290,7 @@ func (l *walkLog) mayHaveCrossed(d *Disk, in handle, n *Node, born time.Time) bo
 	here, v := d.zoneOf(n.Path, l.deviceOf(n)), in.volume()
 	copies := v.local && (v.mapping == overlaid || in.refusesRenames())
 	for from, until := range l.leftBy {
-		if (copies || from != here) && (!v.local || !born.After(until)) {
+		if (copies || here.isApartFrom(from)) && (!v.local || !born.After(until)) {
 			return true
 		}
 	}
@@ -344,6 +299,13 @@ func (l *walkLog) mayHaveCrossed(d *Disk, in handle, n *Node, born time.Time) bo
 
 // anyChild reports whether a folder holds something that a walk would save and that passes the test.
 func (d *Disk) anyChild(ctx context.Context, dir *Node, test func(in handle, n *Node) bool) bool {
+	return d.anyListed(ctx, dir, func(in handle, n *Node) bool { return n.isToSave() && test(in, n) })
+}
+
+func (n *Node) isToSave() bool { return n.Kind != 0 && !n.excluded }
+
+// anyListed is anyChild for all that the folder lists.
+func (d *Disk) anyListed(ctx context.Context, dir *Node, test func(in handle, n *Node) bool) bool {
 	listing, err := d.List(dir)
 	if err != nil {
 		return false
@@ -351,7 +313,7 @@ func (d *Disk) anyChild(ctx context.Context, dir *Node, test func(in handle, n *
 	defer listing.Close()
 	for i := 0; i < listing.Len() && dir.Skipped == "" && ctx.Err() == nil; i++ {
 		var one [1]Node
-		if listing.Stat(i, one[:]); one[0].Kind != 0 && !one[0].excluded && test(listing.(*diskListing).handle, &one[0]) {
+		if listing.Stat(i, one[:]); test(listing.(*diskListing).handle, &one[0]) {
 			return true
 		}
 	}

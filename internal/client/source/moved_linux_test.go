@@ -1,13 +1,14 @@
 package source
 
 import (
+	"context"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,7 +42,6 @@ func missedAfter(t *testing.T, renames int) (missed []string, name string) {
 		mu.Lock()
 		defer mu.Unlock()
 		if strings.Count(name[len(dir):], "+") < renames {
-			time.Sleep(fineTick) // so that the folder's time moves, even by a coarse clock
 			require.NoError(t, os.Rename(name, name+"+"))
 			name += "+"
 		}
@@ -64,43 +64,64 @@ func TestI8_AFolderThatChangesDuringEverySearchIsNamed(t *testing.T) {
 	require.Equal(t, []string{filepath.Dir(name)}, missed)
 }
 
-func TestKnownBug_C80_AFileKeepsMovingAmongManyFolders(t *testing.T) {
-	const folders = 3000
+// stepping is a context that tells of each step of a review, which asks for its error before each folder and each entry.
+type stepping struct {
+	context.Context
+	step func()
+}
+
+func (s stepping) Err() error { s.step(); return nil }
+
+const roamedFolders = 300
+
+// namesRoamer reports whether a review names anything, if a file that the walk has missed is in another folder at each step.
+func namesRoamer(t *testing.T, folderAt func(step int) int) (named bool) {
 	dir := t.TempDir()
-	folder := func(move int) string { return dir + "/" + strconv.Itoa(move*1237%folders) }
-	for i := range folders {
-		require.NoError(t, os.Mkdir(folder(i), 0o755))
+	folder := func(number int) string { return fmt.Sprintf("%s/in/%03d", dir, number) }
+	for i := range roamedFolders {
+		require.NoError(t, os.MkdirAll(folder(i), 0o755))
 	}
-	require.NoError(t, os.WriteFile(folder(0)+"/record", nil, 0o644))
+	file, steps := dir+"/record", 0
+	require.NoError(t, os.WriteFile(file, nil, 0o644))
 	var n Node
-	require.NoError(t, statNamed(folder(0)+"/record", &n))
+	require.NoError(t, statNamed(file, &n))
 	time.Sleep(time.Until(Settled(&n.Entry)) + fineTick) // it is older than the backup
-	var stop atomic.Bool
-	stopped := make(chan error)
-	go func() {
-		var err error
-		for i := 0; err == nil && !stop.Load(); i++ {
-			err = os.Rename(folder(i)+"/record", folder(i+1)+"/record")
-			time.Sleep(time.Millisecond)
+	d, err := OpenDisk([]string{dir + "/in"}, Filter{})
+	require.NoError(t, err)
+	defer d.Close()
+	r := d.Review()
+	require.NoError(t, Walk(t.Context(), d, func(n *Node) error { r.Add(n); return nil }))
+	move := func() {
+		if next := folder(folderAt(steps)) + "/record"; next != file {
+			require.NoError(t, os.Rename(file, next))
+			file = next
 		}
-		stopped <- err
-	}()
-	defer func() { stop.Store(true); require.NoError(t, <-stopped) }()
-	kept := true
-	for try := 0; kept && try < 10; try++ {
-		d, err := OpenDisk([]string{dir}, Filter{})
-		require.NoError(t, err)
-		kept = false
-		r := d.Review()
-		require.NoError(t, Walk(t.Context(), d, func(n *Node) error {
-			kept = kept || n.Err == nil && strings.HasSuffix(n.Path, "/record")
-			r.Add(n)
-			return nil
-		}))
-		r.Finish(t.Context(), nil, 1000, func(string, error) { kept = true })
-		d.Close()
+		steps++
 	}
-	knowntest.Expect(t, kept, "a file that moves during a backup is saved or named")
+	r.Finish(stepping{t.Context(), move}, nil, 1000, func(string, error) { named = true })
+	return named
+}
+
+func TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed(t *testing.T) {
+	for _, stay := range []int{7, 31, 101} {
+		random, at := rand.New(rand.NewPCG(80, 0)), 0
+		require.True(t, namesRoamer(t, func(step int) int {
+			if step%stay == 0 {
+				at = random.IntN(roamedFolders)
+			}
+			return at
+		}), "it stays for %d steps", stay)
+	}
+}
+
+// In each look the file is first ahead of the review, and then behind it in a folder that it has not been in before.
+func TestKnownBug_C80_AFileMovesInStepWithEveryLook(t *testing.T) {
+	knowntest.Expect(t, namesRoamer(t, func(step int) int {
+		if step%roamedFolders < roamedFolders/2 {
+			return roamedFolders - 1
+		}
+		return step / roamedFolders
+	}), "a file that moves during a backup is saved or named")
 }
 
 func TestACopyThatIsDeletedAsItIsExaminedIsNotTakenForAMovedFile(t *testing.T) {

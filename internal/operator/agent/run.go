@@ -88,7 +88,7 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progr
 	if len(job.Paths) > 0 {
 		options.Filter = client.Filter{
 			Exclude: slices.Concat(job.Exclude, secretFolders), ExcludeCaches: job.ExcludeCaches, OneFileSystem: job.OneFileSystem,
-			FolderExcluded: shown.folderExcluded,
+			Excluded: shown.excluded,
 		}
 	}
 	c, err := a.Connect()

@@ -69,10 +69,10 @@ func (e *evidence) note(n client.Note) {
 	}
 }
 
-// folderExcluded does the same for a folder that the job's own patterns leave out, however they are spelt.
-func (e *evidence) folderExcluded(folder string) {
-	if !slices.Contains(secretFolders, folder) {
-		e.lack(folder)
+// excluded does the same for a file or folder that the job's own patterns leave out, however they are spelt.
+func (e *evidence) excluded(path string) {
+	if !slices.Contains(secretFolders, path) {
+		e.lack(path)
 	}
 }
 

@@ -31,7 +31,7 @@ type VolumeHistory struct {
 	Identity uint64 `protobuf:"fixed64,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// On btrfs, the last transaction that the backup saw whole. On ext4, the count of mounts.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	// On ext4, the time of that mount as the superblock has it.
+	// On ext4, the time of that mount as the superblock has it. On btrfs, a hash of the boot and the mount, or 0 from release 0.6.0.
 	MountedAt uint32 `protobuf:"fixed32,4,opt,name=mounted_at,json=mountedAt,proto3" json:"mounted_at,omitempty"`
 	// On btrfs, the backup was of a snapshot.
 	Snapshot bool `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// headBytes is how far into a file its first sign of a secret is looked for.
-	headBytes = 4 << 10
 	// Other text around a config makes it a document, once there is this much.
 	maxPastedBytes = 64 << 10
+	// headBytes is how far into a file its first sign of a secret is looked for.
+	headBytes = maxPastedBytes
 
 	// DataTagName is a file in each node's data folder. It starts with DataTag.
 	DataTagName = "LOCKVAULT.TAG"

@@ -38,6 +38,7 @@ func TestTheClustersSecretsAreKnownByContent(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, known(text) && known("\ufeff"+windows) && known(wide), text)
 	}
+	require.True(t, known(strings.Repeat("# a line of a setup script\n", 2000)+own[0]))
 	mailbox := "Subject: welcome\n\n" + token + "\n\n" + strings.Repeat("Dear Ana, the results are in.\n", 1000)
 	for _, text := range append(foreign, "", `{"lockvault": `, mailbox, strings.Repeat("\x00", slotFileStep)) {
 		require.False(t, known(text), text)

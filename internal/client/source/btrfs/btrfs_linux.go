@@ -129,6 +129,17 @@ func MaySearch(fd int) bool {
 	return ioctl(fd, searchRequest, unsafe.Pointer(&search{items: 1})) == nil
 }
 
+// HasChecksums reports whether a write past the file system would make a file of the subvolume unreadable. It needs CAP_SYS_ADMIN.
+// Files with "chattr +C" have none, nor have those that were made under the mount option nodatasum.
+func HasChecksums(fd int, inode uint64) bool {
+	const inodeItemKey, flagsAt, noChecksumsFlag = 1, 64, 1 // of the kernel's struct btrfs_inode_item
+	s := search{minInode: inode, maxInode: inode, minType: inodeItemKey, maxType: inodeItemKey, maxGeneration: math.MaxUint64, items: 1}
+	if ioctl(fd, searchRequest, unsafe.Pointer(&s)) != nil || s.items == 0 {
+		return false
+	}
+	return binary.LittleEndian.Uint64(s.found[itemHeaderBytes+flagsAt:])&noChecksumsFlag == 0
+}
+
 // WrittenSince returns, in order, the inodes in a subvolume that have an extent of a later generation.
 // It visits only the parts of the tree that have changed. Writes that are still in memory do not show.
 func WrittenSince(fd int, generation uint64) (inodes []uint64, err error) {

@@ -1,0 +1,117 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
+)
+
+// A tree is hectic if a further folder changes at least this often. A file may then leave each before it is found there.
+const hecticGap = 10 * time.Millisecond
+
+// search seeks what a walk has missed.
+type search struct {
+	*walkLog
+	ctx    context.Context
+	disk   *Disk
+	missed func(path string, why error)
+	told   map[string]bool
+}
+
+// recheck looks again at each folder, and searches those that have changed for what was missed.
+// A file can elude a search as it did the walk, so the looks go on until one finds no change, up to maxLooks.
+// If the tree is at rest in none of them, the folders that were restless in the last are named.
+func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
+	l.leftBy = map[zone]time.Time{}
+	began := time.Now()
+	changed := l.findChanged(ctx, d, true, missed, func(string) {}) // nothing can be judged until leftBy is whole
+	if len(changed) == 0 {
+		return
+	}
+	slices.Sort(l.met)
+	s := &search{l, ctx, d, missed, map[string]bool{}}
+	restless, rested := s.together(changed), false
+	for range maxLooks - 1 {
+		time.Sleep(time.Until(began.Add(fineTick))) // until then, a change may leave a folder's time as it was
+		earlier, earlierBegan := slices.Sorted(slices.Values(changed)), began
+		began = time.Now()
+		// A file that keeps moving is gone from a folder by the end of the look, so each is searched at once too.
+		if changed = l.findChanged(ctx, d, false, missed, func(path string) { s.folder(path) }); len(changed) == 0 {
+			return
+		}
+		further := slices.DeleteFunc(slices.Clone(changed), func(path string) bool {
+			_, found := slices.BinarySearch(earlier, path)
+			return found
+		})
+		hectic := time.Duration(len(further))*hecticGap > time.Since(earlierBegan)
+		if restless = s.together(changed); hectic && len(restless) == 0 {
+			restless = further
+		}
+		rested = rested || len(restless) == 0
+	}
+	for i := 0; !rested && i < len(restless); i++ {
+		missed(restless[i], errRestless)
+	}
+}
+
+// together searches some folders, and returns those that have changed meanwhile.
+func (s *search) together(paths []string) (restless []string) {
+	before, whole := make([]folderState, len(paths)), make([]bool, len(paths))
+	for i, path := range paths {
+		before[i] = s.stateOf(path, false)
+	}
+	for i, path := range paths {
+		whole[i] = s.folder(path)
+	}
+	for i, path := range paths {
+		if !whole[i] && before[i].withNames || s.stateOf(path, before[i].withNames) != before[i] {
+			restless = append(restless, path)
+		}
+	}
+	return restless
+}
+
+// folder searches one, and reports whether all that it listed was still there.
+func (s *search) folder(path string) (whole bool) {
+	whole = true
+	s.disk.anyListed(s.ctx, &Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
+		whole = whole && !errors.Is(n.Err, ErrVanished)
+		if n.isToSave() && s.disk.places[n.Path] == nil && !s.told[n.Path] && s.wasMissed(s.ctx, s.disk, in, n, time.Time{}) {
+			s.told[n.Path] = true
+			s.missed(n.Path, errMoved)
+		}
+		return false
+	})
+	return whole
+}
+
+// folderState is zero for a folder that has gone.
+type folderState struct {
+	changed int64
+	// withNames says that its time was too recent to show the next change, so that its names are summed too.
+	withNames bool
+	names     uint64
+}
+
+func (s *search) stateOf(path string, withNames bool) (state folderState) {
+	n := Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}
+	if s.disk.restat(&n) != nil {
+		return state
+	}
+	state.changed, state.withNames = n.ChangeTime.UnixNano(), withNames || Unsettled(&n.Entry) > 0
+	if !state.withNames {
+		return state
+	}
+	if folder, err := s.disk.reopen(&n); err == nil {
+		defer folder.Close()
+		names, _ := folder.names() // the search cannot list it either
+		for _, name := range names {
+			state.names += maphash.String(s.seed, name)
+		}
+	}
+	return state
+}
