@@ -1301,6 +1301,112 @@ func (x *StandingRequest) GetSearch() *api.SearchRequest {
 	return nil
 }
 
+// Erasures is how some backups were erased. In a request it has only their IDs. Level 3.
+type Erasures struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Erasures      []*Erasures_Erasure    `protobuf:"bytes,1,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasures) Reset() {
+	*x = Erasures{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasures) ProtoMessage() {}
+
+func (x *Erasures) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
+func (*Erasures) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Erasures) GetErasures() []*Erasures_Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+type Erasures_Erasure struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	// After a redaction.
+	Replacement   []byte `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	By            string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasures_Erasure) Reset() {
+	*x = Erasures_Erasure{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasures_Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasures_Erasure) ProtoMessage() {}
+
+func (x *Erasures_Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasures_Erasure.ProtoReflect.Descriptor instead.
+func (*Erasures_Erasure) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{19, 0}
+}
+
+func (x *Erasures_Erasure) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *Erasures_Erasure) GetReplacement() []byte {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
+func (x *Erasures_Erasure) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
 
 const file_internal_node_cases_cases_proto_rawDesc = "" +
@@ -1400,7 +1506,13 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x04date\x18\x02 \x01(\x03R\x04date\"e\n" +
 	"\x0fStandingRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x124\n" +
-	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06searchB4Z2github.com/lockvault/lockvault/internal/node/casesb\x06proto3"
+	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\"\x9e\x01\n" +
+	"\bErasures\x12=\n" +
+	"\berasures\x18\x01 \x03(\v2!.lockvault.cases.Erasures.ErasureR\berasures\x1aS\n" +
+	"\aErasure\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12 \n" +
+	"\vreplacement\x18\x02 \x01(\fR\vreplacement\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02byB4Z2github.com/lockvault/lockvault/internal/node/casesb\x06proto3"
 
 var (
 	file_internal_node_cases_cases_proto_rawDescOnce sync.Once
@@ -1414,7 +1526,7 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
 	(*Cutoff)(nil),            // 1: lockvault.cases.Cutoff
@@ -1435,39 +1547,42 @@ var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*SealedHolds)(nil),       // 16: lockvault.cases.SealedHolds
 	(*SearchTicket)(nil),      // 17: lockvault.cases.SearchTicket
 	(*StandingRequest)(nil),   // 18: lockvault.cases.StandingRequest
-	(*api.Case)(nil),          // 19: lockvault.api.Case
-	(*requests.Request)(nil),  // 20: lockvault.requests.Request
-	(*api.Opening)(nil),       // 21: lockvault.api.Opening
-	(*api.Link)(nil),          // 22: lockvault.api.Link
-	(*api.SearchRequest)(nil), // 23: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 24: lockvault.api.Hold
+	(*Erasures)(nil),          // 19: lockvault.cases.Erasures
+	(*Erasures_Erasure)(nil),  // 20: lockvault.cases.Erasures.Erasure
+	(*api.Case)(nil),          // 21: lockvault.api.Case
+	(*requests.Request)(nil),  // 22: lockvault.requests.Request
+	(*api.Opening)(nil),       // 23: lockvault.api.Opening
+	(*api.Link)(nil),          // 24: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 25: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 26: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	19, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	20, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
-	21, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
+	21, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	22, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	23, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
 	1,  // 3: lockvault.cases.Command.cutoff:type_name -> lockvault.cases.Cutoff
 	1,  // 4: lockvault.cases.Closing.cutoff:type_name -> lockvault.cases.Cutoff
 	2,  // 5: lockvault.cases.ClosingsReply.closings:type_name -> lockvault.cases.Closing
 	2,  // 6: lockvault.cases.VouchRequest.closing:type_name -> lockvault.cases.Closing
 	9,  // 7: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
 	9,  // 8: lockvault.cases.Review.found:type_name -> lockvault.cases.Share
-	22, // 9: lockvault.cases.Share.links:type_name -> lockvault.api.Link
-	23, // 10: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	24, // 9: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	25, // 10: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
 	9,  // 11: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	22, // 12: lockvault.cases.ShareRequest.reserve:type_name -> lockvault.api.Link
-	23, // 13: lockvault.cases.PrintsRequest.search:type_name -> lockvault.api.SearchRequest
+	24, // 12: lockvault.cases.ShareRequest.reserve:type_name -> lockvault.api.Link
+	25, // 13: lockvault.cases.PrintsRequest.search:type_name -> lockvault.api.SearchRequest
 	13, // 14: lockvault.cases.PrintsRequest.from:type_name -> lockvault.cases.PrintsPosition
-	22, // 15: lockvault.cases.PrintsReply.prints:type_name -> lockvault.api.Link
+	24, // 15: lockvault.cases.PrintsReply.prints:type_name -> lockvault.api.Link
 	13, // 16: lockvault.cases.PrintsReply.next:type_name -> lockvault.cases.PrintsPosition
-	23, // 17: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
-	24, // 18: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	23, // 19: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	25, // 17: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	26, // 18: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	25, // 19: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
+	20, // 20: lockvault.cases.Erasures.erasures:type_name -> lockvault.cases.Erasures.Erasure
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -1481,7 +1596,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

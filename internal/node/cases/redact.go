@@ -39,11 +39,15 @@ func (s *service) passToHome(ctx context.Context, from *vault.Identity, request 
 
 // redact runs at the backup's home. A repeat, on any node, goes on from what the log shows.
 func (s *service) redact(ctx context.Context, _ *vault.Identity, request *api.RedactRequest) (*api.ChangeReply, error) {
-	id, err := vault.ID16[vault.BackupID](request.Backup)
+	in, err := s.checkScope(request.Paths, request.Links)
 	if err != nil {
 		return nil, err
 	}
-	in, err := s.checkScope(request.Paths, request.Links)
+	return s.redactIn(ctx, in, request)
+}
+
+func (s *service) redactIn(ctx context.Context, in scope, request *api.RedactRequest) (*api.ChangeReply, error) {
+	id, err := vault.ID16[vault.BackupID](request.Backup)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +82,9 @@ func (s *service) swap(
 	erasure := &twin.Change{
 		Id: request.Backup, Ticket: ticket(), Caller: request.Caller, ByOfficer: true,
 		Intent: &catalog.Intent{Action: catalog.Action_ERASE, Request: request.Ticket.Request, By: request.Caller.GetName(), Redacts: true},
+	}
+	if in.repeats {
+		erasure.Caller, erasure.ByOfficer = nil, false
 	}
 	if original == nil {
 		return s.Twin.Carry(ctx, erasure)
