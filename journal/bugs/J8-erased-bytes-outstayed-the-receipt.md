@@ -1,6 +1,6 @@
 # J8: Erased bytes outstayed the receipt's date, and some key shards stay
 
-Partly fixed. A parked backup no longer keeps its erased parent's chunks. Shards of an upload that no log remembers still stay.
+Fixed, as far as is possible. A parked backup no longer keeps its erased parent's chunks. Shards of an upload that no log remembers must stay.
 
 **Found by** a tester of parking (a model), with `erased-bytes-stay-beside-a-waiting-parked-backup`. The shards were seen by the simulation (`forward` 19818) and the recorded check (13004, 13104).
 
@@ -12,10 +12,22 @@ Partly fixed. A parked backup no longer keeps its erased parent's chunks. Shards
 
 **Test.** `TestJ8_ABackupThatWaitsForAnOfficerKeepsNothingOfItsErasedParent`. Its first forms passed without the fix, since west lacked more of the parked backup than it kept of the erased one.
 
-**What is open.** If a cell loses its log and keeps its `key_dir`, a shard of an upload that only that log knew stays, at 64 bytes. `TestKnownBug_J8_ShardsOfAnUploadThatNoLogRemembersStay` shows it.
+**The limit.** If a cell loses its log and keeps its `key_dir`, a shard of an upload that only that log knew stays, at 64 bytes. `TestKnownBug_J8_ShardsOfAnUploadThatNoLogRemembersStay` shows it.
 
 Such shards open nothing by themselves: they are random, and only unwrap a key that is in the backup's record. An upload that was never committed or parked has no record anywhere. A parked backup's is on the lost disks.
-A node cannot tell the two apart, nor either from a backup of a history that both sites have gone back from. To destroy unknown shards, at once or after a delay, would lose those backups when their disks return, which works today. So that was not built.
-A fix needs an operator's word that the earlier disks are gone for good, kept where each node can go by it.
 
-Seed 19818 was run six times on the code of 0.6.0 and passed each time, so why the twin logged no end for that group is still not known.
+**Why there is no fix.**
+1. A start on the wrong disks must destroy nothing: the manual has the operator mount the right ones, at any later time.
+2. Take two runs. In one, an upload stores its shards and is given up. In the other it is committed or parked an instant later, and this node loses its power before it hears of that. In both, the logs and the marks are then replaced by earlier ones.
+3. All that this node can see or ask is the same in both. So whatever destroys the shard in the first does so in the second.
+4. In the second, the right disks can still return. Three such nodes have then lost the key of a backup that may be locked for years.
+
+| Way out | Fails because |
+| --- | --- |
+| Destroy after a delay | Step 1 names no time, and 64 random bytes are not worth a backup. |
+| Note a commit in the slot | The node of step 2 has not heard of it. |
+| Ask the twin | It never hears of a parked backup, and may have gone back too. |
+| Take `site accept-old` as the word that the disks are gone | Histories that meet afterwards are merged with their backups. One administrator could also destroy locked backups by it. |
+| A new command for that word | It does what wiping the lost disks does, and can destroy a key by mistake. |
+
+Seed 19818 was run six times on the code of 0.6.0 and passed each time, so it has not been traced. By reading, each step that closes a group's secrets also writes the group's tombstone, by which a restarted node destroys its shards. So only a log that lacks the group can leave them.

@@ -26,6 +26,8 @@ type Put struct {
 	Joined []*api.StoredObject
 	// Size is what Body is expected to give. It bears only on speed.
 	Size int64
+	// Began is when the request came, if it has waited since. A case's closing counts the put from then.
+	Began time.Time
 	// Finish, if set, is called once, at the end of the bytes. It may complete Object, or fail the put with its own error.
 	Finish func() error
 }
@@ -43,7 +45,7 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	}
 	job := &backup.Job{
 		Cluster: config.Cluster, Codec: config.Codec, Cache: config.Cache, Source: b.Source(), Keep: put.Keep, Lock: put.Lock,
-		StreamName: PathOf(o.Key), Paths: []string{PathOf(o.Key)}, Began: time.Now(),
+		StreamName: PathOf(o.Key), Paths: []string{PathOf(o.Key)}, Began: cmp.Or(put.Began, time.Now()),
 		Object: &backup.Object{Cell: vault.CellID(b.Cell), Conditional: o.HasRivals(), Stretches: b.stretches(put.Joined)},
 	}
 	job.Object.Describe = func() (*api.Object, error) { return o, body.end() }

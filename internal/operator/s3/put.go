@@ -93,6 +93,7 @@ func (r *request) send(o *api.Object, body *content, algorithm string) (*api.Sto
 // put stores any object. A version gets the lock and the hold that it asks for, or else its bucket's default lock.
 func (r *request) put(put *objects.Put) (*api.StoredObject, error) {
 	o := put.Object
+	put.Began = r.http.Time()
 	if err := checkKey(string(o.Key)); err != nil {
 		return nil, err
 	}

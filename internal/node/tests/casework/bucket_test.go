@@ -25,10 +25,13 @@ type bucket struct {
 	o nodetest.Office
 }
 
-func newBucket(o nodetest.Office) bucket {
+var endpointIdentity = vault.Identity{Name: "endpoint", Roles: vault.RoleSource, Source: "s3:*"}
+
+func newBucket(o nodetest.Office) bucket { return newBucketAt(o, o.As(endpointIdentity).ObjectStore()) }
+
+func newBucketAt(o nodetest.Office, endpoint *objects.Store) bucket {
 	key, err := o.IssueS3Key(o.Ctx, "desk", bucketName)
 	require.NoError(o, err)
-	endpoint := o.As(vault.Identity{Name: "endpoint", Roles: vault.RoleSource, Source: "s3:*"}).ObjectStore()
 	session, err := endpoint.Open(o.Ctx, key.AccessKey, bucketName)
 	require.NoError(o, err)
 	require.NoError(o, session.ChangeBucket(o.Ctx, api.BucketChange_CREATE, &api.Bucket{Name: bucketName}))
@@ -96,6 +99,51 @@ func TestJ5_ACaseOnKeysHasLookalikesButNoNeighbours(t *testing.T) {
 			require.Equal(o, []string{"patients/4472/note"}, found(o, "note", bucketSource))
 		})
 	}
+}
+
+func TestJ5_ASmallPutThatAClosingMissedFails(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		l := newLine(o)
+		config, err := o.Cluster.Secrets.Client(endpointIdentity)
+		require.NoError(o, err)
+		endpoint, err := client.New(config, client.Options{Cache: client.NoCache{}, Network: l})
+		require.NoError(o, err)
+		defer endpoint.Close()
+		b := newBucketAt(o, endpoint.ObjectStore())
+		b.putTogether(map[string]string{"patients/4471/note": "a"})
+		o.Opened("DSR", "patients/4471")
+		// No node hears of the put before its last byte, as if the endpoint were frozen.
+		unheardPut := func(key string, meanwhile func()) error {
+			body, sender := io.Pipe()
+			ended := make(chan error, 1)
+			l.cut()
+			go func() { ended <- b.put(key, body) }()
+			_, err := sender.Write([]byte("scan"))
+			require.NoError(o, err)
+			time.Sleep(3 * time.Second)
+			meanwhile()
+			l.mend()
+			require.NoError(o, sender.Close())
+			return <-ended
+		}
+		redactWhatIsDue(o, "DSR")
+		require.NoError(o, unheardPut("patients/4472/mri", func() {}))
+		err = unheardPut("patients/4471/mri", func() { require.NoError(o, answer(o, "DSR")) })
+		require.ErrorIs(o, err, client.Unavailable)
+		require.ErrorContains(o, err, "was being closed")
+		require.Equal(o, []string{"patients/4472/mri"}, found(o, "mri", bucketSource))
+	})
+}
+
+func TestF125_APutThatWaitedForItsTurnThroughAClosingFails(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		b := newBucket(o)
+		o.Opened("DSR", "patients/4471")
+		put := &objects.Put{Object: &api.Object{Key: []byte("patients/4471/mri")}, Body: strings.NewReader("scan"), Began: time.Now()}
+		require.NoError(o, answer(o, "DSR"))
+		_, err := b.Put(o.Ctx, put)
+		require.ErrorContains(o, err, "was being closed")
+	})
 }
 
 func TestJ5_AClosingWaitsForASlowSmallPut(t *testing.T) {

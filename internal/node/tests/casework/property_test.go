@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-var caseSeeds = flag.Uint64("case-seeds", 8, "how many hospitals to draw for the property of cases")
+var caseSeeds = flag.Uint64("case-seeds", 10, "how many hospitals to draw for the property of cases")
 
 // patients is in each of the patient's files, and in no other.
 const patients = "THE PATIENT'S"
@@ -43,13 +44,16 @@ func TestACaseErasesAllOfThePatientAndNothingElse(t *testing.T) {
 						draw()
 					}
 				}
-				others := slices.DeleteFunc(everything(o), func(file string) bool { return strings.Contains(file, patients) })
-
 				path := "patients/4471"
 				if h.coin() {
 					path = h.at("srv/" + path)
 				}
 				o.Opened("DSR", path)
+				if seed%16 >= 8 {
+					h.parkOneMore()
+				}
+				before := nodetest.Collect(t, o.List(o.Ctx, ""))
+				others := slices.DeleteFunc(everything(o), func(file string) bool { return strings.Contains(file, patients) })
 				for round := 0; answer(o, "DSR") != nil; round++ {
 					require.Less(t, round, 40, "the case does not close")
 					h.ruleOnSome()
@@ -58,6 +62,9 @@ func TestACaseErasesAllOfThePatientAndNothingElse(t *testing.T) {
 				for _, site := range nodetest.SiteNames {
 					o.Client = s.Client(site)
 					require.ElementsMatch(t, others, everything(o))
+					for _, b := range slices.Concat(before, nodetest.Collect(t, o.List(o.Ctx, ""))) {
+						require.NotContains(t, readInOtherWays(o, b.ID), patients)
+					}
 				}
 				for key, text := range h.stored {
 					object, err := h.bucket.Find(o.Ctx, (&api.Object{Key: []byte(key)}).Name(), nil)
@@ -97,9 +104,17 @@ func (h hospital) fill(folder string, ofThePatient bool) {
 }
 
 // save parks one backup in six.
-func (h hospital) save(source, root string) {
+func (h hospital) save(source, root string) { h.saveOrPark(source, root, h.random.IntN(6) == 0) }
+
+// parkOneMore has a backup come in the past, after the case has searched for the first time.
+func (h hospital) parkOneMore() {
+	findings(h.Office, "DSR")
+	h.fill("srv/patients/4471", true)
+	h.saveOrPark("records", "srv", true)
+}
+
+func (h hospital) saveOrPark(source, root string, park bool) {
 	time.Sleep(time.Second)
-	park := h.random.IntN(6) == 0
 	if park {
 		nodetest.Split(h.sites.Site(0), h.sites.Site(1))
 		time.Sleep(10 * time.Second)
@@ -201,6 +216,30 @@ func everything(o nodetest.Office) (all []string) {
 		}
 	}
 	return all
+}
+
+// readInOtherWays returns the bytes that a restore to a folder gives, and those of the file system behind mounts and NBD.
+func readInOtherWays(o nodetest.Office, id client.BackupID) (text string) {
+	dest, mounted := o.TempDir(), o.OpenFS(o.Ctx, id, client.ReadOptions{})
+	defer mounted.Close()
+	if _, err := o.Restore(o.Ctx, id, dest, client.RestoreOptions{}); errors.Is(err, client.NotFound) {
+		_, err = fs.ReadDir(mounted, ".")
+		require.ErrorIs(o, err, client.NotFound)
+		return ""
+	} else if !errors.Is(err, client.ErrPathsMissed) { // no file system takes the share's ACLs
+		require.NoError(o, err)
+	}
+	for _, files := range []fs.FS{os.DirFS(dest), mounted} {
+		require.NoError(o, fs.WalkDir(files, ".", func(path string, e fs.DirEntry, err error) error {
+			if err != nil || !e.Type().IsRegular() {
+				return err
+			}
+			content, err := fs.ReadFile(files, path)
+			text += string(content)
+			return err
+		}))
+	}
+	return text
 }
 
 // filesIn describes each file that a restore gives, with its metadata and its bytes.

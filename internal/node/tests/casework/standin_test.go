@@ -21,9 +21,14 @@ type line struct {
 	jam nodetest.Jam
 }
 
-func cuttable(o nodetest.Office) (*client.Client, *line) {
+func newLine(o nodetest.Office) *line {
 	l := &line{jam: nodetest.Jam{Network: &o.Cluster.Network}}
 	l.Network = &l.jam
+	return l
+}
+
+func cuttable(o nodetest.Office) (*client.Client, *line) {
+	l := newLine(o)
 	return o.Cluster.ClientOn(nodetest.SiteNames[0], l), l
 }
 
