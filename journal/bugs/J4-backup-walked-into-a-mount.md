@@ -10,6 +10,6 @@ Fixed. A backup skips such a mount with a note, unless its path was named.
 
 **Fix.** The kernel's table gives its type, `fuse.lockvault`, for bind mounts of it too. The walk leaves it out without touching it. One that was mounted after the backup began is caught when its folder is opened. The path is recorded as left out, so a rollback spares it.
 
-**Cost.** None. An overlay over a mount, or a share of one, is another file system with data of its own, and is still saved.
+**Cost.** None. For an overlay over a mount, see [F127](F127-backup-read-a-mount-through-an-overlay.md).
 
 **Test.** `TestJ4_ABackupLeavesOutAMountOfBackupsUnlessItIsNamed`.

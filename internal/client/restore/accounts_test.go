@@ -59,3 +59,24 @@ func TestAFailedReadIsNotTakenForABackupWithoutAccounts(t *testing.T) {
 		}
 	})
 }
+
+func TestF126_AnAccountWhoseNameHadNoRoomGivesItsRightsToNobodyElse(t *testing.T) {
+	if _, err := user.LookupId("1"); err != nil {
+		t.Skip("no account has the number 1 here")
+	}
+	g := newGateways(t)
+	const all = "\x06\x00\xff\xff\xff\xff"
+	record := g.file("a", nil)
+	record.Mode, record.Xattrs = 0o666, []tree.Xattr{{
+		Name: tree.AccessACL, Value: "\x02\x00\x00\x00\x01\x00" + all + "\x02\x00\x06\x00\x01\x00\x00\x00\x04\x00" + all + "\x10\x00" + all + "\x20\x00" + all,
+	}}
+	for strangers, accounts := range [][]*api.Account{nil, {{Id: api.MoreAccounts}}} {
+		g.madeOf("/srv").AclAccounts = accounts
+		result, err := g.client("").Restore(t.Context(), g.save(record), t.TempDir(), client.RestoreOptions{})
+		if result.Attributes.Count > 0 {
+			t.Skip("no ACLs here")
+		}
+		require.Equal(t, strangers > 0, err != nil, err)
+		require.EqualValues(t, strangers, result.Strangers.Count)
+	}
+}

@@ -1,3 +1,5 @@
 package restore
 
 var AfterRename, AfterSettingAside = &afterRename, &afterSettingAside
+
+var AfterSyncingAbove = &afterSyncingAbove

@@ -107,8 +107,14 @@ func (f *fitting) countDoomed(l *likeness, folder handle, found status, path str
 	if err != nil {
 		l.doom(path)
 	}
+	folded := map[string]bool{}
+	if f.reach.noteFolding(folder, names); len(saved) > 0 && foldsCase(folder, names) {
+		for name := range saved {
+			folded[Fold(name)] = true
+		}
+	}
 	for _, name := range names {
-		if saved[name] || isStaging(name) || ofTheVolume(folder, name) || f.snapshot.Interrupted() != nil {
+		if saved[name] || folded[Fold(name)] || isStaging(name) || ofTheVolume(folder, name) || f.snapshot.Interrupted() != nil {
 			continue
 		}
 		below, err := folder.stat(name)

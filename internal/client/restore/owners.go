@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -39,6 +41,8 @@ type owners struct {
 	known       sync.Map // of account to local
 	// named returns the names that the backup's record, or else the restored entries, give to numbers. An ACL has only numbers.
 	named func() map[account]string
+	// lostName stands for any other number's name, if the record had no room for all and is of another system.
+	lostName string
 	// unread says why one of those two could not tell. No answer holds from then on.
 	unread atomic.Pointer[error]
 }
@@ -47,6 +51,9 @@ var errOwnersUnknown = errors.New("cannot tell who is to own the files")
 
 func newOwners(s *snapshot.Snapshot, selection snapshot.Selection, numeric bool) *owners {
 	o := &owners{numeric: numeric}
+	if s.Manifest.GetCoverage().LacksAccounts() && !source.MadeHere(s.Manifest) {
+		o.lostName = "(its name had no room in the backup: if the numbers are the same here, use --numeric-owner)"
+	}
 	o.ownAccounts = sync.OnceValue(func() bool {
 		has, err := s.HasAccounts(selection)
 		o.fail(err)
@@ -143,7 +150,7 @@ func (o *owners) xattrs(e *tree.Entry) (xattrs []tree.Xattr, differing []local) 
 	for i, x := range xattrs {
 		if x.IsACL() {
 			xattrs[i].Value = tree.RenumberACL(x.Value, func(group bool, id uint32) uint32 {
-				here := o.find(account{group, id, o.named()[account{group: group, id: id}]})
+				here := o.find(account{group, id, cmp.Or(o.named()[account{group: group, id: id}], o.lostName)})
 				if here.remark != nil {
 					differing = append(differing, here)
 				}

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxOpenFolders is how many folders stay open, unless calls are using more.
+// maxOpenFolders is how many folders stay open under an ordinary limit, unless calls are using more.
 const maxOpenFolders = 128
 
 // pool lets a restore hold any number of folders under an ordinary limit on open files. It
@@ -112,7 +112,7 @@ func (p *pool) empty() {
 func (p *pool) addPinned(f *pooled, fd int) {
 	f.fd, f.place = fd, p.open.PushBack(f)
 	f.uses.Store(2)
-	p.shrink(maxOpenFolders)
+	p.shrink(min(maxOpenFolders, fileLimit()/8))
 }
 
 func (p *pool) shrink(left int) {

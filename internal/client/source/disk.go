@@ -22,7 +22,7 @@ const (
 	skippedSpecial = "it is a socket or the like, which cannot be restored"
 	SkippedMount   = "it is another file system"
 	skippedKernel  = "the kernel makes up its contents"
-	skippedBackups = "it is a mount of Lockvault's own backups"
+	skippedBackups = "it is a mount of Lockvault's own backups, or lies over one"
 	skippedCache   = "it is tagged as a cache"
 	skippedSecret  = "it holds a credential, a token, key shards or the master secret of this cluster"
 	skippedRestore = "it belongs to a restore that has not finished"
@@ -91,6 +91,7 @@ type Disk struct {
 	everyMount    mounts // with those that are bound on themselves, which no rename crosses either
 	boundFolders  func() boundFolders
 	mountParents  map[string]bool     // the real paths of the folders that have mount points in them
+	ownDevices    sync.Map            // see boundLate
 	atTop         *api.Volumes        // when the backup began
 	expected      []*api.Mount        // kept for a further attempt, which may have no parent
 	further       *api.Coverage       // likewise

@@ -30,6 +30,33 @@ func mountTable() []*mountinfo.Info {
 // into it would give its source a copy of other sources' files, which their erasure does not reach.
 func isOwnMount(m *mountinfo.Info) bool { return m != nil && m.FSType == "fuse."+mount.OwnType }
 
+// showsBackups reports whether a mount, which may be nil, is one of Lockvault's own or an overlay over one.
+func (ms mounts) showsBackups(m *mountinfo.Info) bool {
+	if m == nil || m.FSType != "overlay" {
+		return isOwnMount(m)
+	}
+	for option := range strings.SplitSeq(m.VFSOptions, ",") {
+		name, layers, _ := strings.Cut(option, "=")
+		for layer := range strings.SplitSeq(strings.ReplaceAll(layers, `\040`, " "), ":") {
+			if strings.HasPrefix(name, "lowerdir") && path.IsAbs(layer) && isOwnMount(ms[ms.holding(path.Clean(layer))]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// boundLate reports whether a file was bound from a mount of backups after the backup began.
+// It asks once for each device, since every file of an overlay may have another than its folder.
+func (d *Disk) boundLate(n *Node) bool {
+	own, known := d.ownDevices.Load(n.Device)
+	if !known {
+		own = isOwnMount(d.readMounts()[d.realPath(n.Path)])
+		d.ownDevices.Store(n.Device, own)
+	}
+	return own.(bool)
+}
+
 // has reports whether a mount is among these, at whatever path.
 func (ms mounts) has(m *mountinfo.Info) bool {
 	for _, other := range ms {

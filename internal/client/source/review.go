@@ -264,6 +264,9 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 			c.AclAccounts = append(c.AclAccounts, a)
 		}
 	}
+	if len(c.AclAccounts) < len(r.accounts) || len(r.accounts) == maxAccounts { // the room leaves slack for this
+		c.AclAccounts = append(c.AclAccounts, &api.Account{Id: api.MoreAccounts})
+	}
 	c.Grounds = r.grounds.found
 	if c.SizeVT() > room { // the next backup then reads every file
 		c.Grounds = nil

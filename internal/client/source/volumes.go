@@ -165,6 +165,11 @@ func NewMatcher(manifest *api.Manifest, dest string) *Matcher {
 	return m
 }
 
+// MadeHere reports whether a backup was made on this very system.
+func MadeHere(manifest *api.Manifest) bool {
+	return same(manifest.GetCoverage().GetVolumes().GetSystem(), readMounts().locate("", true).digest(forSystem))
+}
+
 func same(recorded, found uint64) bool { return recorded != 0 && recorded == found }
 
 // realPathOf returns an absolute path like Disk.top, without symlinks if it exists.

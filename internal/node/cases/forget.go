@@ -151,5 +151,7 @@ func (a accounts) note(e *tree.Entry) {
 }
 
 func (a accounts) among(named []*api.Account) []*api.Account {
-	return slices.DeleteFunc(slices.Clone(named), func(one *api.Account) bool { return !a[account{one.Group, one.Id}] })
+	return slices.DeleteFunc(slices.Clone(named), func(one *api.Account) bool {
+		return one.Id != api.MoreAccounts && !a[account{one.Group, one.Id}]
+	})
 }

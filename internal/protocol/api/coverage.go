@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -50,4 +51,12 @@ func (c *Coverage) Unblurred(pattern string) string {
 		}
 		return text
 	})
+}
+
+// MoreAccounts is the ID of a last, nameless entry in AclAccounts, which says that some names had no room. No account has that number.
+const MoreAccounts = math.MaxUint32
+
+// LacksAccounts reports whether a number in an ACL may have had a name that the record lacks.
+func (c *Coverage) LacksAccounts() bool {
+	return slices.ContainsFunc(c.GetAclAccounts(), func(a *Account) bool { return a.Id == MoreAccounts })
 }

@@ -33,7 +33,8 @@ var errMalformed = errors.New("the NBD server sent a malformed reply")
 func IsAddress(name string) bool {
 	name = strings.ToLower(name)
 	scheme, _, found := strings.Cut(name, "://")
-	return found && strings.HasPrefix(scheme, "nbd") || strings.HasPrefix(name, "nbd:") || strings.HasPrefix(name, "nbd+unix:")
+	return found && strings.HasPrefix(scheme, "nbd") || strings.HasPrefix(name, "nbd:") ||
+		strings.HasPrefix(name, "nbd+unix:") || strings.HasPrefix(name, "nbd+tcp:")
 }
 
 func parseAddress(text string) (network, address, export string, err error) {
