@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/client/browse"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
@@ -26,7 +27,14 @@ type (
 //
 // Sequential reads are read ahead, from one file into the next. All of a client's open backups share 96 MiB for that.
 func (c *Client) OpenFS(ctx context.Context, id BackupID, options ReadOptions) *BackupFS {
+	var wasParked atomic.Bool
 	return browse.New(ctx, c.browsed, func(ctx context.Context) (*snapshot.Snapshot, error) {
-		return c.openBackup(ctx, id, options)
+		options := options
+		options.wasParked = wasParked.Load()
+		s, err := c.openBackup(ctx, id, options)
+		if err == nil {
+			wasParked.Store(s.Backup.Parked)
+		}
+		return s, err
 	})
 }

@@ -49,6 +49,8 @@ type ReadOptions struct {
 	AllWAL bool
 	// Opened, if set, gets the backup's listing before anything is read. It may be Incomplete.
 	Opened func(*Listing)
+
+	wasParked bool // see snapshot.Config
 }
 
 // Read gives each entry of a backup to visit, in path order, with a file's verified
@@ -146,6 +148,7 @@ func (c *Client) withSelection(ctx context.Context, id BackupID, options ReadOpt
 func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOptions) (*snapshot.Snapshot, error) {
 	s, err := snapshot.Open(ctx, snapshot.Config{
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache, Critical: options.Critical, BytesPerSecond: options.BytesPerSecond,
+		WasParked: options.wasParked,
 	}, id)
 	if err != nil || options.Opened == nil {
 		return s, err

@@ -36,6 +36,7 @@ func (a *app) mountCommand() *cobra.Command {
 		}
 		go c.FollowNodes(ctx)
 		options.Read.Opened = a.noteEachBackupOnce(ctx, c)
+		options.PassedOver = a.noteParked
 		options.Failed = a.noteFailures()
 		options.Mounted = func() { a.serving("dir", args[0], "serving backups in %s until it is unmounted") }
 		return fusefs.Serve(ctx, c, args[0], options)

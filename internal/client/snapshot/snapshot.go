@@ -40,6 +40,8 @@ type Config struct {
 
 	// Serving says that an S3 endpoint reads an object, which it has just found at its nearer site.
 	Serving bool
+	// WasParked says that the backup was parked when it was last opened.
+	WasParked bool
 
 	Critical       bool
 	BytesPerSecond int64 // 0 for no limit
@@ -57,6 +59,7 @@ type Snapshot struct {
 	cluster *remote.Cluster
 	chunks  fetch.Reader
 	serving bool
+	parked  bool
 
 	leases      [vault.Sites]atomic.Pointer[lease]
 	leasedUntil atomic.Int64 // by clock.Boot
@@ -84,6 +87,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	}
 	s := &Snapshot{serving: config.Serving, cluster: config.Cluster, chunks: fetch.Reader{ID: id, Codec: config.Codec, Cache: config.Cache, Critical: config.Critical}}
 	s.opening, s.renewing = [...]*semaphore.Weighted{semaphore.NewWeighted(1), semaphore.NewWeighted(1)}, semaphore.NewWeighted(1)
+	s.parked = config.WasParked
 	var reply *api.OpenReply
 	var opened vault.Site
 	err := route.With(remote.RetryPolicy{Patience: remote.Patience, OnceReached: patience, NoEffect: true}).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
@@ -101,7 +105,7 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 		s.Close()
 		return nil, vault.Errorf(vault.Damaged, "open backup %s: its manifest has no root", id)
 	}
-	if s.Backup.Unconfirmed {
+	if s.parked = s.Backup.Parked; s.Backup.Unconfirmed {
 		route = route.At(opened)
 	}
 	s.chunks.Route, s.chunks.Enter = route.With(remote.RetryPolicy{Patience: patience, NoEffect: true}), s.enter
@@ -114,6 +118,9 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 func (s *Snapshot) open(ctx context.Context, site vault.Site, node wire.Caller) (*api.OpenReply, error) {
 	sent, reply := clock.Boot(), new(api.OpenReply)
 	err := s.cluster.CallNode(ctx, site, node, api.Open.Spec, &api.OpenRequest{Backup: s.chunks.ID[:], Critical: s.chunks.Critical, Serving: s.serving}, reply)
+	if s.parked && site != s.chunks.ID.Home() && vault.KindOf(err) == vault.NotFound { // only its home can say that it is gone
+		return nil, vault.Errorf(vault.Unavailable, "backup %s is parked at a site that does not answer", s.chunks.ID)
+	}
 	if err == nil && reply.Uncopied {
 		err = s.cluster.CheckOpening(ctx, site, node, s.chunks.ID)
 	} else if err == nil && reply.Alone {

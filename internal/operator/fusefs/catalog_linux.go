@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/url"
@@ -101,7 +102,11 @@ func (n *rootNode) Lookup(ctx context.Context, name string, out *fuse.EntryOut) 
 	}
 	// A source that has been seen is not asked for again. If its backups are all gone, it is an empty folder.
 	if n.Source == "" && n.GetChild(name) == nil {
-		if _, err := n.client.Newest(n.ctx, client.NewestOptions{Source: source}); err != nil {
+		_, err := n.client.Newest(n.ctx, client.NewestOptions{Source: source})
+		if client.KindOf(err) == client.NotFound {
+			_, err = n.findParked(source, func(*client.Listing) bool { return true }, err)
+		}
+		if err != nil {
 			return nil, n.lookupErrno(err)
 		}
 	}
@@ -165,7 +170,7 @@ func (n *sourceNode) Lookup(ctx context.Context, name string, out *fuse.EntryOut
 	if known := n.GetChild(name); known != nil && n.cacheableFor(id) > 0 { // the lease proves that it exists
 		return n.top(ctx, id, known.Operations().(*topNode).time, out), fs.OK
 	}
-	listing, err := n.client.Describe(n.ctx, id)
+	listing, err := n.describeBackup(id)
 	if err != nil {
 		return nil, n.lookupErrno(err)
 	}
@@ -173,6 +178,31 @@ func (n *sourceNode) Lookup(ctx context.Context, name string, out *fuse.EntryOut
 		return nil, syscall.ENOENT
 	}
 	return n.top(ctx, id, listing.Created, out), fs.OK
+}
+
+// describeBackup finds a parked backup too. It asks for the saved one again, since that may have been committed in between.
+func (n *sourceNode) describeBackup(id client.BackupID) (*client.Listing, error) {
+	listing, err := n.client.Describe(n.ctx, id)
+	if client.KindOf(err) == client.NotFound {
+		listing, err = n.findParked(n.name, func(l *client.Listing) bool { return l.ID == id }, err)
+	}
+	if client.KindOf(err) == client.NotFound {
+		listing, err = n.client.Describe(n.ctx, id)
+	}
+	if b := n.entered(id); b != nil && client.KindOf(err) == client.NotFound { // the site that parked it may be down
+		err = cmp.Or(b.Check(), err)
+	}
+	return listing, err
+}
+
+// findParked returns the first of a source's parked backups that is wanted, or else the error none.
+func (m *mount) findParked(source string, wanted func(*client.Listing) bool, none error) (*client.Listing, error) {
+	for l, err := range m.client.Backups(m.ctx, client.ListOptions{Source: source, Parked: true}) {
+		if err != nil || l.Source == source && wanted(l) {
+			return l, err
+		}
+	}
+	return nil, none
 }
 
 func (n *sourceNode) top(ctx context.Context, id client.BackupID, created time.Time, out *fuse.EntryOut) *fs.Inode {
@@ -215,6 +245,11 @@ func (n *latestNode) Readlink(context.Context) ([]byte, syscall.Errno) {
 	newest, err := m.client.Newest(m.ctx, client.NewestOptions{Source: n.source.name})
 	if err != nil {
 		return nil, m.lookupErrno(err)
+	}
+	if _, again := m.ledTo.LoadOrStore(newest.ID, true); !again {
+		if parked := m.client.NewerParked(m.ctx, newest, time.Time{}); parked != nil {
+			m.PassedOver(parked)
+		}
 	}
 	if m.FollowLatest {
 		return []byte(newest.ID.String()), fs.OK

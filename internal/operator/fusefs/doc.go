@@ -19,6 +19,8 @@ type Options struct {
 	Read client.ReadOptions
 	// Mounted is called once the folder can be used.
 	Mounted func()
+	// PassedOver is given a parked backup that is newer than the one to which a link has first led.
+	PassedOver func(*client.Listing)
 	// Failed is given the cause of each failed request, since the program that made it sees only an errno.
 	Failed func(error)
 }

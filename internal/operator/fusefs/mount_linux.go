@@ -35,6 +35,8 @@ type mount struct {
 	owner  fuse.Owner // of the folders that are made up
 	seeds  [2]maphash.Seed
 	latest sync.Map // the ID that each source's link leads to: see latestNode
+	// ledTo has the IDs to which those links have led.
+	ledTo sync.Map
 
 	mu      sync.Mutex
 	backups map[client.BackupID]*client.BackupFS // that have been entered; an idle one holds nothing
