@@ -122,10 +122,12 @@ func TestF8_ADiskThatIsNotThereBecomesNoFolder(t *testing.T) {
 	for _, dest := range []string{"/dev/lockvault-test/pacs", "/dev"} { // a dry run, so that a failure leaves nothing there
 		require.Contains(t, c.Fails(1, "restore", "latest", dest, "--source", "vm", "--overwrite", "--dry-run"), "no block device")
 	}
-	restore := c.Command("restore", "latest", "nbd:unix:"+t.TempDir()+"/socket", "--source", "vm", "--overwrite")
-	restore.Dir = t.TempDir()
-	require.ErrorContains(t, restore.Run(), "exit status 2")
-	require.Empty(t, must(os.ReadDir(restore.Dir)))
+	for _, dest := range []string{"nbd:unix:" + t.TempDir() + "/socket", "nbd+tcp:x"} {
+		restore := c.Command("restore", "latest", dest, "--source", "vm", "--overwrite")
+		restore.Dir = t.TempDir()
+		require.ErrorContains(t, restore.Run(), "exit status 2")
+		require.Empty(t, must(os.ReadDir(restore.Dir)))
+	}
 }
 
 func TestF10_CatByNameMentionsANewerParkedDump(t *testing.T) {

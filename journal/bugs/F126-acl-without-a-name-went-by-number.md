@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** A number whose name was dropped looked like one that never had a name.
 
-**Fix.** The record says that some had no room. On another system, a restore treats each nameless number as an account that is unknown there: if it is somebody's, he gets no rights, and the exit code is 1.
+**Fix.** The record says that some had no room. On another system, a restore treats each nameless number as an account that is unknown there: whoever has that number gets no rights, and the restore says so.
 
 Keeping the further names in the tree would restore them too, but needs a new format of its nodes, which clients of 0.6.0 refuse.
 

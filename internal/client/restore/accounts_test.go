@@ -5,6 +5,7 @@ package restore_test
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"os/user"
 	"strings"
 	"sync/atomic"
@@ -76,7 +77,7 @@ func TestF126_AnAccountWhoseNameHadNoRoomGivesItsRightsToNobodyElse(t *testing.T
 		if result.Attributes.Count > 0 {
 			t.Skip("no ACLs here")
 		}
-		require.Equal(t, strangers > 0, err != nil, err)
+		require.Equal(t, strangers > 0 && os.Geteuid() == 0, err != nil, err)
 		require.EqualValues(t, strangers, result.Strangers.Count)
 	}
 }
