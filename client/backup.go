@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"os/exec"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -175,6 +176,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	defer removeSnapshot()
 	ctx, release := c.untilClosed(ctx)
 	defer release()
+	ctx = withPulse(ctx, job)
 	done, err := input.open(ctx, job, &options, config.SecretFiles{Of: c.config})
 	if err != nil {
 		return nil, err
@@ -200,6 +202,34 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		return result, vault.Errorf(vault.Incomplete, "backup %s is committed but incomplete: %d of its paths could not be read whole", result.ID, missed)
 	}
 	return result, nil
+}
+
+// withPulse has a job's Progress repeat its last count while the input is being checked.
+func withPulse(ctx context.Context, job *backup.Job) context.Context {
+	progress, note := job.Progress, job.Note
+	if progress == nil {
+		return ctx
+	}
+	var telling sync.Mutex
+	var told uint64
+	job.Progress = func(done uint64) {
+		telling.Lock()
+		defer telling.Unlock()
+		told = done
+		progress(told)
+	}
+	if note != nil {
+		job.Note = func(n Note) {
+			telling.Lock()
+			defer telling.Unlock()
+			note(n)
+		}
+	}
+	return source.WithPulse(ctx, func() {
+		telling.Lock()
+		defer telling.Unlock()
+		progress(told)
+	})
 }
 
 func (o *BackupOptions) check(input Input) error {

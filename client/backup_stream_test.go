@@ -4,6 +4,7 @@ package client_test
 
 import (
 	"os"
+	"os/exec"
 	"sync"
 	"testing"
 
@@ -25,4 +26,19 @@ func TestI6a_AFileThatIsCutShortUnderAStreamCommitsNothing(t *testing.T) {
 	_, err = c.Backup(t.Context(), client.Stream("dump", dump), client.BackupOptions{Source: "cut", Progress: func(uint64) { cut() }})
 	require.ErrorContains(t, err, "changed while it was read")
 	require.Equal(t, client.Failed, client.KindOf(err))
+}
+
+// A command starts only after the first reading of its input, and so before any byte is saved.
+func TestF147_ReadingThatSavesNothingIsNoStall(t *testing.T) {
+	c, err := client.Open(configPath(), client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	dump, err := os.Open(folderWith("dump", "rows") + "/dump")
+	require.NoError(t, err)
+	defer dump.Close()
+	filter := exec.CommandContext(t.Context(), "cat", "-", dump.Name()+".alive")
+	filter.Stdin = dump
+	alive := func(uint64) { assert.NoError(t, os.WriteFile(dump.Name()+".alive", nil, 0o600)) }
+	_, err = c.Backup(t.Context(), client.Command("dump", filter), client.BackupOptions{Source: "filtered", Progress: alive})
+	require.NoError(t, err)
 }

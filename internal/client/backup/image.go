@@ -195,6 +195,7 @@ func (s *imageSaver) Zeros(offset, length int64) {
 		isBlank, err := disk.IsBlank(s.ctx, s.Image, offset, step)
 		s.check(s.Image.failure(err))
 		if isBlank {
+			source.Pulse(s.ctx)
 			blank += step
 			continue
 		}

@@ -117,10 +117,11 @@ func TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed(t *testing.T) {
 // In each look the file is first ahead of the review, and then behind it in a folder that it has not been in before.
 func TestKnownBug_C80_AFileMovesInStepWithEveryLook(t *testing.T) {
 	knowntest.Expect(t, namesRoamer(t, func(step int) int {
-		if step%roamedFolders < roamedFolders/2 {
+		const lookSteps = 1 + roamedFolders // with the top
+		if step%lookSteps < roamedFolders/2 {
 			return roamedFolders - 1
 		}
-		return step / roamedFolders
+		return step / lookSteps
 	}), "a file that moves during a backup is saved or named")
 }
 

@@ -36,6 +36,7 @@ func NewReadings(ctx context.Context, from io.ReaderAt) *Readings {
 func (r *Readings) ReadAt(into []byte, offset int64) (int, error) {
 	n, err := r.from.ReadAt(into, offset)
 	r.note(into[:n], offset)
+	Pulse(r.ctx)
 	return n, err
 }
 
@@ -63,6 +64,7 @@ func (r *Readings) Hold() bool {
 		if err != nil || hash.Sum64() != read.sum || r.ctx.Err() != nil {
 			return false
 		}
+		Pulse(r.ctx)
 	}
 	return true
 }

@@ -58,6 +58,16 @@ func TestAChangeOfSummerTimeNeitherSkipsNorRepeatsANight(t *testing.T) {
 	}
 }
 
+func TestF148_AWindowThatSummerTimeCutsIntoDoesNotOpenEarly(t *testing.T) {
+	newYork, err := time.LoadLocation("America/New_York")
+	require.NoError(t, err)
+	for window, start := range map[string]string{"02:20-05:00": "14 03:45", "01:20-02:10": "14 01:35"} {
+		m := newMachine(t, window, 0.5, "2027-03-13 18:00")
+		m.now = m.now.In(newYork)
+		require.Equal(t, []string{start}, m.awake(day, 0))
+	}
+}
+
 func TestAMachineThatSleptCatchesUpOnce(t *testing.T) {
 	m := newMachine(t, "22:00-06:00", 0.8, "2027-01-04 12:00")
 	m.now = m.now.Add(3 * day)

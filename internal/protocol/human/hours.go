@@ -42,7 +42,7 @@ func (h Hours) LastOpened(now time.Time) (from, to time.Time) {
 	if !h.closes.After(h.opens) {
 		day++
 	}
-	if to = time.Date(year, month, day, h.closes.Hour(), h.closes.Minute(), 0, 0, now.Location()); to.Before(from) {
+	if to = onDay(year, month, day, h.closes, now.Location()); to.Before(from) {
 		to = from
 	}
 	return from, to
@@ -52,8 +52,19 @@ func (h Hours) LastOpened(now time.Time) (from, to time.Time) {
 func latest(clock, notAfter time.Time) time.Time {
 	year, month, day := notAfter.Date()
 	for ; ; day-- {
-		if at := time.Date(year, month, day, clock.Hour(), clock.Minute(), 0, 0, notAfter.Location()); !at.After(notAfter) {
+		if at := onDay(year, month, day, clock, notAfter.Location()); !at.After(notAfter) {
 			return at
 		}
 	}
+}
+
+// onDay returns when the clocks show a time of day, and never a moment before they have reached it.
+// West of Greenwich, time.Date gives a time that summer time skips as an hour earlier.
+func onDay(year int, month time.Month, day int, clock time.Time, zone *time.Location) time.Time {
+	at := time.Date(year, month, day, clock.Hour(), clock.Minute(), 0, 0, zone)
+	wanted := time.Date(year, month, day, clock.Hour(), clock.Minute(), 0, 0, time.UTC)
+	if _, offset := at.Zone(); at.Unix()+int64(offset) < wanted.Unix() {
+		_, at = at.ZoneBounds()
+	}
+	return at
 }
