@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -66,8 +67,12 @@ func (c *Client) holdAlone(ctx context.Context, at vault.Site, cell vault.CellID
 
 // revokeAlone revokes at a site and, if the two are only cut apart, at the other too, where the credential would go on working.
 func (c *Client) revokeAlone(ctx context.Context, first vault.Site, match string) (*api.CredentialList, error) {
+	var command uint64
+	if c.cluster.Map().Level() >= vault.GuardLevel {
+		command = rand.Uint64()
+	}
 	revokeAt := func(at vault.Site) (*api.CredentialList, error) {
-		request := &api.RevokeRequest{Match: match, Alone: true}
+		request := &api.RevokeRequest{Match: match, Alone: true, Command: command}
 		return judged(ctx, c.anywhere(0).At(at), remote.Judge{Site: at}, api.RevokeCredential, request, &request.Ticket)
 	}
 	list, err := revokeAt(first)

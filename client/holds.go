@@ -13,15 +13,34 @@ import (
 // start of several followed by *, and must have a backup. It returns all the holds on sources.
 // While a site is away the other takes it alone, and they come with an error of kind OneSite.
 func (c *Client) HoldSources(ctx context.Context, sources, name, reason string) ([]Hold, error) {
-	if err := c.checkSources(ctx, []string{sources}); err != nil {
-		return nil, err
+	unchecked := c.checkSources(ctx, []string{sources})
+	if unchecked != nil && KindOf(unchecked) != Unavailable {
+		return nil, unchecked
 	}
+	// A cell that cannot be listed must not stop the hold, since the others go on removing backups.
+	holds, err := c.holdSources(ctx, sources, name, reason)
+	if unchecked != nil && (err == nil || KindOf(err) == OneSite) {
+		if doubt := c.checkSources(ctx, []string{sources}); doubt != nil {
+			return nil, vault.Errorf(Unknown, "the hold is placed, but may cover nothing: %v", doubt.Error())
+		}
+	}
+	return holds, err
+}
+
+func (c *Client) holdSources(ctx context.Context, sources, name, reason string) ([]Hold, error) {
 	var holds []Hold
 	err := c.orAlone(ctx, c.anywhere(0), 0, func() (err error) {
 		holds, err = c.changeHolds(ctx, &api.SourceHoldChange{Sources: sources, Name: name, Reason: reason})
 		return err
 	}, func(at vault.Site) error {
-		reply, err := c.holdAlone(ctx, at, 0, &api.LoneHoldRequest{Sources: sources, Name: name, Reason: reason})
+		request := &api.LoneHoldRequest{Sources: sources, Name: name, Reason: reason}
+		reply, err := c.holdAlone(ctx, at, 0, request.CloneVT())
+		// One of that site's cells may be out of its reach, and go on removing backups with its twin.
+		if other := at.Other(); KindOf(err) == Unknown && c.anywhere(0).Reaches(other) && len(c.inReach(ctx, other)) > 0 {
+			if there, taken := c.holdAlone(ctx, other, 0, request); KindOf(taken) == OneSite {
+				reply, err = there, taken
+			}
+		}
 		holds, err = holdsOf(&api.SourceHoldsReply{Holds: reply.GetHolds()}, err)
 		return err
 	})

@@ -252,7 +252,7 @@ func (n *node) openRebuild() error {
 	})
 	n.gated = n.rebuild.Gated()
 	n.start(n.rebuild.KeepMark)
-	n.start(n.rebuild.OfferKeptHolds)
+	n.start(n.rebuild.GatherKeptHolds)
 	return nil
 }
 
@@ -310,7 +310,7 @@ func (n *node) openCatalog() (err error) {
 		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, RaiseMarks: n.rebuild.RaiseMarks, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
 		MarkCommit:  n.rebuild.MarkCommit,
 		MarkHold:    n.rebuild.MarkHold,
-		Revocations: n.settings,
+		Revocations: n.settings, MayLackHolds: n.rebuild.MayLackHolds,
 		FlagCopying: shortages.FlagCopying,
 		ReopenCases: cases.Reopener(n.gated),
 		Stranded:    func(ctx context.Context) bool { return len(n.checkStranded(ctx)) > 0 },

@@ -154,18 +154,30 @@ func (h *LoneHold) repeats(r rsm.Reader, standing *api.Hold) bool {
 	if standing == nil || h.Hold.Distinct && standing.PlacedBy != h.Hold.PlacedBy {
 		return false
 	}
+	return h.isLone(r, standing)
+}
+
+// isLone reports whether a hold that stands beside this one is a lone one too.
+func (h *LoneHold) isLone(r rsm.Reader, standing *api.Hold) bool {
 	return r.Get((&LoneHold{Backup: h.Backup, Hold: standing}).key(inForce)) != nil
 }
 
 // check returns why the hold would be refused with both sites up, unless it repeats a lone one.
+// An ordinary hold of its name is no reason, since the other site may have released that.
 func (h *LoneHold) check(r rsm.Reader) error {
 	if h.repeats(r, h.Standing(r)) {
 		return nil
 	}
-	for id := range idsIn(h.Backup) {
-		return checkNewHold(id, h.beside(r), h.Hold).Err()
+	beside := h.beside(r)
+	for _, namesake := range Namesakes(beside, h.Hold) {
+		if !h.isLone(r, namesake) {
+			beside[slices.Index(beside, namesake)] = new(api.Hold) // it still takes room
+		}
 	}
-	return CheckNewSourceHold(h.beside(r), h.Hold)
+	for id := range idsIn(h.Backup) {
+		return checkNewHold(id, beside, h.Hold).Err()
+	}
+	return CheckNewSourceHold(beside, h.Hold)
 }
 
 // holdAlone takes a client's hold. A repeat of a lone one succeeds, so that it finishes a hold that had reached only some cells.
@@ -195,7 +207,7 @@ func (m *machine) holdAlone(t *api.Ticket, h *LoneHold) error {
 	case h.repeats(m, standing):
 		q.Use(m)
 		return nil
-	case standing != nil:
+	case standing != nil && !h.Hold.Distinct:
 		return vault.Errorf(vault.Failed, "there is already a hold named %q on that", h.Hold.Name)
 	case GetAloneTotals(m).Holds >= MaxLoneHolds:
 		return vault.Errorf(vault.Failed, "one site takes up to %d holds alone: hold whole sources", MaxLoneHolds)

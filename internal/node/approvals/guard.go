@@ -34,6 +34,7 @@ func (s *Service) judge(ctx context.Context, _ *vault.Identity, act *api.Guarded
 		return nil, s.errBehind()
 	}
 	var verdict error
+	var byRecords bool
 	request := requests.Own()
 	decide := func(l *ledger) error {
 		if len(act.Erases) > 0 {
@@ -41,7 +42,7 @@ func (s *Service) judge(ctx context.Context, _ *vault.Identity, act *api.Guarded
 		} else {
 			verdict = l.allow(act, ownLog{s, ctx})
 		}
-		request.Events = l.events
+		request.Events, byRecords = l.events, !act.Alone
 		return nil
 	}
 	// Most verdicts write nothing, and a trial shows that without a trip to the other site.
@@ -53,6 +54,9 @@ func (s *Service) judge(ctx context.Context, _ *vault.Identity, act *api.Guarded
 	})
 	if err == nil && len(request.Events) > 0 {
 		err = s.inTurn(ctx, func() error { return kept.change(ctx, request, decide) })
+	}
+	if err == nil && verdict == nil && byRecords { // an earlier try may have written them, and got no further
+		err = s.Store.AwaitMarks(ctx)
 	}
 	if err != nil {
 		return nil, err

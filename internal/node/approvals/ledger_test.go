@@ -132,3 +132,17 @@ func TestAnApprovedCaseThatHasGrownALittleGoesAhead(t *testing.T) {
 	require.ErrorContains(t, d.erase(0, 7011), "11 backups")
 	require.NoError(t, d.erase(0, 7010))
 }
+
+func TestF186_TheErasuresOfTwoHistoriesAllCount(t *testing.T) {
+	ours, theirs := new(desk), new(desk)
+	require.NoError(t, ours.erase(0, 4))
+	require.NoError(t, theirs.erase(4, 8))
+	for r := range records.List(&theirs.state, record.ErasurePass, nil) {
+		rival := record.Replace(nil, r.Key, &record.Dot{Kind: uint32(record.ErasurePass), Writer: 2, Count: 1}, r.Values()...)
+		records.Merge(&ours.state, &record.Delta{Records: []*record.Record{rival}})
+	}
+	require.NoError(t, ours.erase(8, 10))
+	require.ErrorIs(t, ours.erase(10, 11), vault.Denied)
+	ours.now += day.Milliseconds()
+	require.NoError(t, ours.erase(11, 21))
+}

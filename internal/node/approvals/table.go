@@ -18,28 +18,36 @@ type message[T any] interface {
 // table is the records of one kind, within a change. Their keys are slot numbers, which are used again:
 // a removed record would leave its key for good.
 type table[T any, P message[T]] struct {
-	tx    *records.Tx // nil if the rows are kept elsewhere
-	kind  record.Kind
-	slots []P // nil where one is free
+	tx     *records.Tx // nil if the rows are kept elsewhere
+	kind   record.Kind
+	slots  []P // nil where one is free
+	rivals []P // the further values of slots that have several. They are only read
 }
 
-// load takes a slot for free unless it has one value, and that is live. Only parted histories leave several.
+// load takes a slot for free unless it has a live value. Only parted histories leave several, and the strictest reading counts:
+// all of them if they are passes, which add up to a limit, and none if they are approvals, of which one may be the other's use.
 func load[T any, P message[T]](tx *records.Tx, kind record.Kind, live func(P) bool) *table[T, P] {
 	t := &table[T, P]{tx: tx, kind: kind}
 	for r := range tx.List(kind) {
-		values, row := r.Values(), P(new(T))
-		if len(values) != 1 || row.UnmarshalVT(values[0]) != nil || !live(row) {
+		var rows []P
+		for _, value := range r.Values() {
+			if row := P(new(T)); len(value) > 0 && row.UnmarshalVT(value) == nil && live(row) {
+				rows = append(rows, row)
+			}
+		}
+		if len(rows) == 0 || len(r.Values()) > 1 && kind == record.Approval {
 			continue
 		}
 		gap := int(binary.BigEndian.Uint32(r.Key)) - len(t.slots)
-		t.slots = append(append(t.slots, make([]P, gap)...), row)
+		t.slots = append(append(t.slots, make([]P, gap)...), rows[0])
+		t.rivals = append(t.rivals, rows[1:]...)
 	}
 	return t
 }
 
 func (t *table[T, P]) all() iter.Seq[P] {
 	return func(yield func(P) bool) {
-		for _, row := range t.slots {
+		for _, row := range slices.Concat(t.slots, t.rivals) {
 			if row != nil && !yield(row) {
 				return
 			}

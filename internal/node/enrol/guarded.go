@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // These are the acts on credentials that need a second person once the cluster has had an officer (R29).
@@ -54,10 +55,16 @@ func (s *Service) guardIssue(
 ) (first bool, _ error) {
 	var grants []string
 	var staff, machines []*api.Credential
+	state, release := s.config.Log.Snapshot()
+	officers := s.people.Officers(state)
+	release()
 	for _, record := range records {
-		if needsApproval(record) {
+		switch {
+		case needsApproval(record):
 			grants = append(grants, describeGrant(record))
-		} else if vault.Roles(record.Roles)&vault.RoleSource != 0 {
+		case record.Name != from.Name && slices.Contains(officers, record.Name): // the audit trail would give its acts as hers
+			grants = append(grants, describeGrant(record)+" (an officer's name)")
+		case vault.Roles(record.Roles)&vault.RoleSource != 0:
 			machines = append(machines, record)
 		}
 		if vault.Roles(record.Roles)&(vault.RoleAdmin|vault.RoleCompliance) != 0 {
@@ -91,13 +98,16 @@ func (s *Service) guardIssue(
 	if err != nil || len(grants) == 0 {
 		return false, err
 	}
-	return false, s.config.Guard.Check(ctx, actOfIssuing(from, request, records, grants))
+	return false, s.config.Guard.Check(ctx, s.actOfIssuing(from, request, records, grants))
 }
 
-func actOfIssuing(from *vault.Identity, request *requests.Request, records []*api.Credential, grants []string) *api.GuardedAct {
+func (s *Service) actOfIssuing(from *vault.Identity, request *requests.Request, records []*api.Credential, grants []string) *api.GuardedAct {
 	text := "invite " + strings.Join(grants, ", ")
 	if records[0].TokenExpires == 0 {
 		text = "issue, with the key on the requester's machine, " + strings.Join(grants, ", ")
+	} else if s.guardLevel() { // nodes that word a request differently would not find its approval
+		valid := time.Duration(records[0].TokenExpires-records[0].Created) * time.Second
+		text = fmt.Sprintf("invite, with tokens that last %s, %s", human.SpanText(0, valid), strings.Join(grants, ", "))
 	}
 	return &api.GuardedAct{By: api.CallerOf(from), Text: text, FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest}
 }
@@ -131,7 +141,7 @@ func (s *Service) guardRecoveryAlone(ctx context.Context, from *vault.Identity, 
 	for _, record := range records {
 		grants = append(grants, describeReader(record))
 	}
-	act := actOfIssuing(from, request, records, grants)
+	act := s.actOfIssuing(from, request, records, grants)
 	act.Alone = true
 	return s.config.Guard.Check(ctx, act)
 }

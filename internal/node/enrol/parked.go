@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // A site may park backups for a credential whose revocation it has not heard of, or has forgotten with its disks. Neither a clock
@@ -15,14 +16,14 @@ import (
 const maxSpared = 1024
 
 // spareParked lists in the revocations of a name or a serial what it has parked at some sites.
-func (s *Service) spareParked(ctx context.Context, sites []vault.Site, match string, asked *revoking) {
+func (s *Service) spareParked(ctx context.Context, sites []vault.Site, request *api.RevokeRequest, asked *revoking) {
 	if !s.guardLevel() {
 		return
 	}
-	parked := s.config.ParkedBy(ctx, sites, match)
+	parked := s.config.ParkedBy(ctx, sites, request.Match)
 	slices.SortFunc(parked, bytes.Compare)
 	for _, revocation := range asked.revocations {
-		revocation.Spares = parked[:min(len(parked), maxSpared)]
+		revocation.Spares, revocation.Command = parked[:min(len(parked), maxSpared)], request.Command
 	}
 }
 

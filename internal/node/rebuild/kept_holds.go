@@ -40,33 +40,41 @@ func (s *Service) MarkHold(ctx context.Context, h *catalog.LoneHold) error {
 	return s.MarkAlone(ctx)
 }
 
-// keptHolds returns this node's copies, oldest first. A damaged file counts as none, since other nodes have them too.
-func (s *Service) keptHolds() *catalog.LoneHolds {
+// keptHolds returns this node's copies, oldest first.
+func (s *Service) keptHolds() (*catalog.LoneHolds, error) {
 	kept := new(catalog.LoneHolds)
 	raw, err := s.Mark.Annex(holdsAnnex)
 	if raw != nil {
 		err = cmp.Or(rsm.CheckFormat("it", raw, holdsVersion), kept.UnmarshalVT(raw[1:]))
 	}
 	if err != nil {
-		s.Logger.Warn("the copies of holds that were taken alone cannot be read", "error", err)
-		kept.Reset()
+		return nil, fmt.Errorf("read the copies of holds that were taken alone: %w", err)
 	}
-	return kept
+	return kept, nil
 }
 
+// serveKeptHolds fails if the file is damaged, so that the node does not pass for one that never had a copy.
 func (s *Service) serveKeptHolds(context.Context, *vault.Identity, *Nothing) (*catalog.LoneHolds, error) {
-	return s.keptHolds(), nil
+	return s.keptHolds()
 }
 
-// keepHold returns once this node's copy of a hold is on disk.
-func (s *Service) keepHold(h *catalog.LoneHold) error {
+// keepHolds returns once this node's copies of some holds are on disk. The log's take the place of any that cannot be read.
+func (s *Service) keepHolds(holds ...*catalog.LoneHold) error {
 	s.keeping.Lock()
 	defer s.keeping.Unlock()
 	state, release := s.Log.Snapshot()
 	defer release()
-	next, digest, ended := &catalog.LoneHolds{Holds: []*catalog.LoneHold{h}}, h.Digest(), 0
-	for _, other := range slices.Backward(s.keptHolds().Holds) {
-		if slices.Equal(other.Backup, h.Backup) && other.Digest() == digest {
+	kept, err := s.keptHolds()
+	if err != nil {
+		s.Logger.Warn("the copies of holds are made anew from the log", "error", err)
+		kept = &catalog.LoneHolds{Holds: catalog.GetLoneHolds(state)}
+	}
+	next, ended := &catalog.LoneHolds{Holds: slices.Clone(holds)}, 0
+	for _, other := range slices.Backward(kept.Holds) {
+		same := func(h *catalog.LoneHold) bool {
+			return slices.Equal(other.Backup, h.Backup) && other.Digest() == h.Digest()
+		}
+		if slices.ContainsFunc(holds, same) {
 			continue
 		}
 		if other.HasEnded(state) {
@@ -87,27 +95,48 @@ func (s *Service) takeUpKeptHolds(ctx context.Context) error {
 	if !s.keepsHolds() {
 		return nil
 	}
-	answers := askEach(ctx, s, s.livingMembers(), keptHoldsCall, &Nothing{})
-	if len(answers) <= vault.CellFailures {
-		return vault.Errorf(vault.Unavailable, "only %d nodes of the cell have shown their copies of holds", len(answers))
-	}
-	for _, kept := range inOrder(answers) {
-		if err := s.restoreHolds(ctx, kept.Holds); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := s.gatherKeptHolds(ctx)
+	return err
 }
 
-// OfferKeptHolds restores this node's copies once it serves. It may have been down when its cell asked for them.
-func (s *Service) OfferKeptHolds(ctx context.Context) {
+// gatherKeptHolds restores the copies of the nodes that answer, and reports whether those must include every acknowledged hold.
+func (s *Service) gatherKeptHolds(ctx context.Context) (all bool, _ error) {
+	answers := askEach(ctx, s, s.livingMembers(), keptHoldsCall, &Nothing{})
+	for _, kept := range inOrder(answers) {
+		if err := s.restoreHolds(ctx, kept.Holds); err != nil {
+			return false, err
+		}
+	}
+	seated := s.Log.Seated()
+	var nodes []testimony
+	for _, member := range s.Peers.Members() {
+		_, answered := answers[member.NodeID()]
+		nodes = append(nodes, testimony{answered: answered, marked: answered, seated: slices.Contains(seated, member.NodeID())})
+	}
+	return conclusive(nodes), nil
+}
+
+// MayLackHolds reports whether a hold that the cell has lost with its disks may be kept only by nodes that have not answered.
+// The twin's marks cannot rule that out, since it may never have heard of the hold. The cell then serves, and removes nothing.
+func (s *Service) MayLackHolds() bool { return !s.hasAllHolds.Load() && s.keepsHolds() }
+
+// GatherKeptHolds asks for the nodes' copies, once this node serves, until enough have answered.
+// It may have been down when its cell asked for its own.
+func (s *Service) GatherKeptHolds(ctx context.Context) {
 	if !s.await(ctx, func(stage Stage) bool { return stage >= Stage_OPEN }) {
 		return
 	}
-	for s.restoreHolds(ctx, s.keptHolds().Holds) != nil {
+	for s.keepsHolds() {
+		if all, _ := s.gatherKeptHolds(ctx); all { // it asks again after an error too
+			break
+		}
 		if !pace.Sleep(ctx, markEvery) {
 			return
 		}
+	}
+	s.hasAllHolds.Store(true)
+	if _, err := s.keptHolds(); err != nil {
+		_ = s.keepHolds() // status tells of a state folder that cannot be written to
 	}
 }
 

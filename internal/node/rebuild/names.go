@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -15,9 +14,6 @@ import (
 // A history that was abandoned unnoticed may have protections under the same numbers, so a node also keeps the digests of those
 // that it marks. It takes them only from its own cell's log, while that is current, and no log ever drops an entry.
 // So a log that lacks one is not that log, nor a later state of it (R16).
-
-// namingPatience bounds how long a node waits to apply an entry that it has just marked. It looks again each second.
-const namingPatience = time.Second
 
 // nameProtections is for a node whose cell is known to be current.
 func (s *Service) nameProtections() error {
@@ -32,14 +28,14 @@ func (s *Service) nameProtections() error {
 	})
 }
 
-// nameRaised never fails a change: its number is marked, and KeepMark tries again and tells of a failure.
-func (s *Service) nameRaised(ctx context.Context, raised highwater.Level) {
+// nameRaised returns once the entries that have just been marked are named on disk. A node that has only their numbers does not count.
+func (s *Service) nameRaised(ctx context.Context, raised highwater.Level) error {
 	if s.levelNow(raised).Protected != raised.Protected {
-		ctx, cancel := context.WithTimeout(ctx, namingPatience)
-		defer cancel()
-		_ = s.Log.Barrier(ctx)
+		if err := s.Log.Barrier(ctx); err != nil {
+			return err
+		}
 	}
-	_ = s.nameProtections()
+	return s.nameProtections()
 }
 
 func (m *Marks) withNames(names highwater.Names) *Marks {

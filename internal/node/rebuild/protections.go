@@ -137,7 +137,7 @@ func (s *Service) serveRaise(ctx context.Context, _ *vault.Identity, marks *Mark
 
 func (s *Service) raise(ctx context.Context, marks *Marks) error {
 	if marks.KeepHold != nil {
-		return s.keepHold(marks.KeepHold)
+		return s.keepHolds(marks.KeepHold)
 	}
 	if marks.Alone > 0 && s.Stage() >= Stage_READING {
 		return s.Mark.Raise(highwater.Level{Alone: marks.Alone})
@@ -152,9 +152,9 @@ func (s *Service) raise(ctx context.Context, marks *Marks) error {
 	if err := s.Mark.Raise(level); err != nil {
 		return err
 	}
-	s.nameRaised(ctx, level)
+	err := s.nameRaised(ctx, level)
 	s.KeepSpare()
-	return nil
+	return err
 }
 
 func (s *Service) errCatchingUp() error {

@@ -117,7 +117,9 @@ type Service struct {
 	grew      pace.Bell              // the cell has gained a pack
 	lacks     pace.Bell              // there may be keys or packs to fetch
 
-	keeping     pace.Lock // is held to replace the copies of holds
+	keeping pace.Lock // is held to replace the copies of holds
+	// hasAllHolds is set once enough nodes have shown this one their copies of lone holds.
+	hasAllHolds atomic.Bool
 	protections protections
 	commits     commitMarker
 	window      sharedWindow

@@ -676,7 +676,9 @@ type RevokeRequest struct {
 	// At the site that is asked alone, which has given the ticket (R26).
 	Alone bool `protobuf:"varint,460,opt,name=alone,proto3" json:"alone,omitempty"`
 	// In place of a revocation: end the suspension.
-	Resume        bool `protobuf:"varint,461,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume bool `protobuf:"varint,461,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Level 3, with alone: a random number, which the client gives both sites if it revokes on both sides of a cut.
+	Command       uint64 `protobuf:"fixed64,841,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +746,13 @@ func (x *RevokeRequest) GetResume() bool {
 		return x.Resume
 	}
 	return false
+}
+
+func (x *RevokeRequest) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
 }
 
 type LeastMadeRequest struct {
@@ -894,13 +903,14 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\vonly_serial\x18\t \x01(\bR\n" +
 	"onlySerial\x12\x13\n" +
 	"\x04tick\x18\x8e\x02 \x01(\bR\x04tick\x12&\n" +
-	"\x0ecount_officers\x18\xbc\x05 \x01(\bR\rcountOfficers\"\xa7\x01\n" +
+	"\x0ecount_officers\x18\xbc\x05 \x01(\bR\rcountOfficers\"\xc2\x01\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\bR\brecovery\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x15\n" +
 	"\x05alone\x18\xcc\x03 \x01(\bR\x05alone\x12\x17\n" +
-	"\x06resume\x18\xcd\x03 \x01(\bR\x06resumeJ\x04\b\x03\x10\x04\"&\n" +
+	"\x06resume\x18\xcd\x03 \x01(\bR\x06resume\x12\x19\n" +
+	"\acommand\x18\xc9\x06 \x01(\x06R\acommandJ\x04\b\x03\x10\x04\"&\n" +
 	"\x10LeastMadeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
 	"\x0eLeastMadeReply\x12\x12\n" +

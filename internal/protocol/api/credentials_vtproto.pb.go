@@ -255,6 +255,7 @@ func (m *RevokeRequest) CloneVT() *RevokeRequest {
 	r.Ticket = m.Ticket.CloneVT()
 	r.Alone = m.Alone
 	r.Resume = m.Resume
+	r.Command = m.Command
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -954,6 +955,14 @@ func (m *RevokeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Command != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Command))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.Resume {
 		i--
 		if m.Resume {
@@ -1348,6 +1357,9 @@ func (m *RevokeRequest) SizeVT() (n int) {
 	}
 	if m.Resume {
 		n += 3
+	}
+	if m.Command != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3065,6 +3077,16 @@ func (m *RevokeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resume = bool(v != 0)
+		case 841:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
+			}
+			m.Command = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Command = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4944,6 +4966,16 @@ func (m *RevokeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Resume = bool(v != 0)
+		case 841:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
+			}
+			m.Command = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Command = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -766,7 +766,9 @@ type Revocation struct {
 	// By site: when that one first made it alone, in Unix milliseconds. Only release 0.6.0 goes by it.
 	MadeAlone map[uint32]int64 `protobuf:"bytes,460,rep,name=made_alone,json=madeAlone,proto3" json:"made_alone,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The IDs, in order, of the backups that its credentials had parked at the revoking sites by then (level 3). Any other awaits an officer.
-	Spares        [][]byte `protobuf:"bytes,840,rep,name=spares,proto3" json:"spares,omitempty"`
+	Spares [][]byte `protobuf:"bytes,840,rep,name=spares,proto3" json:"spares,omitempty"`
+	// Level 3: the same in the two that one command has made on both sides of a cut, and otherwise 0.
+	Command       uint64 `protobuf:"fixed64,841,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +836,13 @@ func (x *Revocation) GetSpares() [][]byte {
 		return x.Spares
 	}
 	return nil
+}
+
+func (x *Revocation) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
 }
 
 // Quota limits each source that a pattern stands for: a name, or the start of several followed by *.
@@ -955,7 +964,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x10erasures_per_day\x18\xbc\x05 \x01(\rR\x0eerasuresPerDay\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
-	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"\xf4\x01\n" +
+	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"\x8f\x02\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x14\n" +
@@ -963,7 +972,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x06before\x18\x03 \x01(\x03R\x06before\x12I\n" +
 	"\n" +
 	"made_alone\x18\xcc\x03 \x03(\v2).lockvault.site.Revocation.MadeAloneEntryR\tmadeAlone\x12\x17\n" +
-	"\x06spares\x18\xc8\x06 \x03(\fR\x06spares\x1a<\n" +
+	"\x06spares\x18\xc8\x06 \x03(\fR\x06spares\x12\x19\n" +
+	"\acommand\x18\xc9\x06 \x01(\x06R\acommand\x1a<\n" +
 	"\x0eMadeAloneEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"7\n" +

@@ -282,6 +282,7 @@ func (m *Revocation) CloneVT() *Revocation {
 	r.Serial = m.Serial
 	r.Until = m.Until
 	r.Before = m.Before
+	r.Command = m.Command
 	if rhs := m.MadeAlone; rhs != nil {
 		tmpContainer := make(map[uint32]int64, len(rhs))
 		for k, v := range rhs {
@@ -1017,6 +1018,14 @@ func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Command != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Command))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc9
+	}
 	if len(m.Spares) > 0 {
 		for iNdEx := len(m.Spares) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Spares[iNdEx])
@@ -1413,6 +1422,9 @@ func (m *Revocation) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Command != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3315,6 +3327,16 @@ func (m *Revocation) UnmarshalVT(dAtA []byte) error {
 			m.Spares = append(m.Spares, make([]byte, postIndex-iNdEx))
 			copy(m.Spares[len(m.Spares)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 841:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
+			}
+			m.Command = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Command = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5328,6 +5350,16 @@ func (m *Revocation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Spares = append(m.Spares, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 841:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
+			}
+			m.Command = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Command = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

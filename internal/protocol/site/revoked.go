@@ -41,6 +41,12 @@ func (r *Revocation) With(other *Revocation) *Revocation {
 	if r.Until != 0 && other.Until != 0 {
 		both.Until = max(r.Until, other.Until)
 	}
+	if r.Command != 0 && r.Command == other.Command { // each half has listed what its own site had
+		both.Command, both.Spares = r.Command, slices.Concat(r.Spares, other.Spares)
+		slices.SortFunc(both.Spares, bytes.Compare)
+		both.Spares = slices.CompactFunc(both.Spares, bytes.Equal)
+		return both
+	}
 	both.Spares = slices.DeleteFunc(slices.Clone(r.Spares), func(backup []byte) bool { return !other.SparesBackup(backup) })
 	return both
 }

@@ -26,7 +26,26 @@ func (m *Mark) SetAnnex(name string, content []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	return folder.Replace(m.fs, file, path+".new", path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	return folder.Replace(m.fs, file, path+".new", path, withChecksum(content))
+}
+
+func withChecksum(content []byte) []byte {
+	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+}
+
+// overwriteAnnex is SetAnnex for one of a fixed size that lies within a sector. Once it exists it is written in place, which a full disk allows.
+func (m *Mark) overwriteAnnex(name string, content []byte) (err error) {
+	path, raw := m.fs.PathJoin(m.dir, name), withChecksum(content)
+	if info, err := m.fs.Stat(path); err != nil || info.Size() != int64(len(raw)) {
+		return m.SetAnnex(name, content)
+	}
+	defer func() { m.annexes.Note(err) }()
+	file, err := m.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(raw, 0)
+	return errors.Join(err, file.SyncData(), file.Close())
 }
 
 // CheckAnnexes returns why the folder takes no annex. A full disk still takes the mark, which is written in place.

@@ -1,9 +1,11 @@
 package highwater
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -42,4 +44,22 @@ func TestR16_NamesThatCannotBeReadProveNothing(t *testing.T) {
 		require.NoError(t, m.SetAnnex(namesAnnex, content))
 		require.Zero(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{})).Names())
 	}
+}
+
+func TestF185_AFullFolderStillTakesAName(t *testing.T) {
+	disk, full := disktest.New(), false
+	m, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full && op.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/state")
+	require.NoError(t, err)
+	full = true
+	require.NoError(t, m.Raise(Level{Protected: [2]uint64{7}}))
+	named := Names{{Number: 7, Digest: [32]byte{9}}}
+	require.NoError(t, m.Rename(func(vault.Site, uint64) Name { return named[0] }))
+	m, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "/state")
+	require.NoError(t, err)
+	require.Equal(t, named, m.Names())
 }

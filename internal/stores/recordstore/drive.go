@@ -80,7 +80,7 @@ func (s *Store) serveChange(ctx context.Context, _ *vault.Identity, change *reco
 	}
 	made, err := s.made(change.Request, change.Name)
 	if made {
-		err = s.config.Mark(ctx)
+		err = s.mark(ctx)
 	}
 	return &Result{Made: made}, err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -51,6 +52,7 @@ type Store struct {
 	config    Config
 	turn      *semaphore.Weighted // at the home, one of this node's callers drives the open intent
 	twinFence atomic.Uint64
+	marked    atomic.Pointer[record.Vector] // at the home, what this node knows both sites' marks to cover
 }
 
 // New registers the store's calls and its leader's job.
@@ -59,6 +61,7 @@ func New(config Config) *Store {
 	pullLogCall.Handle(config.Server, s.servePull)
 	prepareCall.Handle(config.Server, s.servePrepare)
 	changeCall.Handle(config.Server, s.serveChange)
+	markCall.Handle(config.Server, s.serveMark)
 	levelCall.Handle(config.Server, s.serveLevel)
 	decideCall.Handle(config.Server, s.serveDecide)
 	if self := config.Peers.Self(); self.SiteID() == records.Home && self.Cell == 0 {
@@ -105,7 +108,7 @@ func (s *Store) Change(ctx context.Context, request *requests.Request, edit func
 		change := &records.Change{Name: newName(), Request: request} // a repeat, which the home only finishes
 		if !prepared.Made {
 			if change, err = s.build(ctx, request, edit); err != nil {
-				return false, err
+				return false, s.onceMarked(ctx, err)
 			}
 			s.config.Replica.TakeLog()
 			if err := request.AdmitAgain(ctx); err != nil {

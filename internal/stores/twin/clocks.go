@@ -125,10 +125,14 @@ func (s *Service) readHere(ctx context.Context, request *ProbeRequest) (*Reading
 		return nil, err
 	}
 	date := catalog.Steady(cmp.Or(other, view(s, catalog.Calendar)), median)
-	return &Reading{
+	reading := &Reading{
 		Date: date, Reached: dates[len(dates)-majority], HoldsRevision: view(s, catalog.GetSourceHolds).GetRevision(), Fence: view(s, catalog.Fence),
 		ExpiryPause: int64(view(s, catalog.ExpiryPause)),
-	}, nil
+	}
+	if s.config.MayLackHolds != nil && s.config.MayLackHolds() {
+		reading.MayLackHolds, reading.ExpiryPause = true, max(reading.ExpiryPause, int64(touchGap))
+	}
+	return reading, nil
 }
 
 func (s *Service) serveProbe(ctx context.Context, _ *vault.Identity, request *ProbeRequest) (*Reading, error) {

@@ -2,6 +2,8 @@ package twin
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -19,6 +21,8 @@ type leader struct {
 	since  time.Time
 	leases leases
 	ticker ticker
+	// cellZeroAway is set while neither site's cell 0 confirms the map.
+	cellZeroAway atomic.Bool
 
 	firstSeen map[pending]time.Time      // the intents task's
 	awaited   map[checkpointOf]time.Time // the overstays task's
@@ -33,6 +37,9 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.ticker.start(ctx, l)
 	s.leading.Store(l)
 	defer s.leading.CompareAndSwap(l, nil)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { l.watchCellZero(ctx) })
 	s.tasks.Run(ctx,
 		rsm.Task{Name: "advance the run time", WakesOn: catalog.StartsTimer, Gap: rsm.Every(tickGap), Run: l.startCountdowns},
 		rsm.Task{Name: "log the time apart", WakesOn: catalog.StartsTimer, Gap: rsm.Every(touchGap), Run: l.logSeparation},

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 )
 
@@ -92,4 +93,22 @@ func (l *leader) logSeparation(ctx context.Context) (time.Duration, error) {
 		return touchGap, nil
 	}
 	return inTouchFor, l.ticker.tick(ctx)
+}
+
+// watchCellZero has the time in which no cell 0 answers count as time apart. Nobody can then hold this cell's sources
+// or change their policies, while its countdowns run on.
+func (l *leader) watchCellZero(ctx context.Context) {
+	for gap := touchGap; l.cell != 0 && pace.Sleep(ctx, gap); {
+		away := l.hasCatalog() && l.config.ConfirmMap(ctx) != nil
+		l.cellZeroAway.Store(away)
+		gap = inTouchFor
+		if away {
+			gap = touchGap
+		}
+	}
+}
+
+func (s *Service) missesCellZero() bool {
+	l := s.leading.Load()
+	return l != nil && l.cellZeroAway.Load()
 }

@@ -101,6 +101,8 @@ type Config struct {
 	MarkCommit func(context.Context, vault.BackupID) error
 	// MarkHold returns once this site's high-water marks cover a lone hold that this node has applied.
 	MarkHold func(context.Context, *catalog.LoneHold) error
+	// MayLackHolds, if set, reports whether too few nodes have shown their copies of lone holds for any backup to be removed.
+	MayLackHolds func() bool
 	// Revocations is nil only in tests.
 	Revocations Revocations
 	// FlagCopying, if set, changes the rows of the backups that this site has lost too many shards of.

@@ -36,7 +36,7 @@ func (s *Service) KeepInTouch(ctx context.Context) {
 		next := time.After(pace.ToBeat(touchGap))
 		if s.hasCatalog() {
 			beginCounting()
-			if s.callTwin(ctx) {
+			if s.callTwin(ctx) && !s.missesCellZero() {
 				s.separation.heard()
 			}
 		} else if gap%quietGaps == 0 {

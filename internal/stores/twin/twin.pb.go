@@ -138,7 +138,9 @@ type Reading struct {
 	Revocations   uint64              `protobuf:"fixed64,680,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	UncopiedHolds []*catalog.LoneHold `protobuf:"bytes,681,rep,name=uncopied_holds,json=uncopiedHolds,proto3" json:"uncopied_holds,omitempty"`
 	// Level 3: the cell has parked backups.
-	HasParked     bool `protobuf:"varint,800,opt,name=has_parked,json=hasParked,proto3" json:"has_parked,omitempty"`
+	HasParked bool `protobuf:"varint,800,opt,name=has_parked,json=hasParked,proto3" json:"has_parked,omitempty"`
+	// Level 3: only nodes that are silent may have a hold which the cell took alone, so nothing may be removed.
+	MayLackHolds  bool `protobuf:"varint,840,opt,name=may_lack_holds,json=mayLackHolds,proto3" json:"may_lack_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *Reading) GetUncopiedHolds() []*catalog.LoneHold {
 func (x *Reading) GetHasParked() bool {
 	if x != nil {
 		return x.HasParked
+	}
+	return false
+}
+
+func (x *Reading) GetMayLackHolds() bool {
+	if x != nil {
+		return x.MayLackHolds
 	}
 	return false
 }
@@ -539,7 +548,7 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\":\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06quorum\x18\x01 \x01(\bR\x06quorum\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\bR\x04tick\"\xa0\x02\n" +
+	"\x04tick\x18\x02 \x01(\bR\x04tick\"\xc7\x02\n" +
 	"\aReading\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x03R\areached\x12%\n" +
@@ -549,7 +558,8 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\vrevocations\x18\xa8\x05 \x01(\x06R\vrevocations\x12C\n" +
 	"\x0euncopied_holds\x18\xa9\x05 \x03(\v2\x1b.lockvault.catalog.LoneHoldR\runcopiedHolds\x12\x1e\n" +
 	"\n" +
-	"has_parked\x18\xa0\x06 \x01(\bR\thasParked\"\x1f\n" +
+	"has_parked\x18\xa0\x06 \x01(\bR\thasParked\x12%\n" +
+	"\x0emay_lack_holds\x18\xc8\x06 \x01(\bR\fmayLackHolds\"\x1f\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x19\n" +
 	"\aSubject\x12\x0e\n" +

@@ -69,6 +69,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.ExpiryPause = m.ExpiryPause
 	r.Revocations = m.Revocations
 	r.HasParked = m.HasParked
+	r.MayLackHolds = m.MayLackHolds
 	if rhs := m.UncopiedHolds; rhs != nil {
 		tmpContainer := make([]*catalog.LoneHold, len(rhs))
 		for k, v := range rhs {
@@ -361,6 +362,18 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackHolds {
+		i--
+		if m.MayLackHolds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasParked {
 		i--
@@ -887,6 +900,9 @@ func (m *Reading) SizeVT() (n int) {
 	if m.HasParked {
 		n += 3
 	}
+	if m.MayLackHolds {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1378,6 +1394,26 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasParked = bool(v != 0)
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackHolds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackHolds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2516,6 +2552,26 @@ func (m *Reading) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasParked = bool(v != 0)
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackHolds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackHolds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -143,3 +143,21 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 		})
 	}
 }
+
+// East is as a site that wakes from a pause: it has missed no call to west, and has not yet asked for the news.
+func TestF189_ASiteThatStoodStillIssuesNoRecoveryCredentialForASuspendedAdministrator(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		thief := c.issue("laptop", client.RoleAdmin)[east]
+		c.Steer(func(call *nodetest.HeldCall) error {
+			if call.Method == "records.level" || call.FromSite(west) && (strings.HasPrefix(call.Method, "twin.") && call.ToCell || c.handsOver(call)) {
+				return vault.Errorf(vault.Unavailable, "refused by the test")
+			}
+			return call.Send()
+		})
+		time.Sleep(nodetest.SettleTime)
+		require.ErrorIs(t, c.revoke("west"), client.OneSite)
+		require.NoError(t, c.listAs(thief), "east has not heard")
+		_, err := thief.Issue(c.ctx, []client.Grant{{Name: "rescue", Roles: client.RoleSource, Recovery: time.Hour}})
+		require.ErrorContains(t, err, "suspended")
+	})
+}
