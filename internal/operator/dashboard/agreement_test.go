@@ -174,7 +174,7 @@ func TestListsOfMoreThanTheLimitEndAtTheNewestThatFit(t *testing.T) {
 		c.add(client.Listing{Source: fmt.Sprint("s-", i), Created: now.Add(-day), LockedUntil: now.Add(day), Holds: []client.Hold{{Name: "n"}}})
 	}
 	b := browse(t, c.dashboard(t, time.UTC).handler(), "")
-	require.Regexp(t, `(?s)Locked backups\s+200,050.*200,050 on hold`, b.text(".tiles"))
+	require.Regexp(t, `(?s)Locked backups\s+200,050.*Backups on hold\s+200,050`, b.text(".tiles"))
 	for _, list := range []string{"/backups/locked", "/backups/held"} {
 		require.Regexp(t, `(?s)the newest 200,000 backups.*s-200049`, b.textAt(list, "main"))
 		require.Equal(t, fmt.Sprint("s-", extra), b.textAt(list+"?page=2000", "tr:last-child a"))

@@ -35,6 +35,10 @@ type listPage struct {
 	Found               int
 	Previous, Next      string
 	Export              string // where all of the list is, as CSV
+	// Partial says that the list may lack rows, so that its count is only the least, and an empty one proves nothing.
+	Partial bool
+	// Filter has the query's other conditions, which a search keeps.
+	Filter map[string]string
 
 	// The rows are in one of these.
 	Sources   []report.Summary
@@ -56,6 +60,16 @@ type listPage struct {
 	Source  *report.Summary
 	Agent   *client.Machine
 	Failure error
+	Unheard []string
+}
+
+// narrowBy returns the value of a condition in the query, and names it in the title.
+func (page *listPage) narrowBy(r *http.Request, condition string) string {
+	value := r.FormValue(condition)
+	if value != "" {
+		page.Title, page.Filter = page.Title+": "+human.Name(value), map[string]string{condition: value}
+	}
+	return value
 }
 
 // searchKey drops what people do not mean to type or to tell apart: case, spaces and the form of accents.
@@ -147,8 +161,7 @@ func sources(page *listPage, made *report.Report, r *http.Request) bool {
 	page.SearchedBy = "source's name"
 	if kind == "missed" {
 		page.Causes = made.Causes
-		if cause := r.FormValue("cause"); cause != "" {
-			page.Title += ": " + human.Name(cause)
+		if cause := page.narrowBy(r, "cause"); cause != "" {
 			all = slices.DeleteFunc(all, func(s report.Summary) bool { return s.Cause != cause })
 		}
 	}
@@ -172,11 +185,17 @@ func protected(page *listPage, made *report.Report, r *http.Request) bool {
 		page.Title, page.Export, all = "Locked backups", "/locks.csv", made.Catalogue.Locked
 	case "held":
 		page.Title, page.Export, all = "Backups on hold", "/holds.csv", made.Catalogue.Held
+		page.Partial = len(made.Partial) > 0
 	default:
 		return false
 	}
 	if len(all) == report.MaxProtected {
 		page.Note = "These are the newest " + human.Count(len(all), "backup") + ". A source's page has all of its own."
+	}
+	if name := page.narrowBy(r, "hold"); name != "" {
+		all = slices.DeleteFunc(slices.Clone(all), func(p report.Protected) bool {
+			return !slices.ContainsFunc(p.Holds, func(hold client.Hold) bool { return hold.Name == name })
+		})
 	}
 	page.SearchedBy = "source's or hold's name"
 	page.Protected = turn(page, r, search(page, all, func(p report.Protected) []string {
@@ -197,6 +216,9 @@ func erasures(page *listPage, made *report.Report, r *http.Request) bool {
 
 func jobs(page *listPage, made *report.Report, r *http.Request) bool {
 	page.Title, page.SearchedBy = "Jobs", "job's name"
+	if page.Partial = made.Catalogue.Lacks.Jobs; made.Catalogue.Lacks.Machines {
+		page.Note = "The agents cannot be listed, so no job's machines are counted."
+	}
 	page.Jobs = turn(page, r, search(page, made.Catalogue.Jobs, func(j *report.JobSummary) []string { return []string{j.Name} }))
 	return true
 }
@@ -215,31 +237,32 @@ func (d *Dashboard) source(w http.ResponseWriter, r *http.Request) {
 		page.Agent = page.Report.Value.Catalogue.Machines[page.Name]
 	}
 	var all []report.Backup
-	all, page.Failure = d.backupsOf(r.Context(), page.Name, page.Now())
-	page.Backups = turn(page, r, all)
+	all, page.Unheard, page.Failure = d.backupsOf(r.Context(), page.Name, page.Now())
+	page.Backups, page.Partial = turn(page, r, all), len(page.Unheard) > 0
 	code := http.StatusOK
 	if page.Failure != nil {
 		code, page.Source = http.StatusServiceUnavailable, nil // its last state may no longer hold
-	} else if page.Source == nil && len(all) == 0 {
+	} else if page.Source == nil && len(all) == 0 && !page.Partial {
 		code, page.Note = http.StatusNotFound, "No source has this name."
 	}
 	d.render(w, code, "list.html", page)
 }
 
-// backupsOf returns a source's backups, newest first.
-func (d *Dashboard) backupsOf(ctx context.Context, source string, now time.Time) (all []report.Backup, err error) {
+// backupsOf returns a source's backups, the parked ones and then the newest first.
+func (d *Dashboard) backupsOf(ctx context.Context, source string, now time.Time) (all []report.Backup, unheard []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listingPatience)
 	defer cancel()
 	if d.listings.Acquire(ctx, 1) != nil {
-		return nil, vault.Errorf(vault.Busy, "too many sources are being listed")
+		return nil, nil, vault.Errorf(vault.Busy, "too many sources are being listed")
 	}
 	defer d.listings.Release(1)
 	err = d.config.Connect(ctx, func(c report.Cluster) error {
-		return report.EachBackup(ctx, c, source, now, func(b report.Backup) { all = append(all, b) })
+		unheard, err = report.EachBackup(ctx, c, source, now, func(b report.Backup) { all = append(all, b) })
+		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	slices.Reverse(all)
-	return all, nil
+	return all, unheard, nil
 }

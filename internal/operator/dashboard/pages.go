@@ -125,7 +125,7 @@ func tone(state any) string {
 	switch fmt.Sprint(state) {
 	case "healthy", "ok":
 		return "good"
-	case "degraded", "missed", "incomplete", "unconfirmed", "shrunk", "near":
+	case "degraded", "missed", "incomplete", "unconfirmed", "parked", "shrunk", "near":
 		return "warn"
 	case "impaired", "data-lost", "damaged", "overdue", "unusual":
 		return "bad"
@@ -139,7 +139,7 @@ func flaws(l report.Backup) (all []string) {
 		is   bool
 	}{
 		{"unusual", l.Unusual}, {"damaged", l.Damaged},
-		{"incomplete", l.Incomplete}, {"shrunk", l.ShrunkFrom > 0}, {"unconfirmed", l.Unconfirmed},
+		{"incomplete", l.Incomplete}, {"shrunk", l.ShrunkFrom > 0}, {"unconfirmed", l.Unconfirmed}, {"parked", l.Parked},
 	} {
 		if flaw.is {
 			all = append(all, flaw.name)

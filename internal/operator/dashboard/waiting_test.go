@@ -3,7 +3,6 @@ package dashboard
 import (
 	"context"
 	"encoding/csv"
-	"iter"
 	"net/http"
 	"testing"
 
@@ -24,10 +23,11 @@ func (h *hospital) Approvals(context.Context) (all []client.Approval, _ error) {
 	return all, nil
 }
 
-func (h *hospital) Backups(context.Context, client.ListOptions) iter.Seq2[*client.Listing, error] {
-	return func(yield func(*client.Listing, error) bool) {
-		yield(&client.Listing{Source: "ward-00003" + h.odd, Parked: true, AwaitsOfficer: true, Created: now}, nil)
+func (h *hospital) Unshared(_ context.Context, source string) (*client.Unshared, error) {
+	if h.attacked && source == "" {
+		return &client.Unshared{Parked: []*client.Listing{{Source: "ward-00003" + h.odd, Parked: true, AwaitsOfficer: true, Created: now}}}, nil
 	}
+	return new(client.Unshared), nil
 }
 
 func TestWhatNeedsSomebodyIsShownAndFitsAPhone(t *testing.T) {

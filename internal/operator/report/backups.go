@@ -18,8 +18,34 @@ type Backup struct {
 	LockEnds time.Time
 }
 
-// EachBackup visits a source's backups, or with no source all, oldest first. now is by the cluster's clocks.
-func EachBackup(ctx context.Context, cluster Cluster, source string, now time.Time, visit func(Backup)) error {
+// EachBackup visits a source's saved backups, or with no source all, oldest first, and then the parked ones. now is by the cluster's clocks.
+// Each has the holds of both sites, but for any site of which unheard tells.
+func EachBackup(ctx context.Context, cluster Cluster, source string, now time.Time, visit func(Backup)) (unheard []string, _ error) {
+	unshared, err := cluster.Unshared(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	stillParked := map[client.BackupID]bool{}
+	for _, l := range unshared.Parked {
+		stillParked[l.ID] = true
+	}
+	err = eachSaved(ctx, cluster, source, now, func(b Backup) {
+		delete(stillParked, b.ID)
+		b.Holds = unshared.HoldsOn(b.Listing)
+		visit(b)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range unshared.Parked {
+		if stillParked[l.ID] {
+			visit(Backup{Listing: l})
+		}
+	}
+	return unshared.Unheard, nil
+}
+
+func eachSaved(ctx context.Context, cluster Cluster, source string, now time.Time, visit func(Backup)) error {
 	var waiting []*client.Listing
 	flush := func() error {
 		var locked []client.BackupID

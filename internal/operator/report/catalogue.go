@@ -27,6 +27,7 @@ type Catalogue struct {
 	Machines map[string]*client.Machine
 	// Unread says which of those could not be read, and why.
 	Unread []string
+	Lacks  struct{ Holds, Approvals, Jobs, Machines bool }
 }
 
 // Summary is one source with its standing.

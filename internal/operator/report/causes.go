@@ -47,13 +47,23 @@ func (t *tally) readMachines(ctx context.Context, cluster Cluster) {
 	if jobsErr == nil {
 		for _, m := range machines {
 			dropFormerJobs(m, jobs)
+			t.expectRuns(m)
 		}
 	}
 	if c := t.Catalogue; c != nil {
-		c.noteUnread("The agents", err)
-		c.noteUnread("The jobs", jobsErr)
+		c.Lacks.Machines = c.noteUnread("The agents", err)
+		c.Lacks.Jobs = c.noteUnread("The jobs", jobsErr)
 		c.Machines = t.machines
 		c.sumUpJobs(jobs)
+	}
+}
+
+// expectRuns notes a source whose agent has run a job. Under a shared credential, nothing else tells of one whose first backup has failed.
+func (t *tally) expectRuns(m *client.Machine) {
+	for _, job := range m.Jobs {
+		if job.Cause != "" {
+			t.source(m.Source).saw(job.Ended)
+		}
 	}
 }
 
@@ -91,14 +101,11 @@ func (t *tally) failureOf(source string) string {
 }
 
 // explainMisses gives each missed source its cause.
-func (r *Report) explainMisses(bySource map[string]*client.Machine) {
+func (t *tally) explainMisses(r *Report) {
 	counts := map[string]int{}
 	for i := range r.Missed {
 		missed := &r.Missed[i]
-		missed.Cause = unknownCause
-		if bySource != nil {
-			missed.Cause = bySource[missed.Name].Cause()
-		}
+		missed.Cause = t.causeOfMiss(missed)
 		counts[missed.Cause]++
 		if r.Catalogue != nil {
 			r.Catalogue.Source(missed.Name).Cause = missed.Cause
@@ -109,6 +116,19 @@ func (r *Report) explainMisses(bySource map[string]*client.Machine) {
 		r.Causes = append(r.Causes, Cause{cause, counts[cause]})
 	}
 	slices.SortStableFunc(r.Causes, func(a, b Cause) int { return cmp.Compare(b.Sources, a.Sources) })
+}
+
+func (t *tally) causeOfMiss(missed *Source) string {
+	m := t.machines[missed.Name]
+	switch {
+	case m == nil && t.sources[missed.Name].parked:
+		return api.CauseParked
+	case t.machines == nil:
+		return unknownCause
+	case missed.CaughtUp && m.Cause() == "waiting": // that is of the run which caught up
+		return unknownCause
+	}
+	return m.Cause()
 }
 
 func (c *Catalogue) sumUpJobs(jobs []*client.Job) {
@@ -131,7 +151,7 @@ func (j *JobSummary) count(state client.JobState) {
 	if state.Running {
 		j.Running++
 	}
-	if state.Cause != "" {
+	if state.Cause != "" && state.Cause != api.CauseParked {
 		j.Failed++
 	}
 }

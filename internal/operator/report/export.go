@@ -11,32 +11,38 @@ import (
 
 // ExportLocks writes a row of CSV for each locked backup, as it is now. After an error the rows are not all there.
 func ExportLocks(ctx context.Context, w io.Writer, cluster Cluster, now time.Time) error {
-	return export(ctx, w, cluster, now, []string{"locked_until"}, func(b Backup) [][]string {
+	_, err := export(ctx, w, cluster, now, []string{"locked_until"}, func(b Backup) [][]string {
 		if b.LockEnds.IsZero() {
 			return nil
 		}
 		return [][]string{{stamp(b.LockEnds)}}
 	})
+	return err // a lock needs both sites, so either has them all
 }
 
-// ExportHolds is ExportLocks with a row for each hold on each backup.
+// ExportHolds is ExportLocks with a row for each hold on each backup. A last row marked "partial" tells of each site that could not be asked.
 func ExportHolds(ctx context.Context, w io.Writer, cluster Cluster, now time.Time) error {
-	return export(ctx, w, cluster, now, []string{"hold", "on_sources", "placed_by", "placed", "reason"}, func(b Backup) (rows [][]string) {
+	unheard, err := export(ctx, w, cluster, now, []string{"hold", "on_sources", "placed_by", "placed", "reason"}, func(b Backup) (rows [][]string) {
 		for _, h := range b.Holds {
 			rows = append(rows, []string{cell(h.Name), cell(h.Sources), cell(h.PlacedBy), stamp(h.Placed), cell(h.Reason)})
 		}
 		return rows
 	})
+	var notes [][]string
+	for _, line := range unheard {
+		notes = append(notes, []string{"", "partial", "", "", "", "", "", "", cell(line)})
+	}
+	return cmp.Or(err, csv.NewWriter(w).WriteAll(notes))
 }
 
-func export(ctx context.Context, w io.Writer, cluster Cluster, now time.Time, columns []string, rowsOf func(Backup) [][]string) error {
+func export(ctx context.Context, w io.Writer, cluster Cluster, now time.Time, columns []string, rowsOf func(Backup) [][]string) (unheard []string, _ error) {
 	out := csv.NewWriter(w) // it keeps its own errors
 	_ = out.Write(append([]string{"source", "backup", "created", "bytes"}, columns...))
-	err := EachBackup(ctx, cluster, "", now, func(b Backup) {
+	unheard, err := EachBackup(ctx, cluster, "", now, func(b Backup) {
 		for _, row := range rowsOf(b) {
 			_ = out.Write(append([]string{cell(b.Source), b.ID.String(), stamp(b.Created), strconv.FormatUint(b.LogicalBytes, 10)}, row...))
 		}
 	})
 	out.Flush()
-	return cmp.Or(err, out.Error())
+	return unheard, cmp.Or(err, out.Error())
 }

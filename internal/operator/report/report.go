@@ -1,5 +1,5 @@
 // Package report sums up a cluster's backups for people. It only reads, keeps a few words
-// for each source however many backups there are, and fails rather than sum up a part.
+// for each source however many backups there are, and fails rather than sum up a part of those that are saved.
 package report
 
 import (
@@ -30,7 +30,7 @@ type Cluster interface {
 	Credentials(ctx context.Context, match string) ([]client.Credential, error)
 	Cases(context.Context) iter.Seq2[*client.Case, error]
 	List(ctx context.Context, source string) iter.Seq2[*client.Listing, error]
-	Backups(context.Context, client.ListOptions) iter.Seq2[*client.Listing, error]
+	Unshared(ctx context.Context, source string) (*client.Unshared, error)
 	SourceHolds(context.Context) ([]client.Hold, error)
 	Approvals(context.Context) ([]client.Approval, error)
 	Jobs(context.Context) ([]*client.Job, error)
@@ -74,6 +74,8 @@ type Report struct {
 	HeldBack uint64 `json:"held_back"`
 	// Parked counts those that one site keeps until the other is back. They are not saved, so their sources may be among Missed.
 	Parked uint64 `json:"parked"`
+	// Partial has a line for each site that could not be asked. It may have parked backups and holds that nothing here counts.
+	Partial []string `json:"partial"`
 
 	Catalogue *Catalogue `json:"-"`
 }
@@ -190,15 +192,11 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 		t.Parked += site.Parked
 	}
 	t.expect(credentials)
-	// These come first, since they may be committed meanwhile.
-	if err := t.readParked(ctx, cluster); catalogue != nil {
-		catalogue.noteUnread("The parked backups", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("list the parked backups: %w", err)
-	}
-	if err := EachBackup(ctx, cluster, "", t.Made, t.add); err != nil {
+	unheard, err := EachBackup(ctx, cluster, "", t.Made, t.add)
+	if err != nil {
 		return nil, fmt.Errorf("list the backups: %w", err)
 	}
+	t.Partial = append([]string{}, unheard...)
 	lapsed, err := cluster.LapsedSources(ctx) // after the backups, so that one which expires meanwhile is in either
 	if err != nil {
 		return nil, fmt.Errorf("list the sources whose backups have expired: %w", err)
@@ -209,7 +207,7 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	}
 	t.readMachines(ctx, cluster)
 	r := t.finish()
-	r.explainMisses(t.machines)
+	t.explainMisses(r)
 	r.Space.compare(status)
 	if r.Erasures, err = erasures(ctx, cluster); err != nil {
 		return nil, fmt.Errorf("list the erasure requests: %w", err)

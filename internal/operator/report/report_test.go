@@ -28,6 +28,7 @@ type fake struct {
 	listings    []*client.Listing
 	machines    []*client.Machine
 	listErr     error
+	unshared    client.Unshared
 	locksLeft   map[client.BackupID]time.Duration
 }
 
@@ -272,8 +273,8 @@ func (*fake) SourceHolds(context.Context) ([]client.Hold, error) { return nil, n
 
 func (*fake) Approvals(context.Context) ([]client.Approval, error) { return nil, nil }
 
-func (*fake) Backups(context.Context, client.ListOptions) iter.Seq2[*client.Listing, error] {
-	return func(func(*client.Listing, error) bool) {}
+func (f *fake) Unshared(context.Context, string) (*client.Unshared, error) {
+	return &f.unshared, nil
 }
 
 func (*fake) Jobs(context.Context) ([]*client.Job, error) {
@@ -345,4 +346,30 @@ func TestF26_ACredentialThatOnlyRestoresNeitherRetiresNorAddsASource(t *testing.
 	require.NoError(t, err)
 	require.Equal(t, []string{"web-1"}, names(r.Missed))
 	require.Empty(t, r.Retired)
+}
+
+func TestV12_JobsAndCausesAreCountedByWhatHappened(t *testing.T) {
+	ran := func(source, cause string, ago time.Duration) *client.Machine {
+		return &client.Machine{Source: source, LastContact: time.Now(), Jobs: []client.JobState{{Job: "dump", Cause: cause, Ended: now.Add(-ago)}}}
+	}
+	f := &fake{
+		status:   client.Status{Time: now},
+		machines: []*client.Machine{ran("db-unparked", "parked", 5*time.Hour), ran("db-first", "command-failed", 5*time.Hour), ran("db-late", "", time.Hour)},
+		listings: []*client.Listing{
+			{Source: "db-late", Created: now.Add(-day)}, {Source: "db-unparked", Created: now.Add(-5 * time.Hour)}, {Source: "db-late", Created: now.Add(-time.Hour)},
+		},
+		unshared: client.Unshared{Parked: []*client.Listing{{ID: client.BackupID{1}, Source: "cron", Parked: true, Created: now.Add(-5 * time.Hour)}}},
+	}
+	r, err := MakeWithCatalogue(t.Context(), f, Night, time.UTC)
+	require.NoError(t, err)
+	causes := map[string]string{}
+	for _, missed := range r.Missed {
+		causes[missed.Name] = missed.Cause
+	}
+	require.Equal(t, map[string]string{"db-first": "command-failed", "cron": "parked", "db-late": "unknown"}, causes)
+	failed := 0
+	for _, job := range r.Catalogue.Jobs {
+		failed += job.Failed
+	}
+	require.Equal(t, 1, failed)
 }

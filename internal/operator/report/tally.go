@@ -37,6 +37,7 @@ type history struct {
 	watched                 map[uint32]*seriesWatch
 	unusual                 *Source
 	complete                bool
+	parked                  bool // it has parked a backup since the window began
 	credited, revoked       bool // it has a credential that works; one that was revoked
 }
 
@@ -116,6 +117,10 @@ func later(kept, l *client.Listing) *client.Listing {
 }
 
 func (t *tally) add(b Backup) {
+	if b.Parked {
+		t.addParked(b)
+		return
+	}
 	l := b.Listing
 	if l.DatedEarly > 0 {
 		l = new(*l)
@@ -168,8 +173,7 @@ func (w *Window) add(l *client.Listing) {
 	if w.Backups == 0 || l.Created.Before(w.First) {
 		w.First = l.Created
 	}
-	// One that began before the window has used it from its start.
-	if began := l.Created.Add(-min(l.Took, l.Created.Sub(w.From))); w.Backups == 0 || began.Before(w.Began) {
+	if began := l.Created.Add(-l.Took); w.Backups == 0 || began.Before(w.Began) {
 		w.Began = began
 	}
 	if l.Created.After(w.Last) {

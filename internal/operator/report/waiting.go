@@ -52,33 +52,31 @@ func (c *Catalogue) countHolds(holds []client.Hold) {
 // readWaiting adds what no listing of saved backups shows. A site that is alone may refuse these, and the rest is then needed most.
 func (c *Catalogue) readWaiting(ctx context.Context, cluster Cluster) {
 	holds, err := cluster.SourceHolds(ctx)
-	c.noteUnread("The holds on sources", err)
+	c.Lacks.Holds = c.noteUnread("The holds on sources", err)
 	for _, hold := range holds {
 		c.holdNamed(hold)
 	}
 	c.Approvals, err = cluster.Approvals(ctx)
-	c.noteUnread("The approvals", err)
+	c.Lacks.Approvals = c.noteUnread("The approvals", err)
 }
 
-// readParked notes the sources of parked backups, so that one which has no other is missed too.
-func (t *tally) readParked(ctx context.Context, cluster Cluster) error {
-	if t.Parked == 0 {
-		return nil
-	}
-	for l, err := range cluster.Backups(ctx, client.ListOptions{Parked: true}) {
-		if err != nil {
-			return err
-		}
-		t.source(l.Source).saw(l.Created)
-		if c := t.Catalogue; c != nil && len(c.Parked) < MaxProtected {
-			c.Parked = append(c.Parked, l)
+// addParked counts only a parked backup's holds. It also notes its source, so that one which has no other is missed too.
+func (t *tally) addParked(b Backup) {
+	h := t.source(b.Source)
+	h.saw(b.Created)
+	h.parked = h.parked || !b.Created.Before(t.Window.From)
+	t.Locks.add(b, t.Made)
+	if c := t.Catalogue; c != nil {
+		c.add(b, h.name)
+		if len(c.Parked) < MaxProtected {
+			c.Parked = append(c.Parked, b.Listing)
 		}
 	}
-	return nil
 }
 
-func (c *Catalogue) noteUnread(what string, err error) {
+func (c *Catalogue) noteUnread(what string, err error) (unread bool) {
 	if err != nil {
 		c.Unread = append(c.Unread, fmt.Sprintf("%s cannot be listed: %v", what, err))
 	}
+	return err != nil
 }

@@ -41,6 +41,9 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		human.Printf(w, "\nParked at one site, so neither saved nor counted above: %s. See \"lockvault list --parked\".\n",
 			human.Count(r.Parked, "backup"))
 	}
+	for _, line := range r.Partial {
+		human.Printf(w, "\n%s.\n", human.Line(line))
+	}
 	var rows [][]string
 	for _, e := range r.Erasures {
 		state := e.State
@@ -149,6 +152,9 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	}
 	if r.Parked > 0 {
 		total("parked", "", int(r.Parked), "")
+	}
+	for _, line := range r.Partial {
+		rows = append(rows, []string{"partial", cell(line), "", "", "", "", ""})
 	}
 	if last := r.Rehearsal; last != nil {
 		kind := map[bool]string{true: "rehearsal-met", false: "rehearsal-missed"}[last.Met]

@@ -123,6 +123,11 @@ func (j *judge) works() string {
 	} else if j.heldBack() > 0 {
 		restores = "A backup that is held back restores only once it is reinstated. Every other can be restored."
 	}
+	for _, s := range j.Sites {
+		if !s.Reachable {
+			restores += fmt.Sprintf(" That leaves out any which %s has parked.", s.Name)
+		}
+	}
 	switch {
 	case j.Writable && j.erasuresWait:
 		return restores + " New backups and locks work." + erasuresWait

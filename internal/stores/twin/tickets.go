@@ -50,7 +50,11 @@ func (s *Service) fetchTicket(ctx context.Context, _ *vault.Identity, request *a
 	if err != nil {
 		return nil, err
 	}
-	return ticketCall.Call(ctx, judge, request)
+	ticket, err := ticketCall.Call(ctx, judge, request)
+	if vault.Transient(err) && vault.Site(*request.Site) != s.site {
+		err = vault.Errorf(vault.KindOf(err), "the change needs both sites: %v", err.Error())
+	}
+	return ticket, err
 }
 
 func (s *Service) serveTicket(ctx context.Context, _ *vault.Identity, request *api.TicketRequest) (*api.Ticket, error) {

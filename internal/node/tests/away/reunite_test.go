@@ -149,7 +149,7 @@ func TestF189_ASiteThatStoodStillIssuesNoRecoveryCredentialForASuspendedAdminist
 	withSites(t, 1, func(t *testing.T, c twoSites) {
 		thief := c.issue("laptop", client.RoleAdmin)[east]
 		c.Steer(func(call *nodetest.HeldCall) error {
-			if call.Method == "records.level" || call.FromSite(west) && (strings.HasPrefix(call.Method, "twin.") && call.ToCell || c.handsOver(call)) {
+			if call.Method == "records.level" || call.FromSite(west) && (call.Method == "twin.touch" || c.handsOver(call)) {
 				return vault.Errorf(vault.Unavailable, "refused by the test")
 			}
 			return call.Send()

@@ -52,8 +52,9 @@ func (c committing) List(ctx context.Context, source string) iter.Seq2[*client.L
 	return c.then(c.Client.List(ctx, source))
 }
 
-func (c committing) Backups(ctx context.Context, options client.ListOptions) iter.Seq2[*client.Listing, error] {
-	return c.then(c.Client.Backups(ctx, options))
+func (c committing) Unshared(ctx context.Context, source string) (*client.Unshared, error) {
+	defer c.commit()
+	return c.Client.Unshared(ctx, source)
 }
 
 func TestQ7_TheReportMissesNoBackupThatIsCommittedWhileItIsMade(t *testing.T) {
