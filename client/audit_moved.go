@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -16,11 +17,21 @@ import (
 type move struct{ from, to, count uint64 }
 
 // asItStood undoes what the move did to an event: it marks as repeats those that the entries in their place have too.
-func (m move) asItStood(event *audit.Event) *audit.Event {
-	if original, of := event.Original(); of >= m.from {
-		return original
+// One that was a repeat already names an entry that has moved with it. earlier has the contents of those, in order.
+func (m move) asItStood(event *audit.Event, earlier [][sha256.Size]byte) *audit.Event {
+	original, of := event.Original()
+	if of < m.from || of-m.from < uint64(len(earlier)) && earlier[of-m.from] == contentOf(original) {
+		return event
 	}
-	return event
+	return original
+}
+
+// contentOf is the same for an event wherever it stands.
+func contentOf(event *audit.Event) [sha256.Size]byte {
+	unlinked := event.CloneVT()
+	unlinked.Number, unlinked.Previous = 0, nil
+	raw, _ := unlinked.MarshalVT() // no field can fail
+	return sha256.Sum256(raw)
 }
 
 func (t *trailReader) noteMove() {
@@ -38,6 +49,7 @@ func (t *trailReader) withoutMoved(ctx context.Context, points []AuditTrail) ([]
 			continue
 		}
 		var stood audit.Chain
+		var contents [][sha256.Size]byte
 		for again := (&trailReader{route: t.route, origin: t.origin, site: t.site, cell: t.cell}); again.Length < m.to+m.count-1; {
 			if err := again.advance(ctx); err != nil {
 				return nil, err
@@ -48,7 +60,9 @@ func (t *trailReader) withoutMoved(ctx context.Context, points []AuditTrail) ([]
 				stood = audit.Chain{Length: m.from - 1, Hash: again.event.Previous}
 			}
 			if again.Length >= m.to {
-				stood.Append(m.asItStood(again.event))
+				event := m.asItStood(again.event, contents)
+				contents = append(contents, contentOf(event))
+				stood.Append(event)
 				points = slices.DeleteFunc(points, func(k AuditTrail) bool { return k.isAt(stood) })
 			}
 		}

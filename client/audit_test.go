@@ -22,10 +22,19 @@ import (
 
 // trailOf returns a sound trail with an event for each action.
 func trailOf(t *testing.T, actions ...string) *api.TrailReply {
-	trail := new(api.TrailReply)
+	var events []*audit.Event
 	for _, action := range actions {
+		events = append(events, &audit.Event{Action: action})
+	}
+	return chained(t, events...)
+}
+
+func chained(t *testing.T, events ...*audit.Event) *api.TrailReply {
+	trail := new(api.TrailReply)
+	for _, event := range events {
 		trail.Length++
-		entry, err := (&audit.Event{Number: trail.Length, Previous: trail.Hash, Action: action}).MarshalVT()
+		event.Number, event.Previous = trail.Length, trail.Hash
+		entry, err := event.MarshalVT()
 		require.NoError(t, err)
 		hash := sha256.Sum256(entry)
 		trail.Entries, trail.Hash = append(trail.Entries, entry), hash[:]
@@ -102,4 +111,15 @@ func TestVerifyAuditFindsAnEditOrAGapInEitherCopy(t *testing.T) {
 		_, err = auditorOf(t, both, both).VerifyAudit(t.Context(), earlier)
 		require.ErrorIs(t, err, client.Damaged, "both sites agree, and an earlier check does not")
 	}
+}
+
+func TestN16c_ACheckHoldsAfterARepeatAndItsOriginalHaveMovedAgain(t *testing.T) {
+	lock, expiry, repeat := &audit.Event{Action: "lock"}, &audit.Event{Action: "expire"}, &audit.Event{Action: "expire"}
+	repeat.MarkRepeat(2)
+	before := chained(t, lock, expiry, repeat)
+	after := chained(t, lock, &audit.Event{Action: "hold"}, expiry, repeat, &audit.Event{Action: audit.Moved, Detail: fmt.Sprintf(audit.MovedFormat, 2, 2)})
+	earlier, err := auditorOf(t, before, before).VerifyAudit(t.Context(), nil)
+	require.NoError(t, err)
+	_, err = auditorOf(t, after, after).VerifyAudit(t.Context(), earlier)
+	require.NoError(t, err)
 }

@@ -61,6 +61,7 @@ func New(cfg *Config, options Options) (*Client, error) {
 		c.cache = cache.ForUser()
 	}
 	sessions := cfg.Trust.NewSessions(cfg.Credential, cfg.Map.GetCredentials().GetDate(), c.cache, c.siteOf)
+	sessions.Departures = func() uint32 { return c.cluster.Map().Departures() }
 	network := &remote.TimedNetwork{Network: options.Network}
 	if options.Network == nil {
 		network.Network = wire.TCP{}

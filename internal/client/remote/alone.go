@@ -109,14 +109,19 @@ func (c *Cluster) nodesBeside(s vault.Site, cell vault.CellID) (nodes []*site.No
 // hearOfTwin asks the twin of a node's cell, which has answered alone, and fails if the node has been replaced.
 // Another call may have learnt that first.
 func (c *Cluster) hearOfTwin(ctx context.Context, s vault.Site, node wire.Caller, cell vault.CellID, ids [][]byte, protections ...*api.Protection) (*hearsay, error) {
+	defer c.askedOfTwin.Store(cellAt{s.Other(), cell}, time.Now())
 	h := c.hear(ctx, c.Map().Members(s.Other(), cell), &api.BackupIDs{Ids: ids, Protections: protections})
 	if h.mapVersion > c.Map().Version {
 		_ = c.getMap(ctx, h.newestMap) // what the nodes have said holds without it
 	}
+	return h, c.checkListed(s, node, cell)
+}
+
+func (c *Cluster) checkListed(s vault.Site, node wire.Caller, cell vault.CellID) error {
 	if !slices.ContainsFunc(c.Map().Members(s, cell), func(n *site.Node) bool { return c.pool.At(n.Address, n.NodeID()) == node }) {
-		return h, ErrReplaced
+		return ErrReplaced
 	}
-	return h, nil
+	return nil
 }
 
 // CheckBackup fails if a site that has offered a backup alone must not be read from.
@@ -389,7 +394,7 @@ func backupsIn(reply answer) (ids [][]byte) {
 	return ids
 }
 
-// protectsOtherwise reports whether a current site's answer has later locks, or other holds, cases or credentials, which no count shows.
+// protectsOtherwise reports whether a current site's answer has later locks, or other holds, cases, credentials or buckets, which no count shows.
 func protectsOtherwise(reply, current answer, holdsTell bool) bool {
 	switch ours := reply.(type) {
 	case *api.ListReply:
@@ -403,6 +408,11 @@ func protectsOtherwise(reply, current answer, holdsTell bool) bool {
 		return !slices.EqualFunc(ours.Keys, theirs.Keys, equal) || !slices.EqualFunc(ours.Buckets, theirs.Buckets, equal)
 	case *api.CredentialList:
 		return lacksCredentials(ours, current.(*api.CredentialList))
+	case *api.BucketsReply:
+		theirs := current.(*api.BucketsReply)
+		return !proto.Equal(&api.BucketsReply{Buckets: ours.Buckets, Keys: ours.Keys}, &api.BucketsReply{Buckets: theirs.Buckets, Keys: theirs.Keys})
+	case *api.LocksReply: // each site has its own countdowns, so only a missing change can tell
+		return holdsTell
 	case *api.CasesInReply:
 		return !slices.Equal(ours.References, current.(*api.CasesInReply).References)
 	case *api.CasesReply:

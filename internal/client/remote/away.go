@@ -1,14 +1,17 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // CheckSite follows an answer that a cell has given without its twin. It fails with ErrReplaced if the twin knows of a successor:
@@ -24,6 +27,22 @@ func (c *Cluster) CheckSite(ctx context.Context, s vault.Site, cell vault.CellID
 		}
 	}
 	return ErrReplaced
+}
+
+// tryAt makes one try. The answer to a query, even a refusal, does not count if it comes from a node that has been replaced.
+func (r Route) tryAt(ctx context.Context, node *site.Node, try func(vault.Site, wire.Caller) error) error {
+	c, at := r.cluster, node.SiteID()
+	to, twin, began := c.pool.At(node.Address, node.NodeID()), cellAt{at.Other(), r.cell}, time.Now()
+	apart := to.AnswersApart()
+	err := try(at, to)
+	if !r.Retry.isQuery() || to.AnswersApart() == apart || vault.Transient(err) {
+		return err
+	}
+	if asked, _ := c.askedOfTwin.Load(twin); asked != nil && !asked.(time.Time).Before(began) {
+		return cmp.Or(c.checkListed(at, to, r.cell), err)
+	}
+	_, replaced := c.hearOfTwin(ctx, at, to, r.cell, nil)
+	return cmp.Or(replaced, err)
 }
 
 // Refuses reports whether every node of the route's cell at a site refuses connections. Then no link is to blame.

@@ -29,14 +29,15 @@ type Cluster struct {
 
 	following atomic.Bool // some job is asking for new nodes
 
-	unheard   atomic.Bool
-	closed    atomic.Bool
-	vouched   atomic.Bool               // since the last CatchUp, a node has said that the map will do
-	served    atomic.Pointer[site.Node] // the last that a route found to work
-	health    site.Health
-	unreached sync.Map // of storingCell: those whose last dial for a direct call failed
-	near      nearness
-	mu        sync.Mutex // guards changes of current
+	unheard     atomic.Bool
+	closed      atomic.Bool
+	vouched     atomic.Bool               // since the last CatchUp, a node has said that the map will do
+	served      atomic.Pointer[site.Node] // the last that a route found to work
+	health      site.Health
+	unreached   sync.Map // of storingCell: those whose last dial for a direct call failed
+	askedOfTwin sync.Map // by cellAt: when the last hearOfTwin that has ended began
+	near        nearness
+	mu          sync.Mutex // guards changes of current
 }
 
 // New starts from the newer of m and the cached map. With a site's name, it talks only to that site.

@@ -39,6 +39,11 @@ var (
 	BestEffort = RetryPolicy{NoEffect: true}
 )
 
+// isQuery reports whether the policy is for a call that changes nothing, and whose answer is worth waiting for.
+func (p RetryPolicy) isQuery() bool {
+	return p.NoEffect && p.OnceReached == Query.OnceReached && p.WhileSilent == 0
+}
+
 // With returns a route that retries by another policy.
 func (r Route) With(policy RetryPolicy) Route {
 	r.Retry = policy

@@ -25,6 +25,8 @@ const (
 	// askGap spaces the searches for keys that nobody may have: anyone can name one in a handshake.
 	askGap      = time.Second
 	askPatience = 10 * time.Second
+	// The last bits of a key's ID count the nodes that had left the cluster when it was made.
+	departureBits = 16
 )
 
 var (
@@ -44,10 +46,17 @@ type Service struct {
 // Share registers the service's calls, and makes the node's server settings issue and take tickets.
 func Share(peers site.Peers, server wire.Registrar, accepting *tls.Config) *Service {
 	s := &Service{peers: peers}
+	s.keys.Spent = s.isSpent
 	askMethod.Handle(server, s.serveAsk)
 	swapMethod.Handle(server, s.serveSwap)
 	pki.Tickets{Node: peers.Self().NodeID(), Keys: &s.keys, Fetch: s.fetch}.Issue(accepting)
 	return s
+}
+
+// isSpent reports whether a node has left since a key was made. Whoever has read its memory could pose as any other with that key.
+func (s *Service) isSpent(id pki.TicketKeyID) bool {
+	m := s.peers.Map()
+	return m.Level() >= vault.GuardLevel && uint16(id) != uint16(m.Departures())
 }
 
 // Run gets the site's keys, so that they outlive a restart of every node in turn.
@@ -106,7 +115,9 @@ func (s *Service) gather() {
 		s.lastGather = time.Now()
 	}
 	if !s.keys.CanSeal() {
-		s.keys.Add(pki.NewTicketKey())
+		key := pki.NewTicketKey()
+		key.ID = key.ID<<departureBits | pki.TicketKeyID(uint16(s.peers.Map().Departures()))
+		s.keys.Add(key)
 		s.swap()
 	}
 }

@@ -2,13 +2,16 @@ package tickets
 
 import (
 	"crypto/tls"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
@@ -36,5 +39,21 @@ func TestEveryCellOfASiteGetsEachDaysKeyAndDropsItAfterAWeek(t *testing.T) {
 			require.False(t, sites[1][day].keys.Has(id))
 			time.Sleep(24*time.Hour + time.Minute)
 		}
+	})
+}
+
+func TestF191_NoKeyThatARemovedNodeKnewSealsATicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := testnet.New(t.Context(), 1, 3, nil)
+		net.Map.Settings = &site.Settings{FormatLevel: uint32(vault.GuardLevel)}
+		s := Share(net.Nodes[0], net.Nodes[0], new(tls.Config))
+		s.fetch(0)
+		known := s.keys.All()[0].ID
+		require.False(t, s.isSpent(known))
+		net.Map.Nodes = slices.Delete(net.Map.Nodes, 1, 2)
+		require.True(t, s.isSpent(known))
+		require.False(t, s.keys.CanSeal())
+		s.fetch(0)
+		require.True(t, s.keys.CanSeal())
 	})
 }

@@ -68,7 +68,9 @@ func (x *LocksRequest) GetBackups() [][]byte {
 type LocksReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each backup, the nanoseconds for which its lock will yet refuse an erasure, if the cluster runs without a break.
-	Left          []int64 `protobuf:"varint,1,rep,packed,name=left,proto3" json:"left,omitempty"`
+	Left []int64 `protobuf:"varint,1,rep,packed,name=left,proto3" json:"left,omitempty"`
+	// The cell has not met its twin since it started, so the client must check the answer.
+	Alone         bool `protobuf:"varint,840,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,16 +112,24 @@ func (x *LocksReply) GetLeft() []int64 {
 	return nil
 }
 
+func (x *LocksReply) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 var File_internal_protocol_api_locks_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_locks_proto_rawDesc = "" +
 	"\n" +
 	"!internal/protocol/api/locks.proto\x12\rlockvault.api\"(\n" +
 	"\fLocksRequest\x12\x18\n" +
-	"\abackups\x18\x01 \x03(\fR\abackups\" \n" +
+	"\abackups\x18\x01 \x03(\fR\abackups\"7\n" +
 	"\n" +
 	"LocksReply\x12\x12\n" +
-	"\x04left\x18\x01 \x03(\x03R\x04leftB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x04left\x18\x01 \x03(\x03R\x04left\x12\x15\n" +
+	"\x05alone\x18\xc8\x06 \x01(\bR\x05aloneB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_locks_proto_rawDescOnce sync.Once

@@ -28,6 +28,9 @@ type Cache interface {
 // Sessions keeps a client's session with each site in its cache, sealed under the credential's private key.
 // A resumed handshake proves that the server is of that site and takes itself for the node asked for.
 type Sessions struct {
+	// Departures, if set, counts the nodes that have left the cluster. Each knew the ticket keys, so no session outlasts one.
+	Departures func() uint32
+
 	trust  *Trust
 	own    *Credential
 	date   int64
@@ -50,6 +53,14 @@ func (t *Trust) NewSessions(own *Credential, date int64, cache Cache, siteOf fun
 // Name returns the key under which the cache has the session with a site.
 func (s *Sessions) Name(at vault.Site) [32]byte { return sha256.Sum256(append(s.key[:], byte(at))) }
 
+// binding returns what a kept session is sealed together with, and so opens only under.
+func (s *Sessions) binding(name [32]byte) []byte {
+	if s.Departures == nil || s.Departures() == 0 {
+		return name[:]
+	}
+	return binary.BigEndian.AppendUint32(name[:], s.Departures())
+}
+
 // A kept session is when it began (8), when the node's certificate ends (8), the length of its ticket (2), the ticket, and its state.
 const keptHeadBytes = 18
 
@@ -61,7 +72,7 @@ func (s *Sessions) Resume(node vault.NodeID) *tls.Config {
 	}
 	name := s.Name(at)
 	sealed := s.cache.Get(name)
-	plain, err := s.seal.Open(nil, nil, sealed, name[:])
+	plain, err := s.seal.Open(nil, nil, sealed, s.binding(name))
 	if err != nil || len(plain) < keptHeadBytes {
 		return nil
 	}
@@ -99,7 +110,7 @@ func (s *Sessions) Begin(node vault.NodeID) *tls.Config {
 	if !listed {
 		return config
 	}
-	keeper, verify := &keeper{Sessions: s, at: at}, config.VerifyConnection
+	keeper, verify := &keeper{Sessions: s, at: at, bound: s.binding(s.Name(at))}, config.VerifyConnection
 	config.SessionTicketsDisabled, config.ClientSessionCache = false, keeper
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		keeper.chain = state.PeerCertificates
@@ -119,6 +130,7 @@ type keeper struct {
 	*Sessions
 	at    vault.Site
 	chain []*x509.Certificate
+	bound []byte // the binding when the handshake began
 }
 
 func (*keeper) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
@@ -138,6 +150,5 @@ func (k *keeper) Put(_ string, session *tls.ClientSessionState) {
 	plain := binary.BigEndian.AppendUint64(nil, uint64(time.Now().Unix()))
 	plain = binary.BigEndian.AppendUint64(plain, uint64(k.chain[0].NotAfter.Unix()))
 	plain = append(append(binary.BigEndian.AppendUint16(plain, uint16(len(ticket))), ticket...), raw...)
-	name := k.Name(k.at)
-	k.cache.Put(name, k.seal.Seal(nil, nil, plain, name[:]))
+	k.cache.Put(k.Name(k.at), k.seal.Seal(nil, nil, plain, k.bound))
 }

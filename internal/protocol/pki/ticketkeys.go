@@ -38,6 +38,9 @@ func NewTicketKey() TicketKey {
 
 // TicketKeys holds the keys of one site's session tickets, in memory only. The zero value holds none.
 type TicketKeys struct {
+	// Spent, if set, picks out the keys that no longer seal or open any ticket.
+	Spent func(TicketKeyID) bool
+
 	mu   sync.RWMutex
 	held []*heldKey // newest first
 }
@@ -90,11 +93,15 @@ func (k *TicketKeys) Has(id TicketKeyID) bool { return k.opening(id) != nil }
 func (k *TicketKeys) sealing() *heldKey {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	if len(k.held) == 0 || time.Since(k.held[0].made) >= ticketKeyUse {
-		return nil
+	for _, key := range k.held {
+		if time.Since(key.made) < ticketKeyUse && !k.isSpent(key.id) {
+			return key
+		}
 	}
-	return k.held[0]
+	return nil
 }
+
+func (k *TicketKeys) isSpent(id TicketKeyID) bool { return k.Spent != nil && k.Spent(id) }
 
 func (k *TicketKeys) opening(id TicketKeyID) *heldKey {
 	k.mu.RLock()

@@ -88,6 +88,9 @@ func (t Tickets) open(ticket []byte) (*tls.SessionState, *vault.Identity) {
 		return nil, nil
 	}
 	id := TicketKeyID(binary.BigEndian.Uint64(ticket))
+	if t.Keys.isSpent(id) {
+		return nil, nil
+	}
 	if t.Fetch != nil && !t.Keys.Has(id) {
 		t.Fetch(id)
 	}

@@ -11,7 +11,8 @@ import (
 const (
 	protocolVersion = 1
 	headerBytes     = 12
-	levelAt         = 3 // the byte of the header that holds the sender's format level
+	levelAt         = 3       // the byte of the header that holds the sender's format level
+	apartAt         = levelAt // in an answer to a client, that byte is 1 if the node is out of touch with its twin
 	maxMethodBytes  = 255
 	maxErrorBytes   = 4 << 10
 	// bulkBytes is the size from which a message would hold up the small ones behind it.

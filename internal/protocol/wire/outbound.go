@@ -129,6 +129,9 @@ func (c *outbound) receive() ending {
 		if err != nil {
 			return c.broken(err, first)
 		}
+		if c.levels == nil && c.head[apartAt] == 1 {
+			c.remote.apart.Add(1)
+		}
 		switch h.typ {
 		case frameReply:
 			c.settle(h.call, got, nil)

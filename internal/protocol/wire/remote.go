@@ -48,6 +48,7 @@ type Remote struct {
 	lastHeard atomic.Int64  // by the pool's clock
 	leeway    leeway
 	slow      atomic.Bool
+	apart     atomic.Uint64
 
 	mu         sync.Mutex
 	lanes      [lanes]*outbound
@@ -57,6 +58,9 @@ type Remote struct {
 	probe      *time.Timer
 	probePause time.Duration
 }
+
+// AnswersApart counts the answers that the node has given to this client while it was out of touch with the other site.
+func (r *Remote) AnswersApart() uint64 { return r.apart.Load() }
 
 // Call implements Caller.
 func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) error {

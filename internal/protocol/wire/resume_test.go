@@ -231,3 +231,15 @@ func TestAPeerOfTheLastReleaseIsServedOnlyIfItIsAClient(t *testing.T) {
 		require.ErrorContains(t, err, "upgrade all nodes together")
 	})
 }
+
+func TestF191_NoSessionOutlastsTheRemovalOfANode(t *testing.T) {
+	withSessions(t, func(t *testing.T, c *cluster, _ *server, laptop *visitor) {
+		require.Equal(t, full, laptop.visit("a", 1))
+		sessions := c.sessions(laptop.own, 0, &laptop.cache)
+		require.NotNil(t, sessions.Resume(2))
+		sessions.Departures = func() uint32 { return 1 }
+		require.Nil(t, sessions.Resume(2), "a client that knows of it offers none")
+		c.ticketKeys[0].Spent = func(pki.TicketKeyID) bool { return true }
+		require.Equal(t, full, laptop.visit("b", 2), "and a node takes none")
+	})
+}
