@@ -408,9 +408,6 @@ func protectsOtherwise(reply, current answer, holdsTell bool) bool {
 		return !slices.EqualFunc(ours.Keys, theirs.Keys, equal) || !slices.EqualFunc(ours.Buckets, theirs.Buckets, equal)
 	case *api.CredentialList:
 		return lacksCredentials(ours, current.(*api.CredentialList))
-	case *api.BucketsReply:
-		theirs := current.(*api.BucketsReply)
-		return !proto.Equal(&api.BucketsReply{Buckets: ours.Buckets, Keys: ours.Keys}, &api.BucketsReply{Buckets: theirs.Buckets, Keys: theirs.Keys})
 	case *api.LocksReply: // each site has its own countdowns, so only a missing change can tell
 		return holdsTell
 	case *api.CasesInReply:

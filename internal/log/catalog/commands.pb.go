@@ -2881,7 +2881,7 @@ type Adopt struct {
 	Reinstate *audit.Event `protobuf:"bytes,114,opt,name=reinstate,proto3" json:"reinstate,omitempty"`
 	// In place of a record, at the twin.
 	Settled *Settled `protobuf:"bytes,115,opt,name=settled,proto3" json:"settled,omitempty"`
-	// Level 3, with a tombstone: an expiry that this site's record does not allow yet is held back.
+	// Level 3, with a tombstone: an expiry that this site's record does not allow yet is held back, and so is a parked backup under a hold.
 	GuardsKeeps   bool `protobuf:"varint,800,opt,name=guards_keeps,json=guardsKeeps,proto3" json:"guards_keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -42,7 +42,7 @@ func checkParked(r rsm.Reader, now *Moment, b *Backup, in *Intent) *Refusal {
 // intendParked takes a request that has passed the check.
 func (m *machine) intendParked(b *Backup, in *Intent) {
 	if in.Action == Action_ERASE {
-		in.Parked, in.Source = true, b.Source
+		in.Parked, in.Source, in.Ends = true, b.Source, b.Released
 		m.putIntent(b.ID(), in)
 		return
 	}
@@ -127,7 +127,7 @@ func (m *machine) settleParked(id vault.BackupID, in *Intent, refusal *Refusal) 
 
 // eraseParked files the tombstone, which closes the backup's secrets (R14). The twin has no wrap.
 func (m *machine) eraseParked(id vault.BackupID, in *Intent, wrap *Wrap) {
-	gone := &Tombstone{Shred: &Wrap{Secret: wrap.GetSecret(), Nodes: wrap.GetNodes()}, Erasure: in.erasure()}
+	gone := &Tombstone{Shred: &Wrap{Secret: wrap.GetSecret(), Nodes: wrap.GetNodes()}, Erasure: in.erasure(), Released: in.Ends}
 	m.dropLeftovers(in.Source)
 	m.putBackup(id, &Backup{Sequence: in.Sequence, Gone: gone})
 	m.meta.removed++

@@ -148,6 +148,8 @@ func TestR26_ASiteThatNoticedNoCutRefusesWhatTheOtherHasRevoked(t *testing.T) {
 func TestF189_ASiteThatStoodStillIssuesNoRecoveryCredentialForASuspendedAdministrator(t *testing.T) {
 	withSites(t, 1, func(t *testing.T, c twoSites) {
 		thief := c.issue("laptop", client.RoleAdmin)[east]
+		rescue := []client.Grant{{Name: "rescue", Roles: client.RoleSource, Recovery: time.Hour}}
+		c.must(thief.Issue(c.ctx, rescue)) // a node's first change after its start asks the twin anyway
 		c.Steer(func(call *nodetest.HeldCall) error {
 			if call.Method == "records.level" || call.FromSite(west) && (call.Method == "twin.touch" || c.handsOver(call)) {
 				return vault.Errorf(vault.Unavailable, "refused by the test")
@@ -157,7 +159,7 @@ func TestF189_ASiteThatStoodStillIssuesNoRecoveryCredentialForASuspendedAdminist
 		time.Sleep(nodetest.SettleTime)
 		require.ErrorIs(t, c.revoke("west"), client.OneSite)
 		require.NoError(t, c.listAs(thief), "east has not heard")
-		_, err := thief.Issue(c.ctx, []client.Grant{{Name: "rescue", Roles: client.RoleSource, Recovery: time.Hour}})
+		_, err := thief.Issue(c.ctx, rescue)
 		require.ErrorContains(t, err, "suspended")
 	})
 }

@@ -1,0 +1,91 @@
+package away_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestF192_OldDisksWithAReleasedLoneHoldTakeUpTheErasure(t *testing.T) {
+	for name, backUp := range map[string]func(twoSites) client.BackupID{
+		"saved": func(c twoSites) client.BackupID {
+			defer c.cut()
+			return c.Save("west", "records")
+		},
+		"parked": func(c twoSites) client.BackupID {
+			laptop := c.issue("laptop", client.RoleSource)[east]
+			c.cut()
+			require.ErrorIs(c.T, c.revoke("west"), client.OneSite)
+			return c.parkAs(laptop, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSites(t, 1, func(t *testing.T, c twoSites) {
+				kind, id := holdKinds["backup"], backUp(c)
+				require.ErrorIs(t, kind.place(c.ctx, c.Client("east"), id), client.OneSite)
+				c.stop(west)
+				c.Halt(c.at(east))
+				held := imagesOf(c.at(east))
+				c.Boot(c.Machines)
+				c.heal()
+				require.NoError(t, kind.release(c.ctx, c.Client(""), id))
+				require.NoError(t, c.erase(id))
+				c.Halt(c.at(east))
+				c.SwapData(c.at(east), held)
+				c.start(east)
+				require.ErrorIs(t, c.Client("").Reinstate(c.ctx, id, "a slip"), client.NotFound)
+			})
+		})
+	}
+}
+
+func TestF193_ABackupThatAnotherHistoryErasedComesBackWithItsLoneHold(t *testing.T) {
+	for _, home := range []string{"east", "parked at west"} {
+		t.Run(home, func(t *testing.T) {
+			withSites(t, 1, func(t *testing.T, c twoSites) {
+				saved, err := c.Client("east").Backup(c.ctx, nodetest.Noise(1, noiseBytes), client.BackupOptions{Source: "records"})
+				require.NoError(t, err)
+				id, seed := saved.ID, uint64(1)
+				if c.stop(east); home != "east" {
+					id, seed = c.parkNoise("west", "mail", 2), 2
+				}
+				before := imagesOf(c.Machines)
+				require.ErrorIs(t, holdKinds["backup"].place(c.ctx, c.Client("west"), id), client.OneSite)
+				held := imagesOf(c.at(west))
+				c.Boot(c.at(east))
+				c.PutBack(c.Machines, before)
+				c.Boot(c.Machines)
+				c.Healthy()
+				require.NoError(t, c.erase(id))
+				c.collectGarbage()
+
+				c.PutBack(c.at(west), held)
+				c.Boot(c.at(west))
+				time.Sleep(time.Minute)
+				require.NoError(t, c.Client("").Reinstate(c.ctx, id, "images"))
+				c.Healthy()
+				require.ErrorIs(t, c.erase(id), client.Locked)
+				for _, siteName := range nodetest.SiteNames {
+					require.Equal(t, []string{"court"}, c.holdsOn(siteName, id))
+					c.restores(siteName, id, seed)
+				}
+				require.NoError(t, holdKinds["backup"].release(c.ctx, c.Client(""), id))
+				require.NoError(t, c.erase(id))
+			})
+		})
+	}
+}
+
+// imagesOf copies the disks of whole machines, which may go on running.
+func imagesOf(machines []*nodetest.Machine) (images []*disktest.Disk) {
+	for _, m := range machines {
+		images = append(images, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	return images
+}
