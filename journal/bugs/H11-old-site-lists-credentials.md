@@ -13,4 +13,8 @@ Fixed. It needs new nodes and a new client.
 **The option that was not built.** A flag in the envelope of every reply would replace the list in `node/alone.go`. But the client answers the flag by sending the request to the other site, which must not happen to a change,
 so the list would only move. The other replies without the flag are about a backup that the client has just found in a checked listing, or about one site's own disks.
 
+That was wrong for a site that has been replaced, and the flag was built after all: see [F190](F190-replaced-site-answered-queries.md).
+
+**Cost.** At a site that has not met its twin since it started, both commands also ask the twin's nodes, and wait for those that are silent. They exit 5 where the site is known to be old.
+
 **Test.** `TestH11_ASiteThatIsKnownToBeOldGivesNoOldAnswer`.

@@ -14,6 +14,7 @@ A released hold does not come back, since the backup's record, or the map, names
 
 **The option that was dropped.** The first plan was a second stamp in the marks, whose loss would stop all removals in the cell until an officer had settled it. That needs a new command and a new unhealthy state,
 and leaves the officer to guess which hold was lost. The copies outlast the same faults as a stamp would, since they lie in the same folder, and they need nobody.
+That holds only if enough nodes are asked, so removals do stop until they have answered: see [F182](F182-lost-hold-on-silent-nodes.md).
 
 **Cost.** One more synced file for each lone hold. With full state folders such a hold exits 6. Images of whole machines still lose it, as they lose the marks.
 

@@ -16,7 +16,15 @@ That run needs 7 GB of memory, so it is not among the tests.
 
 **Still open.** A third full history, or a second merge before the first has been pruned, can pass the limit. It cannot rise much further: a node queues 10 MiB for another.
 
-**Left to try.** Logging the map in parts, which needs a new command.
+**Weighed, and not built.** None of these makes a release work after any number of merges.
+
+| Option | Why it is not enough |
+| --- | --- |
+| Log the map, and its deposit, in parts | The map also travels whole between nodes and to clients, in messages of 16 MiB. That moves the limit from two full histories to four. |
+| Limit the policies' bytes | A history can now add about 2.6 MB, of which 2.1 are policies, since quotas and revocations have become records. A lower limit moves the bound too, and refuses policies that 0.6.0 allows. |
+| Have the merge shorten patterns | A wider pattern would lock other sources' backups, which cannot be undone. |
+
+**Left to try.** Moving policies and holds on sources into keyed records, which are copied in pages. Holds that sites take alone cannot cause this: see [H8](H8-too-many-lone-holds.md).
 
 **Tests.** `TestTwoFullMapsMergeIntoOneThatCanBeLogged`, `TestTwoOfTheLargestMapsFitInACommand` and `TestTheLargestMapCanBeLogged` fail without the fix.
 `TestTheLargestMapsReachEveryMemberAndOutlastPowerLoss` sends commands of the full size. `TestKnownBug_L59_*` shows the rest.

@@ -16,6 +16,8 @@ Fixed. A moved entry whose event the trail has already becomes a `trail-repeat`.
 
 The high-water marks know a lock by its entry's digest, at or after its number. The twin's entry may have a lower number, so a repeat still counts for them.
 
-**What is left.** Repeats that 0.5.0 recorded stay as they are. If a repeat and its original are both moved again, a check that ended between the two moves reports a difference.
+**What is left.** Repeats that 0.5.0 recorded stay as they are.
+
+**A bug of the fix.** If a repeat and its original were both moved again, a check that had ended between the two moves reported a difference. The check now leaves the mark on an entry whose original has moved with it: `TestN16c_ACheckHoldsAfterARepeatAndItsOriginalHaveMovedAgain`.
 
 **Test.** `TestAChangeThatTwoSetsOfDisksHaveRecordedCountsOnce` counts two expiries without the fix. It also verifies against a check from before the move.

@@ -21,4 +21,4 @@ Fixed. Nothing expires until the sites have been in touch again for as long as t
 
 **Cost.** One tick every 4 s while apart. Space comes back up to a day later. A link that is down over half the time stops expiry. `gc --wait` waits out a pause of up to 10 s, so that an election or a quick restart changes nothing for scripts.
 
-**What is left.** A hold on a source also needs cell 0 at both sites. If only that pair is cut, other cells go on expiring. A hold on the backup itself works then.
+A hold on a source also needs cell 0, which this fix overlooked: see [F180](F180-expiry-while-no-hold-can-be-made.md).

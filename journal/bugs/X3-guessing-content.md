@@ -1,6 +1,6 @@
 # X3: A machine can find another's short, predictable content by guessing
 
-Partly fixed. A machine can no longer test guesses at an open case's paths; guessing content comes with keeping each chunk once, and has no fix.
+Partly fixed. A machine can no longer test guesses at an open case's paths; guessing content is still open. No fix is known, but none has been proved impossible either.
 
 **Who found it.** The review of 0.4.0.
 
@@ -16,7 +16,7 @@ A credential that may read every backup is always told exactly. A case records w
 It costs false warnings, and a machine sees the references of the open cases that cover it. Naming no case would have hidden a true warning.
 `TestAMachineCannotTestGuessesAtACasesPaths` fails without the fix.
 
-## Why content has no fix
+## What stands in the way for content
 
 A chunk is kept once, so a backup that holds one which was stored earlier must point to that copy. Its owner must be able to restore it, and so reads the pointer, whose pack is older than its own upload. That tells it whether its guess was right, whatever the upload's calls said.
 

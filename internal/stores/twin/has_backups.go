@@ -48,6 +48,11 @@ func (s *Service) serveAnyBackup(ctx context.Context, _ *vault.Identity, request
 		if parked := catalog.ParkedOf(r, request.Source, nil); len(parked) > 0 {
 			return &Subject{Id: parked[0][:]}
 		}
+		for id := range catalog.HeldBack(r) { // it can be read once it is reinstated
+			if catalog.Kept(r, id).GetSource() == request.Source {
+				return &Subject{Id: id[:]}
+			}
+		}
 		return &Subject{Id: catalog.Newest(r, request.Source).GetId()}
 	}), nil
 }

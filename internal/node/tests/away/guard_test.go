@@ -51,9 +51,9 @@ func TestF193_ABackupThatAnotherHistoryErasedComesBackWithItsLoneHold(t *testing
 			withSites(t, 1, func(t *testing.T, c twoSites) {
 				saved, err := c.Client("east").Backup(c.ctx, nodetest.Noise(1, noiseBytes), client.BackupOptions{Source: "records"})
 				require.NoError(t, err)
-				id, seed := saved.ID, uint64(1)
+				id, source, seed := saved.ID, "records", uint64(1)
 				if c.stop(east); home != "east" {
-					id, seed = c.parkNoise("west", "mail", 2), 2
+					id, source, seed = c.parkNoise("west", "mail", 2), "mail", 2
 				}
 				before := imagesOf(c.Machines)
 				require.ErrorIs(t, holdKinds["backup"].place(c.ctx, c.Client("west"), id), client.OneSite)
@@ -68,6 +68,9 @@ func TestF193_ABackupThatAnotherHistoryErasedComesBackWithItsLoneHold(t *testing
 				c.PutBack(c.at(west), held)
 				c.Boot(c.at(west))
 				time.Sleep(time.Minute)
+				c.issue("alice", client.RoleCompliance)
+				_, err = c.issue("root", client.RoleAdmin)[east].Issue(c.ctx, []client.Grant{{Name: source, Roles: client.RoleSource}})
+				require.ErrorContains(t, err, "second person", "a backup that is held back counts as its source's")
 				require.NoError(t, c.Client("").Reinstate(c.ctx, id, "images"))
 				c.Healthy()
 				require.ErrorIs(t, c.erase(id), client.Locked)

@@ -1,0 +1,25 @@
+# Leads on holds, approvals, credentials and the audit trail
+
+| Lead | Verdict | Test, bug or reason |
+| --- | --- | --- |
+| With only cell 0's pair cut, other cells expire backups while a hold on their source cannot be made. | Not as written, but three neighbouring faults did that. Fixed. | [F180](../bugs/F180-expiry-while-no-hold-can-be-made.md) |
+| A hold that exits 1, as standing already, may go later. | Shown, and fixed. | [F181](../bugs/F181-standing-hold-was-released-elsewhere.md) |
+| `takeUpKeptHolds` settles for fewer answers than the marks do. | Shown, and fixed. | [F182](../bugs/F182-lost-hold-on-silent-nodes.md) |
+| A revocation in a cut without `--site` makes all parked backups await an officer. | Shown, and fixed. | [F183](../bugs/F183-plain-revocation-spared-nothing.md) |
+| A repeat can skip the marks, in approvals and keyed records. | Shown, and fixed. | [F184](../bugs/F184-repeat-skipped-the-marks.md) |
+| A protection is confirmed although its digest was not stored. | Shown, and fixed. | [F185](../bugs/F185-protection-without-its-digest.md) |
+| Two histories' erasure passes in one slot both count as free. | Shown, and fixed. | [F186](../bugs/F186-erasures-of-two-histories-were-free.md) |
+| An invitation's request leaves out `--valid-for`. | Shown, and fixed. | [F187](../bugs/F187-approval-of-any-tokens-life.md) |
+| An administrator can issue a credential under an officer's name. | Shown, and fixed. | [F188](../bugs/F188-officers-name-taken.md) |
+| A suspended administrator got a recovery credential from a site as it woke. | Shown, and fixed. | [F189](../bugs/F189-woken-site-issued-for-a-suspended-administrator.md) |
+| What a lone cell may say is kept in lists by hand. | Shown, and fixed. | [F190](../bugs/F190-replaced-site-answered-queries.md) |
+| A node's memory lets a thief pose as a node for 7 days. | Fixed. | [F191](../bugs/F191-ticket-keys-outlived-a-node.md) |
+| A source whose only backup is held back gets a credential without approval. | Shown, and fixed. | `serveAnyBackup` counts those. The test of [F193](../bugs/F193-last-guard-missed-lone-holds.md) checks it. |
+| A check of the trail reports a difference after a repeat has moved twice. | Shown, and fixed. | [N16c](../bugs/N16c-removal-audited-twice.md) |
+| Two histories may each record one `credential issue` (N72). | No bug. | Each history did issue it, at its own time, and signed a certificate of that date. Both entries are true, and a `trail-moved` follows them. |
+| A job whose `keep` was approved can get other paths. | Fixed earlier. | [H12](../bugs/H12-approved-keep-serves-any-paths.md) |
+| An administrator who is suspended at one site revokes machines for good at the other. | It can happen in a cut, and has no fix. | The other site cannot tell this from an outage, in which it must take revocations. No backup is lost, and the machines can enrol again. |
+| A name that was revoked before spares no parked backup at its next revocation. | It happens, on the safe side. | The backups are kept, and an officer admits them. The manual says so. |
+| A hold at one site, or its marks, are lost with the state folders of half of the cell. | A limit. | That is [X1](../bugs/X1-whole-machines-go-back.md): nothing that is left has heard of it. |
+| A first officer's `issue` that exits 6 may leave an officer who has no credential. | Not settled. | It would err towards refusing. An officer from the secrets file can approve the next. |
+| `status` is healthy before the other site's marks cover a lone hold. | Not settled. | The site that took the hold still has it, and each removal needs both. |
