@@ -87,6 +87,9 @@ type JobState struct {
 	Cause string    `json:"cause,omitempty"`
 	// Error may name paths, so only those who may read the source's backups get it.
 	Error string `json:"error,omitempty"`
+	// Failed and Failure are the end and the cause of the last run before that which failed, if a node has heard of one.
+	Failed  time.Time `json:"failed,omitzero"`
+	Failure string    `json:"failure,omitempty"`
 }
 
 // Cause says in a word why a machine's source may lack a backup. A nil Machine is one that no node has heard of.
@@ -128,6 +131,7 @@ func machineFrom(m *api.Machine) *Machine {
 	out := &Machine{Source: m.Source, Release: m.Release, LastContact: time.Now().Add(-time.Duration(m.SilentFor)), Jobs: []JobState{}}
 	for _, j := range m.Jobs {
 		state := JobState{Job: j.Job, Running: j.Running, DoneBytes: j.DoneBytes, Cause: j.Cause, Error: j.Error}
+		state.Failed, state.Failure = dateOf(j.Failed), j.Failure
 		if j.Ended != 0 {
 			state.Ended = time.UnixMilli(j.Ended)
 		}

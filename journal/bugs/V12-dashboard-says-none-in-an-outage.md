@@ -22,4 +22,4 @@ A `restore` credential no longer makes a source expected: see [F26](F26-restore-
 
 **Cost.** Each report, export and page of a source lists the parked backups at both sites, and waits up to 2 s for a silent one. While the link is cut and both answer, it lists the saved backups three times in place of once.
 
-**Tests.** The three named `TestV12_`. One runs in Chromium, and also has a window that crosses midnight and a login that expires.
+**Tests.** The four named `TestV12_`. One runs in Chromium, and also has a window that crosses midnight and a login that expires.

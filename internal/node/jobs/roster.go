@@ -70,7 +70,7 @@ func (r *roster) note(said *api.Machine, jobs []*api.Job) time.Duration {
 		if state.Cause != "" && !slices.Contains(api.Causes, state.Cause) {
 			state.Cause = api.CauseOther
 		}
-		state.Given = 0
+		state.Given, state.Failed, state.Failure = 0, 0, ""
 		if state.Ended == 0 {
 			state.Given = time.Now().UnixMilli()
 		}
@@ -104,9 +104,12 @@ func (h heard) calls() int {
 	return 0
 }
 
-// inherit gives a machine's word what only an earlier one has of the same runs. That may be nil.
+// inherit gives a machine's word what only an earlier one has of the same jobs. That may be nil.
 func inherit(later, earlier *api.Machine) {
 	for _, job := range later.Jobs {
+		for _, old := range earlier.GetJobs() {
+			inheritFailure(job, old)
+		}
 		if at := slices.IndexFunc(earlier.GetJobs(), func(old *api.JobState) bool { return sameOutcome(old, job) }); at >= 0 {
 			old := earlier.Jobs[at]
 			job.Error = cmp.Or(job.Error, old.Error)
@@ -114,6 +117,16 @@ func inherit(later, earlier *api.Machine) {
 				job.Given = old.Given
 			}
 		}
+	}
+}
+
+func inheritFailure(job, old *api.JobState) {
+	failed, failure := old.Failed, old.Failure
+	if old.Cause != "" && old.Ended != job.Ended {
+		failed, failure = old.Ended, old.Cause
+	}
+	if old.Job == job.Job && failed > job.Failed {
+		job.Failed, job.Failure = failed, failure
 	}
 }
 
@@ -141,7 +154,7 @@ func (s *service) serveRoster(_ context.Context, _ *vault.Identity, request *api
 	if s.Peers.Map().Level() < vault.GuardLevel {
 		for _, m := range page.Machines {
 			for _, job := range m.Jobs {
-				job.Given = 0
+				job.Given, job.Failed, job.Failure = 0, 0, ""
 			}
 		}
 	}

@@ -39,3 +39,12 @@ func TestAListingHasEachMachinesLatestWordOnce(t *testing.T) {
 		require.Equal(t, machines, listed)
 	})
 }
+
+func TestV12_AJobsLastFailureOutlastsItsNextRuns(t *testing.T) {
+	var r roster
+	for ended, cause := range []string{"", "quota-full", "command-failed", "", ""} {
+		r.note(&api.Machine{Source: "db", Jobs: []*api.JobState{{Job: "dump", Ended: int64(ended), Cause: cause}}}, []*api.Job{{Name: "dump"}})
+	}
+	job := r.page(&api.MachinesRequest{Sources: "*"}).Machines[0].Jobs[0]
+	require.Equal(t, []any{"", "command-failed", int64(2)}, []any{job.Cause, job.Failure, job.Failed})
+}

@@ -126,6 +126,11 @@ func (t *tally) causeOfMiss(missed *Source) string {
 	case t.machines == nil:
 		return unknownCause
 	case missed.CaughtUp && m.Cause() == "waiting": // that is of the run which caught up
+		for _, job := range m.Jobs {
+			if job.Failed.After(t.Window.From) {
+				return job.Failure
+			}
+		}
 		return unknownCause
 	}
 	return m.Cause()

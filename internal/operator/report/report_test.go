@@ -372,4 +372,10 @@ func TestV12_JobsAndCausesAreCountedByWhatHappened(t *testing.T) {
 		failed += job.Failed
 	}
 	require.Equal(t, 1, failed)
+
+	late := &f.machines[2].Jobs[0]
+	late.Failed, late.Failure = now.Add(-5*time.Hour), "command-failed"
+	r, err = Make(t.Context(), f, Night, time.UTC)
+	require.NoError(t, err)
+	require.Equal(t, Cause{"command-failed", 2}, r.Causes[0])
 }

@@ -308,7 +308,10 @@ type JobState struct {
 	// It may name paths, so no node logs or stores it.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	// Until a run has ended: when a node first gave the machine this job, by that node's clock. Only nodes set it. Level 3.
-	Given         int64 `protobuf:"varint,900,opt,name=given,proto3" json:"given,omitempty"`
+	Given int64 `protobuf:"varint,900,opt,name=given,proto3" json:"given,omitempty"`
+	// The end and the cause of the last earlier run that failed, which may be why a backup came late. Only nodes set them. Level 3.
+	Failed        int64  `protobuf:"varint,840,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failure       string `protobuf:"bytes,841,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +393,20 @@ func (x *JobState) GetGiven() int64 {
 		return x.Given
 	}
 	return 0
+}
+
+func (x *JobState) GetFailed() int64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *JobState) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 // Machine is all that an agent has to say. It repeats it at each call.
@@ -669,7 +686,7 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"1\n" +
 	"\aJobList\x12&\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\"\xae\x01\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\"\xe2\x01\n" +
 	"\bJobState\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\bR\arunning\x12\x1d\n" +
@@ -678,7 +695,9 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\x03R\x05ended\x12\x14\n" +
 	"\x05cause\x18\x05 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x15\n" +
-	"\x05given\x18\x84\a \x01(\x03R\x05given\"\x87\x01\n" +
+	"\x05given\x18\x84\a \x01(\x03R\x05given\x12\x17\n" +
+	"\x06failed\x18\xc8\x06 \x01(\x03R\x06failed\x12\x19\n" +
+	"\afailure\x18\xc9\x06 \x01(\tR\afailure\"\x87\x01\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12+\n" +
