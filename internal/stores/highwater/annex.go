@@ -36,7 +36,8 @@ func withChecksum(content []byte) []byte {
 // overwriteAnnex is SetAnnex for one of a fixed size that lies within a sector. Once it exists it is written in place, which a full disk allows.
 func (m *Mark) overwriteAnnex(name string, content []byte) (err error) {
 	path, raw := m.fs.PathJoin(m.dir, name), withChecksum(content)
-	if info, err := m.fs.Stat(path); err != nil || info.Size() != int64(len(raw)) {
+	info, absent := m.fs.Stat(path)
+	if absent == nil && info.Size() != int64(len(raw)) {
 		return m.SetAnnex(name, content)
 	}
 	defer func() { m.annexes.Note(err) }()
@@ -45,7 +46,11 @@ func (m *Mark) overwriteAnnex(name string, content []byte) (err error) {
 		return err
 	}
 	_, err = file.WriteAt(raw, 0)
-	return errors.Join(err, file.SyncData(), file.Close())
+	err = errors.Join(err, file.SyncData(), file.Close())
+	if err != nil || absent == nil {
+		return err
+	}
+	return folder.Sync(m.fs, m.dir)
 }
 
 // CheckAnnexes returns why the folder takes no annex. A full disk still takes the mark, which is written in place.

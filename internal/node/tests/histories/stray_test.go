@@ -9,6 +9,8 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
@@ -316,8 +318,14 @@ func TestR18_ARepeatedHoldThatWasLostWithItsDisksUndoesNoLaterRelease(t *testing
 		_, err := s.Client("").HoldSources(ctx, "*", "court", "an order")
 		require.NoError(t, err)
 		strayMap(s, func(c *client.Client) error {
+			// The client's last resort is a hold at one site. That would be acknowledged, and rightly stand.
+			s.BeforeProposals(func(p *nodetest.Proposal) {
+				if command := new(catalog.Command); p.Machine == rsm.Catalog && command.UnmarshalVT(p.Command[1:]) == nil && command.GetHoldAlone() != nil {
+					p.Lost = vault.Errorf(vault.Failed, "refused by the test")
+				}
+			})
 			_, err := c.HoldSources(ctx, "*", "court", "an order")
-			require.Error(t, err)
+			require.ErrorIs(t, err, client.Failed)
 			return client.Unknown
 		}, func() {
 			_, err := s.Client("").ReleaseSources(ctx, "*", "court", "it has ended")
