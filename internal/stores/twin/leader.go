@@ -40,6 +40,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { l.watchCellZero(ctx) })
+	watching.Go(func() { l.takeUpTwinsPause(ctx) })
 	s.tasks.Run(ctx,
 		rsm.Task{Name: "advance the run time", WakesOn: catalog.StartsTimer, Gap: rsm.Every(tickGap), Run: l.startCountdowns},
 		rsm.Task{Name: "log the time apart", WakesOn: catalog.StartsTimer, Gap: rsm.Every(touchGap), Run: l.logSeparation},

@@ -24,6 +24,8 @@ type separation struct {
 	apart, together time.Duration
 	// pause is this node's own count, for when it becomes leader. The last leader may not have logged all of it.
 	pause time.Duration
+	// twins is the other site's pause, until a tick has logged it.
+	twins time.Duration
 }
 
 // begin starts the first silence.
@@ -84,7 +86,15 @@ func (p *separation) fill(tick *catalog.Tick, followsOwnTick bool) {
 	} else {
 		tick.LeastPause, p.together = int64(p.pause), 0
 	}
-	p.apart = 0
+	tick.LeastPause = max(tick.LeastPause, int64(p.twins))
+	p.apart, p.twins = 0, 0
+}
+
+// takeUp has the next tick raise the pause to the other site's.
+func (p *separation) takeUp(twins time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.twins = twins
 }
 
 // logSeparation ticks while the sites are apart, so that a power cut loses little of the count.
@@ -111,4 +121,24 @@ func (l *leader) watchCellZero(ctx context.Context) {
 func (s *Service) missesCellZero() bool {
 	l := s.leading.Load()
 	return l != nil && l.cellZeroAway.Load()
+}
+
+// takeUpTwinsPause logs the twin's pause whenever the two have met again. A site that was off, or has lost its disks, has counted
+// nothing, and the other may lose its own disks next.
+func (l *leader) takeUpTwinsPause(ctx context.Context) {
+	var met bool
+	var missedThen uint64
+	for pace.Sleep(ctx, pace.ToBeat(touchGap)) {
+		missed := l.missedTouches.Load()
+		if met && missed == missedThen || !l.InTouch() {
+			continue
+		}
+		there, err := l.probeTwin(ctx, &ProbeRequest{Tick: true})
+		// Two sites that have both counted differ by a tick.
+		if theirs := time.Duration(there.GetExpiryPause()); theirs > view(l.Service, catalog.ExpiryPause)+inTouchFor {
+			l.separation.takeUp(theirs)
+			err = l.ticker.tick(ctx)
+		}
+		met, missedThen = err == nil, missed
+	}
 }

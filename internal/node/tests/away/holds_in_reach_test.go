@@ -147,3 +147,18 @@ func TestF183_ARevocationThatGoesToBothSidesOfACutSparesWhatEachHadParked(t *tes
 		require.ElementsMatch(t, parked, c.saved(""))
 	})
 }
+
+func TestF194_ThePauseInExpiryOutlastsTheDisksOfTheSiteThatCountedIt(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		saved, err := c.Client("").Backup(c.ctx, nodetest.Text("a"), client.BackupOptions{Source: "records", Keep: client.Span{Duration: 10 * time.Second}})
+		require.NoError(t, err)
+		c.stop(west)
+		time.Sleep(2 * time.Minute)
+		c.BootAndSettle(c.at(west))
+		c.Halt(c.at(east))
+		c.SwapData(c.at(east), nil)
+		c.start(east)
+		time.Sleep(2 * nodetest.SettleTime)
+		c.must(c.Client("").Lock(c.ctx, saved.ID, client.Span{Years: 1}))
+	})
+}
