@@ -64,7 +64,8 @@ func TestR20_AListingShowsAPolicysLockAtOnce(t *testing.T) {
 				return listing.LockedUntil
 			},
 			"report": func(c *client.Client, _ string, _ client.BackupID) (ends time.Time) {
-				require.NoError(t, report.EachBackup(ctx, c, "", time.Now(), func(b report.Backup) { ends = b.LockEnds }))
+				_, err := report.EachBackup(ctx, c, "", time.Now(), func(b report.Backup) { ends = b.LockEnds })
+				require.NoError(t, err)
 				return ends
 			},
 		}
