@@ -91,7 +91,7 @@ func TestKnownBug_F24(t *testing.T) {
 	noticed := false
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		east, west := s.Site(0), s.Site(1)
-		admins := []*client.Client{s.Client("east"), s.Client("west")}
+		admins := []*client.Client{s.ClientAmong("east", east), s.ClientAmong("west", west)}
 		nodetest.Split(east, west)
 		time.Sleep(nodetest.SettleTime)
 		_, err := admins[1].Reshape(t.Context(), replacing(s, 0))
