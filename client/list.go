@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -52,6 +53,8 @@ type Listing struct {
 	Alarmed time.Time
 	// Series is equal for a source's backups of the same paths. It is 0 for those of releases up to 0.5.0.
 	Series uint32
+	// omits has a tag for each thing that it is known to leave out of those paths.
+	omits policy.Omissions
 	// Took is how long the source was read, if its program said. DatedEarly is set if the sites' clocks were over a day apart,
 	// so that the earlier gave Created, while the source's agreed with the later. Both rest on the source's clock.
 	Took, DatedEarly time.Duration
@@ -96,7 +99,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Incomplete: b.Incomplete, Damaged: b.Damaged, Copying: b.Copying, ShrunkFrom: b.ShrunkFrom,
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
-		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, seriesBefore: dateOf(b.Timing.GetSeriesBefore()),
+		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, omits: b.Omits, seriesBefore: dateOf(b.Timing.GetSeriesBefore()),
 		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()),
 		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 	}

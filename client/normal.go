@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -28,32 +30,54 @@ func churnOf(c *api.Churn) *Churn {
 // Whole reports whether a backup is neither shrunk nor damaged. It may still be incomplete.
 func (l *Listing) Whole() bool { return l.ShrunkFrom == 0 && !l.Damaged }
 
+// NormalBackups follows one series' backups up to its first alarm, oldest first.
+type NormalBackups []*Listing
+
+// With adds the next one, and drops those for which it can stand in.
+func (n NormalBackups) With(l *Listing) NormalBackups {
+	if !l.Whole() {
+		return n
+	}
+	return append(slices.DeleteFunc(n, func(earlier *Listing) bool { return l.omits.Within(earlier.omits) }), l)
+}
+
+// Before returns the one to go back to from a backup that is alarmed: the last that could hold all its files, or else the last.
+// It may be nil, and so may alarmed.
+func (n NormalBackups) Before(alarmed *Listing) (last *Listing) {
+	for _, l := range slices.Backward(n) {
+		if last = cmp.Or(last, l); alarmed == nil || l.omits.Within(alarmed.omits) {
+			return l
+		}
+	}
+	return last
+}
+
 // lastNormal goes back before the first alarm, and not the last: the nights after an attack look quiet,
 // and putting the files back raises an alarm of its own. Unless sameSeries is set, it takes the series that raised the alarm.
 func (c *Client) lastNormal(ctx context.Context, newest *Listing, alarmsSince time.Time, sameSeries bool) (*Listing, error) {
 	if alarmsSince.IsZero() {
 		alarmsSince = newest.Created.Add(-policy.AlarmWindow)
 	}
-	normal, series := map[uint32]*Listing{}, newest.Series
+	normal, series := map[uint32]NormalBackups{}, newest.Series
+	var alarmed *Listing
 	for l, err := range c.List(ctx, newest.Source) {
 		if err != nil {
 			return nil, err
 		}
 		if !l.Alarmed.Before(alarmsSince) {
-			if !sameSeries {
-				series = l.Series
+			if !sameSeries || l.Series == series {
+				series, alarmed = l.Series, l
 			}
 			break
 		}
-		if l.Whole() {
-			normal[l.Series] = l
-		}
+		normal[l.Series] = normal[l.Series].With(l)
 		if l.ID == newest.ID {
 			break
 		}
 	}
-	if normal[series] == nil {
+	chosen := normal[series].Before(alarmed)
+	if chosen == nil {
 		return nil, vault.Errorf(NotFound, "no such backup: source %q has no normal one left%s", newest.Source, c.unheardNote())
 	}
-	return normal[series], nil
+	return chosen, nil
 }

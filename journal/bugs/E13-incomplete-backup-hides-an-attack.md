@@ -1,11 +1,15 @@
-# E13: An incomplete backup hides the next one's attack
+# E13: An incomplete backup hid the next one's attack
 
-Open. No fix was tried. Release 0.6.0 has it too.
+Fixed.
 
 **Found by** a tester of the fixes (a model).
 
 **How it showed.** A share was not mounted for one backup, which was incomplete. By the next, the share was back and all its 500 files were replaced. No alarm was raised, `last-normal` gave the replaced files, and a policy expired the last good backup.
 
-**Cause.** The gateway compares a backup only with its predecessor, even an incomplete one, so the files count as added and none as replaced. Comparing with the last complete backup too should show the attack.
+**Cause.** The gateway compared a backup only with its predecessor, so the files counted as added and none as replaced.
 
-**Test.** `TestKnownBug_E13_AnIncompleteBackupInBetweenHidesAnAttack` shows the missing alarm, with an unreadable folder in place of the mount.
+**Fix.** A backup is also compared with the last ones that could have held its files, and `last-normal` goes back to such a one. See [the design](../what-a-backup-leaves-out.md). Below level 3 that is the last complete backup, and `last-normal` may give the incomplete one.
+
+**Cost.** The backup after a gap reads the changed parts of up to three more trees.
+
+**Tests.** `TestR30_AnIncompleteBackupInBetweenHidesNoAttack`.

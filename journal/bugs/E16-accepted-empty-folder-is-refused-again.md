@@ -1,11 +1,15 @@
-# E16: An accepted empty folder is refused again after another job's backup
+# E16: An accepted empty folder was refused again after another job's backup
 
-Open. No fix was tried. Release 0.6.0 has it too.
+Fixed. It needs level 3 and a new client.
 
 **Found by** a tester of the fixes (a model).
 
-**How it showed.** An emptied folder was saved with `--allow-empty`. After a backup of another folder, its next backup was refused as newly empty. Nothing is lost, but it drives users to a standing `--allow-empty`, which sets off [E15](E15-another-job-accepts-a-missing-mount.md).
+**How it showed.** An emptied folder was saved with `--allow-empty`. After a backup of another folder, its next backup was refused as newly empty.
 
-**Likely cause, not traced.** The client looks for the folder's old contents in the parent, which is the other job's tree. The catalog also goes by the larger of the source's and the series' counts of files.
+**Cause.** Three checks went by the source's last backup, whatever it was of: the client's, the gateway's and the log's.
 
-**Test.** `TestKnownBug_E16_AnAcceptedEmptyFolderIsRefusedAfterAnotherJob`.
+**Fix.** Where the same paths have an earlier backup, that one counts. The source's last still counts for a new name, such as a snapshot's, and for the very folder that it had files in.
+
+**Cost.** None.
+
+**Tests.** `TestR17_AnEmptyFolderStaysAcceptedAfterAnotherJob`.

@@ -1,13 +1,17 @@
-# F20a: A source's mounts are forgotten if no earlier backup can be opened just then
+# F20a: A source's mounts were forgotten if no earlier backup could be opened just then
 
-Open.
+Fixed. It needs level 3 and a new client.
 
 **Found by** a tester of the operator's tools (a model), by reading. It is what [F20](F20-emptied-folder-after-damage.md) left.
 
-**How it shows.** A backup begins while too many nodes are silent for its source's last keys to be read. It is told of no mounts, so one that is missing gives exit 0 and not 7, then and later. If that lasts until its commit, an emptied folder is not refused either.
+**How it showed.** A backup began while too many nodes were silent for its source's last keys to be read. It was told of no mounts, so one that was missing gave exit 0 and not 7, then and later.
 
-**Cause.** The mounts are only in the manifests, which are sealed under the backups' keys.
+**Cause.** The mounts are only in the manifests, which are sealed under the backups' keys, and only this site's shards were tried.
 
-**Weighed.** Refusing the backup would stop all sources while a few nodes are down. A fix could mark the new manifest as uninformed, so that the next backup looks further back. That was not built.
+**Fix.** A record says whether its manifest has mounts. If so, the other site's key serves too. If neither site can open it for now, a backup of the same paths exits 5. A key that is lost stops nothing, and nor does a stream or a backup of other paths wait, since each series now gets its own mounts ([F102](F102-overlapping-jobs-forgot-mounts.md)).
 
-**Test.** `TestKnownBug_F20a_MountsAreForgottenWhileNoKeyCanBeRead`.
+Digests of the mounts in the record were weighed. They would need no key, but would miss a mount whose folder has gone with it.
+
+**Cost.** A machine with mounts cannot back up while three holders of its last key are silent at each site, or at the only site that is up. That takes a cell of nine nodes or more, since a smaller one could store no new key either.
+
+**Tests.** `TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach`. The earlier test wanted the mounts while no key at all could be read. The new one wants a refusal then.

@@ -189,12 +189,19 @@ type run struct {
 	changedLinks map[[2]uint64]int64
 }
 
-func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
+// outline returns the part of a manifest that names its series, for a backup that begins now.
+func (job *Job) outline() *api.Manifest {
 	_, zoneOffset := time.Now().Zone()
-	manifest := &api.Manifest{Labels: job.Labels, ScanStarted: time.Now().UnixNano(), ZoneOffset: int32(zoneOffset)}
+	manifest := &api.Manifest{ScanStarted: time.Now().UnixNano(), ZoneOffset: int32(zoneOffset)}
 	for _, path := range job.Paths {
 		manifest.Paths = append(manifest.Paths, []byte(path))
 	}
+	return manifest
+}
+
+func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
+	manifest := job.outline()
+	manifest.Labels = job.Labels
 	if size := manifest.SizeVT(); size > maxManifestBytes {
 		return nil, false, vault.Errorf(vault.Invalid, "the paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
 	}
@@ -219,9 +226,8 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 		defer func() { r.release(r.draft.buffer) }()
 	}
 	r.startReview()
-	if r.parent = newParent(r, begun); r.review != nil && !r.AllowEmpty {
-		r.review.Expect(r.parent.coverage)
-		r.check(r.review.CheckSnapshot(r.parent.coverage))
+	if r.parent = newParent(r, begun); r.review != nil {
+		r.expectMounts(begun.SeriesMounts)
 	}
 	r.sender.init(r)
 	r.treeStore.run, r.last.run = r, r

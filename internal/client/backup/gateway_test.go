@@ -40,6 +40,7 @@ type gateway struct {
 	takesSaves bool   // if not, every backup needs an upload
 	losesRaces bool   // and so completes no drafts
 	duplicates []byte // the parent's, encoded
+	ownMounts  *api.Coverage
 
 	erasesAtOnce bool // and so answers a commit as it would a repeat that follows an erasure
 
@@ -171,7 +172,7 @@ func (g *gateway) begin(_ context.Context, _ *vault.Identity, request *api.Begin
 	g.serial++
 	id, u := vault.NewBackupID(0, 0, 1, g.serial), &openUpload{rights: refset.Set{}}
 	g.uploads[id] = u
-	reply := &api.BeginReply{Upload: id[:], RenewEvery: int64(g.renewEvery), Duplicates: g.duplicates}
+	reply := &api.BeginReply{Upload: id[:], RenewEvery: int64(g.renewEvery), Duplicates: g.duplicates, SeriesMounts: g.ownMounts}
 	if len(g.backups) > 0 && !request.NoParent {
 		parent := g.backups[len(g.backups)-1]
 		reply.Parent, reply.ParentManifest = parent.id[:], parent.manifest

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -141,6 +142,17 @@ func (r *run) startReview() {
 	}
 }
 
+// expectMounts tells the review of the parent's mounts, and of those that the last backup of the same paths had.
+func (r *run) expectMounts(ofSeries *api.Coverage) {
+	r.review.Expect(r.parent.coverage)
+	r.review.ExpectOwn(ofSeries.GetMounts(), r.parent.coverage.GetMounts())
+	if r.AllowEmpty {
+		r.review.AcceptMissing()
+		return
+	}
+	r.check(cmp.Or(r.review.CheckSnapshot(r.parent.coverage), r.review.CheckSnapshot(ofSeries)))
+}
+
 // markUncovered finds a mount that is gone though the parent recorded none. Deleting a folder's
 // files moves its change time, so one that has long been empty was hidden when the parent saw files there.
 func (r *run) markUncovered(n *source.Node) {
@@ -161,7 +173,7 @@ func (r *run) emptied(n *source.Node) (path string, found bool) {
 		found = true
 	}
 	// A top that has moved sideways, as to another snapshot, has the same paths under it. One that has moved up or down has not.
-	found = found && r.parent.hadContents(path) ||
+	found = found && !r.parent.ofAnotherJob && r.parent.hadContents(path) ||
 		r.parent.moved != nil && (n.Deserted || n.Formatted) && n.Err == nil && !r.AllowEmpty && r.movedParentHad(path)
 	return path, found && !r.mayBeEmpty(path)
 }
@@ -189,10 +201,7 @@ func (r *run) finishReview(manifest *api.Manifest) {
 		return
 	}
 	r.review.Slips(func(pattern, advice string) { r.tell(Note{Warning, pattern, advice}) })
-	var expected []*api.Mount
-	if !r.AllowEmpty {
-		expected = r.review.WithMountsAt(r.parent.coverage.GetMounts(), r.parent.top, r.parent.mountPoints())
-	}
+	expected := r.review.WithMountsAt(r.parent.coverage.GetMounts(), r.parent.top, r.parent.mountPoints())
 	named := map[string]bool{}
 	missed := func(path string, why error) {
 		if !named[path] {
@@ -210,5 +219,8 @@ func (r *run) finishReview(manifest *api.Manifest) {
 		missed(path, why)
 	})
 	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), missed)
+	if r.Cluster.Map().Level() >= vault.GuardLevel {
+		manifest.Coverage.Switches = r.review.Switches(manifest.Coverage)
+	}
 	r.review.Keep(r.Cache, time.Unix(0, manifest.ScanStarted))
 }

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -40,6 +41,21 @@ func (r *Review) Expect(last *api.Coverage) {
 	}
 	r.aboveNamed = r.recognized
 }
+
+// ExpectOwn follows Expect. It takes the mounts that the last backup of the same paths knew of, beyond those that are
+// expected anyway. What that backup only carried for other paths may be out of date.
+func (r *Review) ExpectOwn(own, expected []*api.Mount) {
+	for _, m := range own {
+		isKnown := func(other *api.Mount) bool { return bytes.Equal(other.Point, m.Point) }
+		if !r.disk.isElsewhere(string(m.Point)) && !slices.ContainsFunc(expected, isKnown) {
+			r.recognized = append(r.recognized, m)
+		}
+	}
+	r.aboveNamed = r.recognized
+}
+
+// AcceptMissing has Finish forget the missing mounts of which it would have told. Those of other paths stay expected.
+func (r *Review) AcceptMissing() { r.accepts = true }
 
 func (r *Review) recognize(point string) {
 	if len(r.sought) == 0 {

@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"path/filepath"
@@ -46,6 +47,7 @@ type Review struct {
 	recognized, aboveNamed []*api.Mount
 	summed                 summed
 	readMarks              bool // see WithMountsAt
+	accepts                bool // see AcceptMissing
 }
 
 type mountTally struct {
@@ -158,8 +160,8 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 		point := string(m.Point)
 		paths, now := d.under(point), r.mounts[point]
 		switch {
-		case len(paths) == 0 && d.isElsewhere(point): // a later backup may have those paths again
-		case len(paths) == 0 || now != nil && (now.files || !now.unread && now.is(m)):
+		case len(paths) == 0 && now == nil: // a later backup may have those paths again, or not exclude them
+		case len(paths) == 0 || r.accepts || now != nil && (now.files || !now.unread && now.is(m)):
 			continue
 		case now != nil && now.unread || now == nil && (d.mounts[point] != nil || len(d.mounts) == 0):
 			// It could not be read tonight, which has been said already.
@@ -171,6 +173,9 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 			missed(point, ErrMountGone)
 		}
 		keep[point] = keptMount{identity: m.Identity, volume: m.Volume}
+	}
+	if r.accepts {
+		r.summed.unsolved = slices.DeleteFunc(r.summed.unsolved, func(u *unsolved) bool { return len(d.under(u.folder)) > 0 })
 	}
 	for _, sums := range r.summed.carried() {
 		if paths := d.under(string(sums.Folder)); len(paths) > 0 && len(d.mounts) > 0 {
@@ -193,6 +198,17 @@ func (r *Review) LacksMount(path string, expected []*api.Mount) bool {
 		}
 		return slices.ContainsFunc(r.disk.under(point), func(part string) bool { return tree.Within(part, path) })
 	})
+}
+
+// Switches returns what leaves files out, besides the patterns that Finish has listed in a record.
+func (r *Review) Switches(c *api.Coverage) *api.Switches {
+	filter := r.disk.filter
+	s := &api.Switches{OneFileSystem: filter.OneFileSystem, ExcludeCaches: filter.ExcludeCaches}
+	if c.Partial {
+		sum := sha256.Sum256([]byte(strings.Join(filter.Exclude, "\x00")))
+		s.UnlistedPatterns = sum[:]
+	}
+	return s
 }
 
 // Slips is Disk.Slips.

@@ -45,14 +45,19 @@ func (t Surveyed) Within(refs refset.Set) bool {
 	return (t.Draft == nil || len(t.Draft.blanks) == 0) && refs.Covers(t.Refs)
 }
 
-// NewSince compares a tree with an earlier one.
-func (t Surveyed) NewSince(ctx context.Context, earlier Surveyed) (Novelty, error) {
+// NewSince counts what a tree has that none of some earlier ones has.
+func (t Surveyed) NewSince(ctx context.Context, earlier ...Surveyed) (Novelty, error) {
 	known := &keySample{keys: map[uint64]struct{}{}, highest: math.MaxUint64, most: maxComparedKeys}
-	gone := &difference{ctx: ctx, Surveyed: earlier, other: t.Refs, isNew: known.add}
-	if _, err := gone.count(); err != nil {
-		return Novelty{}, err
+	for _, one := range earlier {
+		gone := &difference{ctx: ctx, Surveyed: one, shared: t.Refs.Has, isNew: known.add}
+		if _, err := gone.count(); err != nil {
+			return Novelty{}, err
+		}
 	}
-	added := &difference{ctx: ctx, Surveyed: t, other: earlier.Refs, isNew: known.lacks}
+	inAny := func(ref vault.Ref) bool {
+		return slices.ContainsFunc(earlier, func(one Surveyed) bool { return one.Refs.Has(ref) })
+	}
+	added := &difference{ctx: ctx, Surveyed: t, shared: inAny, isNew: known.lacks}
 	return added.count()
 }
 
@@ -87,8 +92,8 @@ func (s *keySample) lacks(key vault.ChunkKey) bool {
 // difference goes through the part of a tree that another does not share.
 type difference struct {
 	Surveyed
-	ctx   context.Context
-	other refset.Set
+	ctx    context.Context
+	shared func(vault.Ref) bool
 
 	mu sync.Mutex // guards the rest
 	// isNew is asked about each chunk there. If it says so of a split one, it is asked about the fragments.
@@ -119,7 +124,7 @@ func (d *difference) descend(work workers, n *node) error {
 	if n.level == 0 {
 		return d.files(n.entries)
 	}
-	unshared := slices.DeleteFunc(n.children, func(c child) bool { return d.other.Has(c.pointer.Ref) })
+	unshared := slices.DeleteFunc(n.children, func(c child) bool { return d.shared(c.pointer.Ref) })
 	for len(unshared) > 0 && work.running.Err() == nil {
 		some := nextChildren(unshared)
 		unshared = unshared[len(some):]
@@ -189,7 +194,7 @@ func (d *difference) sift(c Content) (bytes uint64, lists []Extent, uses map[vau
 	defer d.mu.Unlock()
 	for i := range c.Extents {
 		x := &c.Extents[i]
-		if x.IsHole() || d.other.Has(x.Ref) || c.Level == 0 && !d.isNew(x.ChunkKey()) {
+		if x.IsHole() || d.shared(x.Ref) || c.Level == 0 && !d.isNew(x.ChunkKey()) {
 			continue
 		}
 		if c.Level == 0 && !x.IsSplit() {

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -15,24 +17,31 @@ const (
 	// A share is unusual if it is at least leastShare, and its odds are oddsFactor times those of the habit.
 	leastShare = 100
 	oddsFactor = 8
-	// Less than this is never unusual, since one edit can replace most of a tiny source.
-	leastFiles = 25
-	leastBytes = 16 << 20
+)
+
+// Less than this is never unusual, since one edit can replace most of a tiny source.
+const (
+	LeastFiles = 25
+	LeastBytes = 16 << 20
 )
 
 // Comparison is what a new backup has that the last one of its series lacks.
 type Comparison struct {
 	Last                   *Backup // nil if there is none, or if it could not be read
 	NewBytes, ChangedFiles uint64
-	// Suspect is as in a Backup.
+	// Fuller are the earlier backups that may hold what Last has left out. Unseen is what they and Last all lack.
+	Fuller                   []*Backup
+	UnseenBytes, UnseenFiles uint64
+	// Suspect and Gaps are as in a Backup.
 	Suspect bool
+	Gaps    policy.Omissions
 }
 
 // Mark puts the outcome in the record of b, the new backup.
 func (c Comparison) Mark(b *Backup) {
 	b.Churn, b.Suspect = c.Churn(b), c.Suspect && b.Tracked
 	if b.Tracked && b.Churn != nil {
-		b.ComparedWith = c.Last.firstOrder()
+		b.ComparedWith, b.Gaps = c.Last.firstOrder(), c.Gaps
 	}
 }
 
@@ -41,25 +50,52 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	if c.Last == nil || c.Last.Independent || b.Independent {
 		return nil
 	}
-	bytes := replacedOf(c.Last.LogicalBytes, b.LogicalBytes, c.NewBytes)
-	files := replacedOf(c.Last.Files, b.Files, c.ChangedFiles)
 	before := c.Last.Churn
-	if before == nil {
-		before = &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}
-		if c.Last.Files == 1 { // a compressed dump is all new every night
-			before.UsualBytes = max(firstHabit, bytes.share)
-		}
-	}
-	churn := &api.Churn{NewBytes: c.NewBytes, ChangedFiles: c.ChangedFiles, UsualBytes: before.UsualBytes, UsualFiles: before.UsualFiles}
-	churn.Unusual = bytes.farAbove(before.UsualBytes, leastBytes) || files.farAbove(before.UsualFiles, leastFiles)
-	if !churn.Unusual || before.Unusual { // one odd night is no habit, and two in a row are
-		churn.UsualBytes, churn.UsualFiles = bytes.habitAfter(before.UsualBytes), files.habitAfter(before.UsualFiles)
+	churn := churnSince(c.Last, b, c.NewBytes, c.ChangedFiles)
+	wider := c.widerChurn(b)
+	if churn.Unusual = churn.Unusual || wider.GetUnusual(); b.Tracked {
+		churn.Wider = wider
 	}
 	switch {
 	case churn.Unusual:
 		churn.Alarmed = b.Created
-	case c.Last.Created-before.Alarmed <= policy.AlarmWindow.Milliseconds():
-		churn.Alarmed = before.Alarmed
+	case c.Last.Created-before.GetAlarmed() <= policy.AlarmWindow.Milliseconds():
+		churn.Alarmed = before.GetAlarmed()
+	}
+	return churn
+}
+
+// widerChurn has a habit of its own, since a weekly job replaces more than the hourly one that runs in between.
+func (c Comparison) widerChurn(b *Backup) *api.Churn {
+	if len(c.Fuller) == 0 {
+		if policy.Omissions(c.Last.Filters).Within(b.Filters) {
+			return nil
+		}
+		return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}
+	}
+	fullest := c.Fuller[len(c.Fuller)-1]
+	all := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: cmp.Or(fullest.Churn.GetWider(), fullest.Churn)}
+	for _, earlier := range c.Fuller {
+		all.LogicalBytes, all.Files = max(all.LogicalBytes, earlier.LogicalBytes), max(all.Files, earlier.Files)
+	}
+	return churnSince(all, b, c.UnseenBytes, c.UnseenFiles)
+}
+
+// churnSince judges what is new in b by the size and the habit of an earlier backup.
+func churnSince(last, b *Backup, newBytes, changedFiles uint64) *api.Churn {
+	bytes := replacedOf(last.LogicalBytes, b.LogicalBytes, newBytes)
+	files := replacedOf(last.Files, b.Files, changedFiles)
+	before := last.Churn
+	if before == nil {
+		before = &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}
+		if last.Files == 1 { // a compressed dump is all new every night
+			before.UsualBytes = max(firstHabit, bytes.share)
+		}
+	}
+	churn := &api.Churn{NewBytes: newBytes, ChangedFiles: changedFiles, UsualBytes: before.UsualBytes, UsualFiles: before.UsualFiles}
+	churn.Unusual = bytes.farAbove(before.UsualBytes, LeastBytes) || files.farAbove(before.UsualFiles, LeastFiles)
+	if !churn.Unusual || before.Unusual { // one odd night is no habit, and two in a row are
+		churn.UsualBytes, churn.UsualFiles = bytes.habitAfter(before.UsualBytes), files.habitAfter(before.UsualFiles)
 	}
 	return churn
 }

@@ -11,14 +11,13 @@ import (
 // PrecedentOf returns what a source's next backup is compared with, or nil if this cell has none of its backups, parked or not.
 func PrecedentOf(r rsm.Reader, source string) *Precedent { return PrecedentIn(r, source, 0) }
 
-// PrecedentIn is PrecedentOf for a backup of a series. Its baseline is that series' own, if it has a backup.
-// Its files and bytes are the larger of the source's last backup's and the series' last one's.
+// PrecedentIn is PrecedentOf for a backup of a series. Its files, bytes and baseline are that series' own, if it has a backup.
 func PrecedentIn(r rsm.Reader, source string, series uint32) *Precedent {
 	newest := LastInSeries(r, source, 0)
 	if newest == nil {
 		return nil
 	}
-	p := &Precedent{Order: newest.Order, Files: newest.Files, LogicalBytes: newest.LogicalBytes}
+	p := &Precedent{Order: newest.Order}
 	p.SourceSince = min(cmp.Or(newest.Timing.GetSourceSince(), newest.Created), newest.Created)
 	last := newest
 	if !last.standsIn(series) {
@@ -28,7 +27,7 @@ func PrecedentIn(r rsm.Reader, source string, series uint32) *Precedent {
 	if last == nil {
 		last, series = newest, 0
 	}
-	p.Files, p.LogicalBytes = max(p.Files, last.Files), max(p.LogicalBytes, last.LogicalBytes)
+	p.Files, p.LogicalBytes = last.Files, last.LogicalBytes
 	p.Baseline = baselineAfter(r, last, series)
 	return p
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
@@ -55,6 +56,9 @@ func (m *machine) reviewAround(b *Backup) {
 	}
 	if next := b.nextInSeries(m); next != nil {
 		m.setMisjudged(next, next.misses(b))
+		if next.misses(b) {
+			m.setMisjudged(b.nextAsFull(m, next), true)
+		}
 	}
 }
 
@@ -94,19 +98,22 @@ func ToCompare(r rsm.Reader, id vault.BackupID) (b, last *Backup) {
 
 // ToMark returns the intent that gives a misjudged backup the outcome of a new comparison.
 func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
-	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1}
+	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1, Suspect: c.Suspect}
+	marks.Gaps = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Gaps, []uint32(c.Gaps)))))
 	if b.Churn.GetUnusual() && (c.Last.Incomplete || c.Last.ShrunkFrom != nil) { // it may lack the very files that were replaced
 		marks.Churn = b.Churn
 	}
 	if base := baselineAfter(r, c.Last, b.Series); b.Replaces == nil && b.hasShrunkFrom(base) {
 		marks.ShrunkFrom = base
+	} else if b.Replaces == nil {
+		marks.ShrunkFrom = c.Shrinkage(r, b)
 	}
 	return &Intent{Action: Action_MARK, Marks: marks}
 }
 
 func (b *Backup) copyMarks(from *Backup) {
 	b.Churn, b.ShrunkFrom, b.ComparedWith = from.Churn, from.ShrunkFrom, from.ComparedWith
-	b.Rejudged, b.Suspect = from.Rejudged, from.Suspect
+	b.Rejudged, b.Suspect, b.Gaps = from.Rejudged, from.Suspect, from.Gaps
 }
 
 // takeMarks gives a backup later marks than its own, and ends no protection. The caller stores it.
@@ -121,9 +128,11 @@ func (m *machine) takeMarks(b, marks *Backup) {
 	b.Suspect = b.Suspect || was.Suspect || was.Churn.GetUnusual() && !b.Churn.GetUnusual()
 	m.review(b)
 	m.at.Emit(reorderEvent)
-	// The next backup carries on this one's habit, alarm and baseline.
-	if carried(was.Churn) != carried(b.Churn) || was.ShrunkFrom != b.ShrunkFrom {
-		m.setMisjudged(b.nextInSeries(m), true)
+	// The next backup carries on this one's habit, alarm, baseline and gaps.
+	if carried(was.Churn) != carried(b.Churn) || was.ShrunkFrom != b.ShrunkFrom || len(was.Gaps) != len(b.Gaps) {
+		next := b.nextInSeries(m)
+		m.setMisjudged(next, true)
+		m.setMisjudged(b.nextAsFull(m, next), true)
 	}
 }
 

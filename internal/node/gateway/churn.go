@@ -4,10 +4,11 @@ import (
 	"context"
 	"iter"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -21,14 +22,16 @@ const comparePatience = site.CallTimeout / 2
 // The search for an earlier backup that can be read ends after so many, or after so long.
 const mostTries, tryFor = 8, time.Second
 
-// newcomer is a backup that is about to be committed or parked.
+// newcomer is a backup that is being judged.
 type newcomer struct {
 	tree.Surveyed
 	source   string
 	series   uint32
 	manifest *api.Manifest
-	// deserted is as in a CommitRequest.
-	deserted [][]byte
+	filters  policy.Omissions
+	// These are as in a CommitRequest.
+	deserted   [][]byte
+	incomplete bool
 }
 
 // compare holds a new backup against its predecessor (R30), and refuses it if a folder has been emptied since (R17).
@@ -43,7 +46,7 @@ func (g *Gateway) compare(ctx context.Context, n newcomer) (none catalog.Compari
 			return none, api.ErrEmptied(path.Join(n.manifest.TopFolder(), string(n.deserted[emptied])))
 		}
 		if err == nil {
-			compared.Suspect = none.Suspect
+			compared.Suspect = compared.Suspect || none.Suspect
 			return compared, nil
 		}
 		g.Logger.Debug("a new backup could not be compared with an earlier one", "earlier", last.ID(), "error", err)
@@ -70,62 +73,88 @@ func (g *Gateway) latest(source string, series uint32) iter.Seq[*catalog.Backup]
 
 // compareWith also returns which of the deserted folders had contents, or -1.
 func (g *Gateway) compareWith(ctx context.Context, n newcomer, last *catalog.Backup) (compared catalog.Comparison, emptied int, err error) {
-	refs, err := g.Twin.Refs(last.ID())
-	if err != nil {
-		return compared, -1, err
+	unread := g.unreadTags(n)
+	state, release := g.Log.Snapshot()
+	fuller := catalog.FullerThan(state, last, slices.Concat(n.filters, unread))
+	release()
+	compared, emptied, err = g.compareWithAll(ctx, n, unread, last, fuller)
+	if err != nil && len(fuller) > 0 {
+		g.Logger.Debug("a backup could not be compared with those before its predecessor", "earlier", last.ID(), "error", err)
+		compared, emptied, err = g.compareWithAll(ctx, n, unread, last, nil)
+		compared.Suspect = true
 	}
-	if len(n.deserted) == 0 && n.Within(refs) {
-		return catalog.Comparison{Last: last}, -1, nil
-	}
-	earlier, err := g.treeWith(ctx, last, refs)
-	if err != nil {
-		return compared, -1, err
-	}
-	reader := tree.NewReader(ctx, earlier.Root, earlier.Fetch)
-	for i, folder := range n.deserted {
-		had, err := reader.HasContents(string(folder))
-		if err != nil {
+	return compared, emptied, err
+}
+
+func (g *Gateway) compareWithAll(
+	ctx context.Context, n newcomer, unread policy.Omissions, last *catalog.Backup, fuller []*catalog.Backup,
+) (compared catalog.Comparison, emptied int, err error) {
+	compared = catalog.Comparison{Last: last, Fuller: fuller}
+	var earlier []*openBackup
+	var trees []tree.Surveyed
+	for _, record := range slices.Insert(slices.Clone(fuller), 0, last) {
+		b := &openBackup{Backup: record}
+		if b.tree.Refs, err = g.Twin.Refs(b.ID()); err != nil {
 			return compared, -1, err
 		}
-		if had {
-			return compared, i, nil
+		if record == last && len(n.deserted)+len(unread) == 0 && n.Within(b.tree.Refs) {
+			return compared, -1, nil
 		}
+		if err := g.openTree(ctx, b); err != nil {
+			return compared, -1, err
+		}
+		if emptied, err := b.firstWithContents(n.deserted); emptied >= 0 || err != nil {
+			return compared, emptied, err
+		}
+		earlier, trees = append(earlier, b), append(trees, b.tree)
 	}
-	compared, err = comparison(ctx, n.Surveyed, earlier, last)
+	if compared.Gaps, err = gapsAmong(n.unread(), unread, earlier); err != nil {
+		return compared, -1, err
+	}
+	fresh, err := n.NewSince(ctx, trees[0])
+	compared.NewBytes, compared.ChangedFiles = fresh.Bytes, fresh.Files
+	if err == nil && len(fuller) > 0 {
+		fresh, err = n.NewSince(ctx, trees...)
+		compared.UnseenBytes, compared.UnseenFiles = fresh.Bytes, fresh.Files
+	}
 	return compared, -1, err
 }
 
-func comparison(ctx context.Context, now, earlier tree.Surveyed, last *catalog.Backup) (catalog.Comparison, error) {
-	fresh, err := now.NewSince(ctx, earlier)
-	if err != nil {
-		return catalog.Comparison{}, err
-	}
-	return catalog.Comparison{Last: last, NewBytes: fresh.Bytes, ChangedFiles: fresh.Files}, nil
+// openBackup is a backup, perhaps a parked one, whose tree is being read.
+type openBackup struct {
+	*catalog.Backup
+	manifest *api.Manifest
+	tree     tree.Surveyed
+	reader   *tree.Reader
 }
 
-// treeOf opens a backup, which may be parked.
-func (g *Gateway) treeOf(ctx context.Context, b *catalog.Backup) (tree.Surveyed, error) {
-	refs, err := g.Twin.Refs(b.ID())
-	if err != nil {
-		return tree.Surveyed{}, err
-	}
-	return g.treeWith(ctx, b, refs)
-}
-
-// treeWith is treeOf for a caller that has the refs.
-func (g *Gateway) treeWith(ctx context.Context, b *catalog.Backup, refs refset.Set) (t tree.Surveyed, err error) {
-	t.Refs = refs
-	t.Fetch = func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+// openTree fills in all but the tree's refs.
+func (g *Gateway) openTree(ctx context.Context, b *openBackup) (err error) {
+	b.tree.Fetch = func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, comparePatience)
 		defer cancel()
 		return g.Chunks(packs.Backup)(ctx, pointers)
 	}
-	ctx, cancel := context.WithTimeout(ctx, comparePatience)
+	patient, cancel := context.WithTimeout(ctx, comparePatience)
 	defer cancel()
-	manifest, err := g.Manifest(ctx, b)
-	if err != nil {
-		return t, err
+	if b.manifest, err = g.Manifest(patient, b.Backup); err != nil {
+		return err
 	}
-	t.Root, err = vault.ParsePointer(manifest.Root)
-	return t, err
+	b.tree.Root, err = vault.ParsePointer(b.manifest.Root)
+	b.reader = tree.NewReader(ctx, b.tree.Root, b.tree.Fetch)
+	return err
+}
+
+// firstWithContents returns -1 if all the folders are empty or absent.
+func (b *openBackup) firstWithContents(folders [][]byte) (int, error) {
+	for i, folder := range folders {
+		had, err := b.reader.HasContents(string(folder))
+		if err != nil {
+			return -1, err
+		}
+		if had {
+			return i, nil
+		}
+	}
+	return -1, nil
 }

@@ -145,10 +145,11 @@ func (g *Gateway) makeDurable(
 		return commit, nil, err
 	}
 	series, strand := g.Keys.Series(u.Source, manifest, g.Clock.Now())
+	filters := g.Keys.Filters(u.Source, manifest, g.Clock.Now())
 	var compared catalog.Comparison
 	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed) (err error) {
 		if !request.Once && manifest.Object == nil {
-			compared, err = g.compare(ctx, newcomer{sound, u.Source, series, manifest, request.Deserted})
+			compared, err = g.compare(ctx, newcomer{sound, u.Source, series, manifest, filters, request.Deserted, request.Incomplete})
 		}
 		return err
 	})
@@ -184,7 +185,7 @@ func (g *Gateway) makeDurable(
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
-		Series: series, Strand: strand, Compared: compared,
+		Series: series, Strand: strand, Filters: filters, HasMounts: hasMounts(manifest), Compared: compared,
 		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameHash: g.Keys.StreamHash(u.Source, manifest),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),

@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/guard"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -61,12 +62,12 @@ func (g *Gateway) rejudge(ctx context.Context, id vault.BackupID) error {
 	if last == nil {
 		return nil
 	}
-	now, err := g.treeOf(ctx, b)
-	earlier, earlierErr := g.treeOf(ctx, last)
-	if err := cmp.Or(err, earlierErr); err != nil {
+	refs, err := g.Twin.Refs(id)
+	now := &openBackup{Backup: b, tree: tree.Surveyed{Refs: refs}}
+	if err := cmp.Or(err, g.openTree(ctx, now)); err != nil {
 		return err
 	}
-	compared, err := comparison(ctx, now, earlier, last)
+	compared, _, err := g.compareWith(ctx, newcomer{now.tree, b.Source, b.Series, now.manifest, b.Filters, nil, b.Incomplete}, last)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
@@ -28,9 +29,8 @@ func (a *Alarm) Change() string {
 
 // seriesWatch follows one series of a source's backups, oldest first.
 type seriesWatch struct {
-	normal     client.BackupID
-	normalDate time.Time // zero if there is none
-	alarmed    bool      // normal is final
+	normal  client.NormalBackups
+	alarmed *client.Listing // the first; normal is then final
 }
 
 func (h *history) watchOf(series uint32) *seriesWatch {
@@ -46,17 +46,18 @@ func (h *history) watchOf(series uint32) *seriesWatch {
 // watch keeps each source's first unusual backup that is still to be reported, or the next one if that has gone.
 func (t *tally) watch(h *history, l *client.Listing) {
 	w := h.watchOf(l.Series)
-	w.alarmed = w.alarmed || t.Made.Sub(l.Alarmed) <= policy.AlarmWindow
-	if !w.alarmed && l.Whole() {
-		w.normal, w.normalDate = l.ID, l.Created
+	if w.alarmed == nil && t.Made.Sub(l.Alarmed) > policy.AlarmWindow {
+		w.normal = w.normal.With(l)
+		return
 	}
+	w.alarmed = cmp.Or(w.alarmed, l)
 	recent := t.Made.Sub(l.Alarmed) <= alarmLife || !l.Alarmed.Before(t.Window.From)
-	if !w.alarmed || !recent || h.unusual != nil {
+	if !recent || h.unusual != nil {
 		return
 	}
 	h.unusual = new(describe(h.name, l))
 	h.unusual.Alarm = &Alarm{NewBytes: l.Churn.NewBytes, ChangedFiles: l.Churn.ChangedFiles, Files: l.Files}
-	if !w.normalDate.IsZero() {
-		h.unusual.Alarm.LastNormal, h.unusual.Alarm.LastNormalDate = w.normal.String(), w.normalDate
+	if normal := w.normal.Before(w.alarmed); normal != nil {
+		h.unusual.Alarm.LastNormal, h.unusual.Alarm.LastNormalDate = normal.ID.String(), normal.Created
 	}
 }

@@ -137,7 +137,9 @@ type Backup struct {
 	// It was parked after its credential had been revoked at the other site.
 	AwaitsOfficer bool `protobuf:"varint,463,opt,name=awaits_officer,json=awaitsOfficer,proto3" json:"awaits_officer,omitempty"`
 	// Absent if it was compared with nothing.
-	Churn         *Churn `protobuf:"bytes,700,opt,name=churn,proto3" json:"churn,omitempty"`
+	Churn *Churn `protobuf:"bytes,700,opt,name=churn,proto3" json:"churn,omitempty"`
+	// Level 3: a tag for each thing that it is known to leave out of its paths.
+	Omits         []uint32 `protobuf:"fixed32,820,rep,packed,name=omits,proto3" json:"omits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Backup) GetAwaitsOfficer() bool {
 func (x *Backup) GetChurn() *Churn {
 	if x != nil {
 		return x.Churn
+	}
+	return nil
+}
+
+func (x *Backup) GetOmits() []uint32 {
+	if x != nil {
+		return x.Omits
 	}
 	return nil
 }
@@ -628,6 +637,8 @@ type Coverage struct {
 	Histories []*VolumeHistory `protobuf:"bytes,520,rep,name=histories,proto3" json:"histories,omitempty"`
 	// If a snapshot was read in place of the path, the real path of the mount that held it.
 	SnapshotMount []byte `protobuf:"bytes,521,opt,name=snapshot_mount,json=snapshotMount,proto3" json:"snapshot_mount,omitempty"`
+	// Level 3. Present even if none is set.
+	Switches      *Switches `protobuf:"bytes,820,opt,name=switches,proto3" json:"switches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,6 +792,75 @@ func (x *Coverage) GetSnapshotMount() []byte {
 	return nil
 }
 
+func (x *Coverage) GetSwitches() *Switches {
+	if x != nil {
+		return x.Switches
+	}
+	return nil
+}
+
+// Switches are what leaves files out of a backup, besides the patterns that its Coverage lists.
+type Switches struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OneFileSystem bool                   `protobuf:"varint,1,opt,name=one_file_system,json=oneFileSystem,proto3" json:"one_file_system,omitempty"`
+	ExcludeCaches bool                   `protobuf:"varint,2,opt,name=exclude_caches,json=excludeCaches,proto3" json:"exclude_caches,omitempty"`
+	// The SHA-256 of the patterns, if they had no room.
+	UnlistedPatterns []byte `protobuf:"bytes,3,opt,name=unlisted_patterns,json=unlistedPatterns,proto3" json:"unlisted_patterns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Switches) Reset() {
+	*x = Switches{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Switches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Switches) ProtoMessage() {}
+
+func (x *Switches) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Switches.ProtoReflect.Descriptor instead.
+func (*Switches) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Switches) GetOneFileSystem() bool {
+	if x != nil {
+		return x.OneFileSystem
+	}
+	return false
+}
+
+func (x *Switches) GetExcludeCaches() bool {
+	if x != nil {
+		return x.ExcludeCaches
+	}
+	return false
+}
+
+func (x *Switches) GetUnlistedPatterns() []byte {
+	if x != nil {
+		return x.UnlistedPatterns
+	}
+	return nil
+}
+
 // Volumes lets a restore tell whether a folder is the one that was saved. Each value is a digest: see docs/formats/tree.md.
 type Volumes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -798,7 +878,7 @@ type Volumes struct {
 
 func (x *Volumes) Reset() {
 	*x = Volumes{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +890,7 @@ func (x *Volumes) String() string {
 func (*Volumes) ProtoMessage() {}
 
 func (x *Volumes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +903,7 @@ func (x *Volumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volumes.ProtoReflect.Descriptor instead.
 func (*Volumes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Volumes) GetTop() uint64 {
@@ -865,7 +945,7 @@ type MountSums struct {
 
 func (x *MountSums) Reset() {
 	*x = MountSums{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +957,7 @@ func (x *MountSums) String() string {
 func (*MountSums) ProtoMessage() {}
 
 func (x *MountSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +970,7 @@ func (x *MountSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountSums.ProtoReflect.Descriptor instead.
 func (*MountSums) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MountSums) GetFolder() []byte {
@@ -920,7 +1000,7 @@ type Symlinks struct {
 
 func (x *Symlinks) Reset() {
 	*x = Symlinks{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1012,7 @@ func (x *Symlinks) String() string {
 func (*Symlinks) ProtoMessage() {}
 
 func (x *Symlinks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1025,7 @@ func (x *Symlinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Symlinks.ProtoReflect.Descriptor instead.
 func (*Symlinks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Symlinks) GetLinks() []*Symlink {
@@ -982,7 +1062,7 @@ type Symlink struct {
 
 func (x *Symlink) Reset() {
 	*x = Symlink{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1074,7 @@ func (x *Symlink) String() string {
 func (*Symlink) ProtoMessage() {}
 
 func (x *Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1087,7 @@ func (x *Symlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Symlink.ProtoReflect.Descriptor instead.
 func (*Symlink) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Symlink) GetPath() []byte {
@@ -1042,7 +1122,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1134,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1147,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Account) GetGroup() bool {
@@ -1105,7 +1185,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1197,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1210,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mount) GetPoint() []byte {
@@ -1165,7 +1245,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
 	"monthNanos\x12\x15\n" +
-	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xf8\x04\n" +
+	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\x8f\x05\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1191,7 +1271,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\bunparked\x18\xcd\x03 \x01(\x03R\bunparked\x12\x19\n" +
 	"\aclashes\x18\xce\x03 \x01(\bR\aclashes\x12&\n" +
 	"\x0eawaits_officer\x18\xcf\x03 \x01(\bR\rawaitsOfficer\x12+\n" +
-	"\x05churn\x18\xbc\x05 \x01(\v2\x14.lockvault.api.ChurnR\x05churn\"\x87\x01\n" +
+	"\x05churn\x18\xbc\x05 \x01(\v2\x14.lockvault.api.ChurnR\x05churn\x12\x15\n" +
+	"\x05omits\x18\xb4\x06 \x03(\aR\x05omits\"\x87\x01\n" +
 	"\x06Timing\x12\x12\n" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +
@@ -1220,7 +1301,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06object\x18\xea\x03 \x01(\v2\x15.lockvault.api.ObjectR\x06object\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x05\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -1240,7 +1321,12 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\avolumes\x18\xac\x02 \x01(\v2\x16.lockvault.api.VolumesR\avolumes\x12\x1c\n" +
 	"\tround_end\x18\xad\x02 \x01(\aR\broundEnd\x12;\n" +
 	"\thistories\x18\x88\x04 \x03(\v2\x1c.lockvault.api.VolumeHistoryR\thistories\x12&\n" +
-	"\x0esnapshot_mount\x18\x89\x04 \x01(\fR\rsnapshotMount\"a\n" +
+	"\x0esnapshot_mount\x18\x89\x04 \x01(\fR\rsnapshotMount\x124\n" +
+	"\bswitches\x18\xb4\x06 \x01(\v2\x17.lockvault.api.SwitchesR\bswitches\"\x86\x01\n" +
+	"\bSwitches\x12&\n" +
+	"\x0fone_file_system\x18\x01 \x01(\bR\roneFileSystem\x12%\n" +
+	"\x0eexclude_caches\x18\x02 \x01(\bR\rexcludeCaches\x12+\n" +
+	"\x11unlisted_patterns\x18\x03 \x01(\fR\x10unlistedPatterns\"a\n" +
 	"\aVolumes\x12\x10\n" +
 	"\x03top\x18\x01 \x01(\x06R\x03top\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x06R\x05above\x12\x16\n" +
@@ -1279,7 +1365,7 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_backup_proto_rawDescData
 }
 
-var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Span)(nil),          // 0: lockvault.api.Span
 	(*Backup)(nil),        // 1: lockvault.api.Backup
@@ -1287,38 +1373,40 @@ var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Hold)(nil),          // 3: lockvault.api.Hold
 	(*Manifest)(nil),      // 4: lockvault.api.Manifest
 	(*Coverage)(nil),      // 5: lockvault.api.Coverage
-	(*Volumes)(nil),       // 6: lockvault.api.Volumes
-	(*MountSums)(nil),     // 7: lockvault.api.MountSums
-	(*Symlinks)(nil),      // 8: lockvault.api.Symlinks
-	(*Symlink)(nil),       // 9: lockvault.api.Symlink
-	(*Account)(nil),       // 10: lockvault.api.Account
-	(*Mount)(nil),         // 11: lockvault.api.Mount
-	nil,                   // 12: lockvault.api.Manifest.LabelsEntry
-	(*Churn)(nil),         // 13: lockvault.api.Churn
-	(*Image)(nil),         // 14: lockvault.api.Image
-	(*Object)(nil),        // 15: lockvault.api.Object
-	(*VolumeHistory)(nil), // 16: lockvault.api.VolumeHistory
+	(*Switches)(nil),      // 6: lockvault.api.Switches
+	(*Volumes)(nil),       // 7: lockvault.api.Volumes
+	(*MountSums)(nil),     // 8: lockvault.api.MountSums
+	(*Symlinks)(nil),      // 9: lockvault.api.Symlinks
+	(*Symlink)(nil),       // 10: lockvault.api.Symlink
+	(*Account)(nil),       // 11: lockvault.api.Account
+	(*Mount)(nil),         // 12: lockvault.api.Mount
+	nil,                   // 13: lockvault.api.Manifest.LabelsEntry
+	(*Churn)(nil),         // 14: lockvault.api.Churn
+	(*Image)(nil),         // 15: lockvault.api.Image
+	(*Object)(nil),        // 16: lockvault.api.Object
+	(*VolumeHistory)(nil), // 17: lockvault.api.VolumeHistory
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
 	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
 	2,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
-	13, // 2: lockvault.api.Backup.churn:type_name -> lockvault.api.Churn
-	12, // 3: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	14, // 2: lockvault.api.Backup.churn:type_name -> lockvault.api.Churn
+	13, // 3: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
 	5,  // 4: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	14, // 5: lockvault.api.Manifest.image:type_name -> lockvault.api.Image
-	15, // 6: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
-	11, // 7: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	10, // 8: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
-	8,  // 9: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
-	7,  // 10: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
-	6,  // 11: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
-	16, // 12: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
-	9,  // 13: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 5: lockvault.api.Manifest.image:type_name -> lockvault.api.Image
+	16, // 6: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
+	12, // 7: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	11, // 8: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	9,  // 9: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
+	8,  // 10: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
+	7,  // 11: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
+	17, // 12: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
+	6,  // 13: lockvault.api.Coverage.switches:type_name -> lockvault.api.Switches
+	10, // 14: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -1336,7 +1424,7 @@ func file_internal_protocol_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_backup_proto_rawDesc), len(file_internal_protocol_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,9 @@ type Churn struct {
 	// It has replaced far more than that.
 	Unusual bool `protobuf:"varint,5,opt,name=unusual,proto3" json:"unusual,omitempty"`
 	// The date of the series' last unusual backup, which may be this one or may have gone. It is 0 after 30 days.
-	Alarmed       int64 `protobuf:"varint,6,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
+	Alarmed int64 `protobuf:"varint,6,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
+	// Level 3, if that one left out something which this one has: the same counts against it and the earlier backups that had that.
+	Wider         *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,11 +112,18 @@ func (x *Churn) GetAlarmed() int64 {
 	return 0
 }
 
+func (x *Churn) GetWider() *Churn {
+	if x != nil {
+		return x.Wider
+	}
+	return nil
+}
+
 var File_internal_protocol_api_churn_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xbf\x01\n" +
+	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xec\x01\n" +
 	"\x05Churn\x12\x1b\n" +
 	"\tnew_bytes\x18\x01 \x01(\x04R\bnewBytes\x12#\n" +
 	"\rchanged_files\x18\x02 \x01(\x04R\fchangedFiles\x12\x1f\n" +
@@ -123,7 +132,8 @@ const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\vusual_files\x18\x04 \x01(\rR\n" +
 	"usualFiles\x12\x18\n" +
 	"\aunusual\x18\x05 \x01(\bR\aunusual\x12\x18\n" +
-	"\aalarmed\x18\x06 \x01(\x03R\aalarmedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\aalarmed\x18\x06 \x01(\x03R\aalarmed\x12+\n" +
+	"\x05wider\x18\xb4\x06 \x01(\v2\x14.lockvault.api.ChurnR\x05widerB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_churn_proto_rawDescOnce sync.Once
@@ -142,11 +152,12 @@ var file_internal_protocol_api_churn_proto_goTypes = []any{
 	(*Churn)(nil), // 0: lockvault.api.Churn
 }
 var file_internal_protocol_api_churn_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: lockvault.api.Churn.wider:type_name -> lockvault.api.Churn
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_churn_proto_init() }

@@ -30,6 +30,7 @@ func (m *Churn) CloneVT() *Churn {
 	r.UsualFiles = m.UsualFiles
 	r.Unusual = m.Unusual
 	r.Alarmed = m.Alarmed
+	r.Wider = m.Wider.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -70,6 +71,18 @@ func (m *Churn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Wider != nil {
+		size, err := m.Wider.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Alarmed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Alarmed))
@@ -132,6 +145,10 @@ func (m *Churn) SizeVT() (n int) {
 	}
 	if m.Alarmed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Alarmed))
+	}
+	if m.Wider != nil {
+		l = m.Wider.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -281,6 +298,42 @@ func (m *Churn) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 820:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wider", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Wider == nil {
+				m.Wider = &Churn{}
+			}
+			if err := m.Wider.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -447,6 +500,42 @@ func (m *Churn) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 820:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wider", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Wider == nil {
+				m.Wider = &Churn{}
+			}
+			if err := m.Wider.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -86,7 +86,9 @@ type BeginRequest struct {
 	Nonce   uint64 `protobuf:"fixed64,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	AskedAt int64  `protobuf:"varint,15,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	// If the other site is away, or goes away, keep the backup at this one (R24).
-	Park          bool `protobuf:"varint,460,opt,name=park,proto3" json:"park,omitempty"`
+	Park bool `protobuf:"varint,460,opt,name=park,proto3" json:"park,omitempty"`
+	// Level 3, for a backup of paths: what its manifest will have as paths, scan_started and zone_offset. That names its series.
+	Outline       *Manifest `protobuf:"bytes,820,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *BeginRequest) GetPark() bool {
 	return false
 }
 
+func (x *BeginRequest) GetOutline() *Manifest {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
+}
+
 type BeginReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Upload []byte                 `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
@@ -199,7 +208,9 @@ type BeginReply struct {
 	// From Hello: if the try is slow, it may open an upload beside it, so that a closing waits. In a flood few may.
 	MayStandIn bool `protobuf:"varint,180,opt,name=may_stand_in,json=mayStandIn,proto3" json:"may_stand_in,omitempty"`
 	// Only in answer to Hello.
-	Load          EntryLoad `protobuf:"varint,400,opt,name=load,proto3,enum=lockvault.api.EntryLoad" json:"load,omitempty"`
+	Load EntryLoad `protobuf:"varint,400,opt,name=load,proto3,enum=lockvault.api.EntryLoad" json:"load,omitempty"`
+	// Level 3: the mounts that the last backup of the outline's series knew of. Absent if there is no such backup, or if it is the parent.
+	SeriesMounts  *Coverage `protobuf:"bytes,820,opt,name=series_mounts,json=seriesMounts,proto3" json:"series_mounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +320,13 @@ func (x *BeginReply) GetLoad() EntryLoad {
 		return x.Load
 	}
 	return EntryLoad_ENTRY_FAIR
+}
+
+func (x *BeginReply) GetSeriesMounts() *Coverage {
+	if x != nil {
+		return x.SeriesMounts
+	}
+	return nil
 }
 
 type QueryRequest struct {
@@ -1079,7 +1097,7 @@ var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xf8\x01\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xac\x02\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
@@ -1088,7 +1106,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\twith_root\x18\x05 \x01(\bR\bwithRoot\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
 	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\x12\x13\n" +
-	"\x04park\x18\xcc\x03 \x01(\bR\x04park\"\xa8\x03\n" +
+	"\x04park\x18\xcc\x03 \x01(\bR\x04park\x122\n" +
+	"\aoutline\x18\xb4\x06 \x01(\v2\x17.lockvault.api.ManifestR\aoutline\"\xe7\x03\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -1107,7 +1126,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12!\n" +
 	"\fmay_stand_in\x18\xb4\x01 \x01(\bR\n" +
 	"mayStandIn\x12-\n" +
-	"\x04load\x18\x90\x03 \x01(\x0e2\x18.lockvault.api.EntryLoadR\x04loadJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
+	"\x04load\x18\x90\x03 \x01(\x0e2\x18.lockvault.api.EntryLoadR\x04load\x12=\n" +
+	"\rseries_mounts\x18\xb4\x06 \x01(\v2\x17.lockvault.api.CoverageR\fseriesMountsJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"6\n" +
@@ -1217,27 +1237,30 @@ var file_internal_protocol_api_upload_proto_goTypes = []any{
 	(*Span)(nil),          // 14: lockvault.api.Span
 	(*Manifest)(nil),      // 15: lockvault.api.Manifest
 	(*Ticket)(nil),        // 16: lockvault.api.Ticket
-	(*Backup)(nil),        // 17: lockvault.api.Backup
+	(*Coverage)(nil),      // 17: lockvault.api.Coverage
+	(*Backup)(nil),        // 18: lockvault.api.Backup
 }
 var file_internal_protocol_api_upload_proto_depIdxs = []int32{
 	14, // 0: lockvault.api.BeginRequest.keep:type_name -> lockvault.api.Span
 	14, // 1: lockvault.api.BeginRequest.lock:type_name -> lockvault.api.Span
-	15, // 2: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
-	16, // 3: lockvault.api.BeginReply.ticket:type_name -> lockvault.api.Ticket
-	0,  // 4: lockvault.api.BeginReply.load:type_name -> lockvault.api.EntryLoad
-	15, // 5: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
-	16, // 6: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
-	17, // 7: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
-	1,  // 8: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
-	5,  // 9: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
-	15, // 10: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
-	16, // 11: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
-	1,  // 12: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 2: lockvault.api.BeginRequest.outline:type_name -> lockvault.api.Manifest
+	15, // 3: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
+	16, // 4: lockvault.api.BeginReply.ticket:type_name -> lockvault.api.Ticket
+	0,  // 5: lockvault.api.BeginReply.load:type_name -> lockvault.api.EntryLoad
+	17, // 6: lockvault.api.BeginReply.series_mounts:type_name -> lockvault.api.Coverage
+	15, // 7: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
+	16, // 8: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
+	18, // 9: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
+	1,  // 10: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
+	5,  // 11: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
+	15, // 12: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
+	16, // 13: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
+	1,  // 14: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_upload_proto_init() }

@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -105,6 +106,23 @@ func (s *Service) reveal(ctx context.Context, id vault.BackupID) (key vault.Back
 	reply, err := revealCall.Call(ctx, site.Twin(s.Peers), &Blob{Items: id[:]})
 	copy(key[:], reply.GetItems())
 	return key, err
+}
+
+// ManifestFromEitherSite is Manifest with the twin's key, if this site's cannot be read. It is Damaged if waiting would help neither.
+func (r Reading) ManifestFromEitherSite(ctx context.Context) (*api.Manifest, error) {
+	patient, cancel := context.WithTimeout(ctx, site.CallTimeout/4)
+	defer cancel()
+	key, ours := r.here(patient)
+	if ours != nil {
+		var theirs error
+		switch key, theirs = r.service.reveal(ctx, r.backup.ID()); {
+		case vault.KindOf(theirs) == vault.Damaged:
+			return nil, ours
+		case theirs != nil:
+			return nil, vault.Rekind(vault.Unavailable, theirs)
+		}
+	}
+	return r.manifestBy(&key)
 }
 
 // TwinOpens reports whether the twin can rebuild a backup's key now.

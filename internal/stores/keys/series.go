@@ -14,12 +14,16 @@ import (
 // Series returns a number, never 0, that is equal for a source's backups of the same paths. It says nothing without the master secret.
 // It also returns the tag of the backup's strand, or 0 if that has the series' own name.
 func (s *Service) Series(source string, manifest *api.Manifest, now time.Time) (series, strand uint32) {
-	started := time.Unix(0, manifest.ScanStarted).In(time.FixedZone("", int(manifest.ZoneOffset)))
-	name := policy.SeriesName(manifest.Paths, now, started)
+	name := policy.SeriesName(manifest.Paths, now, startOf(manifest))
 	if exact := policy.StrandName(manifest.Paths, now); !bytes.Equal(exact, name) {
 		strand = s.seriesTag(source, exact)
 	}
 	return s.seriesTag(source, name), strand
+}
+
+// startOf returns when a backup began, by its client's clock and in its zone.
+func startOf(manifest *api.Manifest) time.Time {
+	return time.Unix(0, manifest.ScanStarted).In(time.FixedZone("", int(manifest.ZoneOffset)))
 }
 
 func (s *Service) seriesTag(source string, name []byte) uint32 {

@@ -26,6 +26,7 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error
 	}
 	state, release := s.config.Log.Snapshot() // the backups of earlier releases are in no index, and may be many
 	p := catalog.PrecedentIn(state, b.Source, series)
+	b.ShrunkFrom = c.Compared.Shrinkage(state, b)
 	release()
 	if p == nil {
 		m, suspect := s.config.Peers.Map(), b.Empty(stream) && !allowEmpty

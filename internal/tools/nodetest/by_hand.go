@@ -21,6 +21,8 @@ type ByHand struct {
 	source string
 	Begun  *api.BeginReply
 	Grants [][]byte
+	// Incomplete is what its commits say.
+	Incomplete bool
 }
 
 // MachineNamed is the identity of a source's own credential.
@@ -77,6 +79,7 @@ func (h *ByHand) Commit(manifest *api.Manifest, entries ...tree.Entry) (client.B
 	manifest.Root = root.Append(nil)
 	_, err = api.Commit.Call(h.Ctx, h.Route, &api.CommitRequest{
 		Upload: h.Begun.Upload, Ticket: h.Begun.Ticket, Grants: h.Grants, Manifest: manifest, SealedRoot: h.Codec.Seal(nil, &root.Key, plain),
+		Incomplete: h.Incomplete,
 	})
 	return client.BackupID(h.Begun.Upload), err
 }

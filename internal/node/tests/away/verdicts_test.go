@@ -7,17 +7,18 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -244,11 +245,38 @@ func TestR17_ASourcesMountsOutlastABackupThatCannotBeOpened(t *testing.T) {
 	})
 }
 
-func TestKnownBug_F20a_MountsAreForgottenWhileNoKeyCanBeRead(t *testing.T) {
+// ownMounts returns the mounts that the next backup of /srv is told of for its series.
+func ownMounts(h *nodetest.ByHand) ([]*api.Mount, error) {
+	begun, err := api.Begin.Call(h.Ctx, h.Route, &api.BeginRequest{Source: "ward", Outline: &api.Manifest{Paths: [][]byte{[]byte("/srv")}}})
+	return begun.GetSeriesMounts().GetMounts(), err
+}
+
+func TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach(t *testing.T) {
 	withMounts(t, func(c twoSites, h *nodetest.ByHand, _ func()) {
-		defer c.refuseCalls("keys.fetch")()
+		var twinAsked atomic.Bool
+		c.Steer(func(call *nodetest.HeldCall) error {
+			if call.Method == "keys.reveal" {
+				twinAsked.Store(true)
+			}
+			if call.Method == "keys.fetch" && !twinAsked.Load() {
+				return vault.Errorf(vault.Unavailable, "refused by the test")
+			}
+			return call.Send()
+		})
 		h.Begin()
-		knowntest.Expect(c.T, len(h.Begun.ParentManifest.GetCoverage().GetMounts()) == 1, "a backup learns of its source's mounts")
+		require.Len(c.T, h.Begun.ParentManifest.GetCoverage().GetMounts(), 1, "the other site's key serves")
+
+		allow := c.refuseCalls("keys.fetch")
+		_, err := ownMounts(h)
+		require.ErrorIs(c.T, err, vault.Unavailable, "a backup of those paths waits")
+		require.ErrorContains(c.T, err, "a missing mount")
+		h.Begin() // one of other paths does not
+		allow()
+		_, err = h.Commit(&api.Manifest{Paths: [][]byte{[]byte("/etc")}}, nodetest.FileOf("f", 0, nodetest.WholeChunk(h.Put([]byte("f")))))
+		require.NoError(c.T, err)
+		mounts, err := ownMounts(h)
+		require.NoError(c.T, err)
+		require.Len(c.T, mounts, 1, "although the parent knows of none")
 	})
 }
 

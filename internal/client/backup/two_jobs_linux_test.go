@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/client/source"
+)
+
+func TestR17_AnotherJobAcceptsNoMissingMountThatItDoesNotSave(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	data, etc := dir+"/data", dir+"/etc"
+	unmount := mountMemory(t, data)
+	writeFiles(t, dir, map[string]string{"data/chart": "1", "etc/f": "2", "spool/f": "3"})
+	settle()
+	require.Empty(t, g.paths(source.Filter{}, nil, data, etc))
+	unmount()
+	require.Equal(t, []string{"unreadable " + data}, g.paths(source.Filter{}, nil, data, etc))
+	require.Empty(t, g.paths(source.Filter{}, accept, dir+"/spool"))
+	require.Equal(t, []string{"unreadable " + data}, g.paths(source.Filter{}, nil, data, etc))
+	require.Empty(t, g.paths(source.Filter{}, accept, data, etc))
+	require.Empty(t, g.paths(source.Filter{}, nil, data, etc))
+}
+
+func TestR17_AJobThatLeavesAMountOutDoesNotForgetIt(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	for _, quick := range []source.Filter{{Exclude: []string{"data"}}, {OneFileSystem: true}} {
+		g, dir := newGateway(t, 1024), t.TempDir()
+		unmount := mountMemory(t, dir+"/data")
+		writeFiles(t, dir, map[string]string{"data/chart": "1", "f": "2"})
+		require.Empty(t, g.paths(source.Filter{}, nil, dir))
+		unmount()
+		require.Empty(t, g.paths(quick, nil, dir))
+		require.Empty(t, g.paths(quick, accept, dir))
+		require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
+	}
+}
+
+func TestR17_AMountIsMissedThatOnlyItsOwnSeriesKnows(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir, other := newGateway(t, 1024), t.TempDir(), t.TempDir()
+	unmount := mountMemory(t, dir+"/data")
+	writeFiles(t, dir, map[string]string{"data/chart": "1", "f": "2"})
+	writeFiles(t, other, map[string]string{"f": "3"})
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+	unmount()
+	g.ownMounts, g.backups = g.backups[0].manifest.Coverage, nil
+	require.Empty(t, g.paths(source.Filter{}, nil, other))
+	for _, m := range g.backups[0].manifest.Coverage.Mounts {
+		require.NotEqual(t, dir+"/data", string(m.Point), "it may have been accepted since")
+	}
+	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
+}

@@ -1,0 +1,50 @@
+package policy
+
+import (
+	"slices"
+)
+
+// Backups of the same paths need not hold the same files. One job may exclude what another saves, and a share may be
+// missing for a night. A backup never stands in for an earlier one that could hold something which it could not (R17).
+
+// Omissions has a tag for each thing that a backup leaves out: a pattern, a switch, or a folder that it could not read.
+type Omissions []uint32
+
+// Within reports whether a backup with these omissions could hold all that one with the others could.
+func (o Omissions) Within(others Omissions) bool {
+	return !slices.ContainsFunc(o, func(tag uint32) bool { return !slices.Contains(others, tag) })
+}
+
+// covers reports whether b is not known to leave out more than another backup of its series.
+func (b Backup) covers(other Backup) bool {
+	return b.Series != other.Series || other.OmitsUnknown || b.Omits.Within(other.Omits)
+}
+
+// companions returns, for each period's first backup, the others of that period for which it cannot stand in.
+func companions(backups []Backup, holders []int, read reading, slotOf func(int) slot) map[int][]int {
+	if !slices.ContainsFunc(holders, func(i int) bool { return len(backups[i].Omits) > 0 }) {
+		return nil
+	}
+	kept := map[slot][]int{}
+	for i, b := range backups {
+		period := slotOf(i)
+		standsIn := func(at int) bool { return backups[at].covers(b) && !read.prefers(b, backups[at]) }
+		givesWay := func(at int) bool { return b.covers(backups[at]) && read.prefers(b, backups[at]) }
+		if b.counts() && !slices.ContainsFunc(kept[period], standsIn) {
+			kept[period] = append(slices.DeleteFunc(kept[period], givesWay), i)
+		}
+	}
+	beside := map[int][]int{}
+	for _, holder := range holders {
+		beside[holder] = slices.DeleteFunc(kept[slotOf(holder)], func(at int) bool { return backups[holder].covers(backups[at]) })
+	}
+	return beside
+}
+
+// sharesLock reports whether a companion is locked like its period's first backup. A lock cannot be undone, and
+// patterns that are new each night would have every backup locked. So it must hold more, or its patterns must recur.
+func sharesLock(backups []Backup, companion, holder int) bool {
+	b := backups[companion]
+	alike := func(other Backup) bool { return other.Series == b.Series && slices.Equal(other.Omits, b.Omits) }
+	return b.covers(backups[holder]) || slices.ContainsFunc(backups[:companion], alike) || slices.ContainsFunc(backups[companion+1:], alike)
+}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// Each file is judged against the last backup that could have held it. That is mostly the predecessor. But if that one
+// excluded the file or could not read its folder, it is an earlier backup of the series, which is here called fuller.
+
+// A search passes at most so many of a series' backups, and a comparison takes at most so many fuller ones.
+const mostPassed, mostFuller = 4096, 3
+
+// Omits returns the tags of all that the backup is known to leave out.
+func (b *Backup) Omits() policy.Omissions { return slices.Concat(b.Filters, b.Gaps) }
+
+// FullerThan returns the latest backups before last that may hold files which it lacks, and which a backup with some
+// omissions may have. The newest comes first.
+func FullerThan(r rsm.Reader, last *Backup, omits policy.Omissions) (fuller []*Backup) {
+	// Below level 3 no record says what an incomplete backup lacks.
+	holdsAll := func(b *Backup) bool { return b.Omits().Within(omits) && (b.Tracked || !b.Incomplete) }
+	for b, passed := last, 0; !holdsAll(b) && passed < mostPassed; passed++ {
+		if !b.Tracked && Since(r, Now(r), b.Made) > policy.AlarmWindow {
+			break
+		}
+		if b = LastBefore(r, b.Source, b.Series, b); b == nil {
+			break
+		}
+		excused := slices.Concat(omits, b.Omits())
+		holdsAsMuch := func(later *Backup) bool { return later.Omits().Within(excused) }
+		if holdsAll(b) || len(fuller) < mostFuller-1 && !holdsAsMuch(last) && !slices.ContainsFunc(fuller, holdsAsMuch) {
+			fuller = append(fuller, b)
+		}
+	}
+	return fuller
+}
+
+// nextAsFull returns the first backup after next that leaves out no more than b, unless next itself is such a one.
+func (b *Backup) nextAsFull(r rsm.Reader, next *Backup) *Backup {
+	for passed := 0; next != nil && passed < mostPassed; passed, next = passed+1, next.nextInSeries(r) {
+		if next.Omits().Within(b.Omits()) {
+			if passed == 0 {
+				break
+			}
+			return next
+		}
+	}
+	return nil
+}
+
+// Shrinkage returns the baseline of a fuller backup from which b has shrunk, or nil.
+func (c Comparison) Shrinkage(r rsm.Reader, b *Backup) *Baseline {
+	for _, earlier := range c.Fuller {
+		if base := baselineAfter(r, earlier, b.Series); b.hasShrunkFrom(base) {
+			return base
+		}
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package away_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// serverWithShare has some files of its own, and a folder of charts that cannot be read if there are none.
+type serverWithShare struct{ share charts }
+
+var ownCharts = chartsFrom(9000, 40)
+
+func (s serverWithShare) ReadDir(folder string) ([]client.FileInfo, error) {
+	if folder == "" {
+		own, err := ownCharts.ReadDir(folder)
+		return append(own, client.FileInfo{Name: "share", Mode: fs.ModeDir | 0o755}), err
+	}
+	if s.share == nil {
+		return nil, fs.ErrPermission
+	}
+	return s.share.ReadDir(folder)
+}
+
+func (s serverWithShare) Open(file string) (io.ReaderAt, error) {
+	if folder, name := path.Split(file); folder != "" {
+		return s.share.Open(name)
+	}
+	return ownCharts.Open(file)
+}
+
+// expiring returns the age at which each of a source's backups would expire, under a policy that keeps next to nothing.
+func (c twoSites) expiring(at vault.Site, source string) map[client.BackupID]time.Duration {
+	planner, err := policy.NewPlanner([]*policy.Rules{{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*policy.Tier{{}, {}, {}, {}}}})
+	require.NoError(c.T, err)
+	ages := map[client.BackupID]time.Duration{}
+	c.ViewCurrent(c.at(at)[0], func(r rsm.Reader) {
+		orders, _ := catalog.Orders(r, planner, source)
+		for _, o := range orders {
+			ages[o.Backup.ID()] = time.Duration(o.Age.Length)
+		}
+	})
+	return ages
+}
+
+func (c twoSites) requireLastNormal(good client.BackupID) {
+	c.T.Helper()
+	normal, err := c.Client("east").Resolve(c.ctx, client.LastNormal, "ward")
+	require.NoError(c.T, err)
+	require.Equal(c.T, good, normal)
+	require.GreaterOrEqual(c.T, c.expiring(east, "ward")[good], policy.AlarmWindow)
+}
+
+// saveWithout saves a folder but for what a filter leaves out.
+func (c twoSites) saveWithout(folder string, filter client.Filter) *client.BackupResult {
+	c.T.Helper()
+	options := ofWard
+	options.Filter = filter
+	result, err := c.Client("east").Backup(c.ctx, client.Paths(folder), options)
+	require.NoError(c.T, err)
+	return result
+}
+
+var noArchive = client.Filter{Exclude: []string{"archive"}}
+
+func (c twoSites) saveIncomplete(server serverWithShare) *client.BackupResult {
+	c.T.Helper()
+	result, err := c.Client("east").Backup(c.ctx, client.FromFS(server), ofWard)
+	require.ErrorIs(c.T, err, client.Incomplete)
+	return result
+}
+
+func TestR30_AnIncompleteBackupInBetweenHidesNoAttack(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		good := c.save("east", client.FromFS(serverWithShare{share: chartsFrom(0, 200)}))
+		c.saveIncomplete(serverWithShare{})
+		c.saveIncomplete(serverWithShare{})
+		require.True(t, c.save("east", client.FromFS(serverWithShare{share: chartsFrom(1000, 200)})).Unusual)
+		c.requireLastNormal(good.ID)
+	})
+}
+
+func TestR17_AnIncompleteBackupIsNotDisplacedByOneThatLacksMore(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.ctx}.ByHand(nodetest.MachineNamed("ward"))
+		defer done()
+		h.Incomplete = true
+		var names []string
+		for i := range 100 {
+			names = append(names, fmt.Sprintf("f%02d", i))
+		}
+		save := func(unread ...string) client.BackupID {
+			h.Begin()
+			chunk, record := nodetest.WholeChunk(h.Put([]byte("scan"))), &api.Coverage{LeftOut: [][]byte{[]byte("never")}}
+			var entries []tree.Entry
+			for _, name := range append(names, "share") {
+				switch {
+				case slices.Contains(unread, name):
+					record.LeftOut = append(record.LeftOut, []byte(name))
+				case name == "share":
+					entries = append(entries, tree.Entry{Path: name, Kind: tree.Dir}, nodetest.FileOf("share/scan", 0, chunk))
+				default:
+					entries = append(entries, nodetest.FileOf(name, 0, chunk))
+				}
+			}
+			id, err := h.Commit(&api.Manifest{Paths: [][]byte{[]byte("/srv")}, Coverage: record}, entries...)
+			require.NoError(t, err)
+			return id
+		}
+		for _, gap := range [][]string{{"share"}, names[:catalog.LeastFiles]} {
+			first, good := save(names[90]), save(names[91])
+			lacking := save(gap...)
+			save(gap...)
+			expiring := c.expiring(west, "ward")
+			require.NotContains(t, expiring, good)
+			require.Contains(t, expiring, first, "one small file is no gap")
+			require.Contains(t, expiring, lacking)
+			save()
+			require.Contains(t, c.expiring(west, "ward"), good)
+		}
+	})
+}
+
+func TestR30_ABackupWithAnExcludeHidesNoAttackOnWhatItLeftOut(t *testing.T) {
+	srv := t.TempDir()
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		chartsFrom(9000, 1).writeTo(t, srv)
+		require.NoError(t, os.WriteFile(filepath.Join(srv, "program"), nodetest.NoiseBytes(1, 50_000), 0o644)) // so that no backup shrinks
+		chartsFrom(0, 200).writeTo(t, filepath.Join(srv, "archive"))
+		c.save("east", client.Paths(srv))
+		c.saveWithout(srv, noArchive)
+		good := c.save("east", client.Paths(srv))
+		require.False(t, good.Unusual)
+		c.saveWithout(srv, noArchive)
+		c.saveWithout(srv, client.Filter{Exclude: []string{"arch*"}})
+		chartsFrom(1000, 200).writeTo(t, filepath.Join(srv, "archive"))
+		require.True(t, c.save("east", client.Paths(srv)).Unusual)
+		c.requireLastNormal(good.ID)
+	})
+}
+
+func TestR17_AQuickJobNeitherDisplacesTheFullOneNorHidesThatItShrank(t *testing.T) {
+	srv := t.TempDir()
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		chartsFrom(0, 4).writeTo(t, srv)
+		chartsFrom(10, 2).writeTo(t, filepath.Join(srv, "home"))
+		chartsFrom(20, 4).writeTo(t, filepath.Join(srv, "archive"))
+		full := c.save("east", client.Paths(srv))
+		for _, quick := range []client.Filter{{OneFileSystem: true}, {ExcludeCaches: true}, noArchive} {
+			earlier := c.saveWithout(srv, quick).ID
+			require.Zero(t, c.saveWithout(srv, quick).ShrunkFrom)
+			require.Contains(t, c.expiring(east, "ward"), earlier)
+			require.NotContains(t, c.expiring(east, "ward"), full.ID)
+		}
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(srv, "home")), os.RemoveAll(filepath.Join(srv, "archive"))))
+		require.Equal(t, full.LogicalBytes, c.save("east", client.Paths(srv)).ShrunkFrom)
+	})
+}
+
+func TestR30_AFullBackupThatTheOtherSiteParkedIsFoundBehindAQuickOne(t *testing.T) {
+	srv := t.TempDir()
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		chartsFrom(9000, 1).writeTo(t, srv)
+		c.cut()
+		chartsFrom(0, 200).writeTo(t, filepath.Join(srv, "archive"))
+		c.park("west", client.Paths(srv), ofWard)
+		allow := c.joinWithoutCommits()
+		c.saveWithout(srv, noArchive)
+		chartsFrom(1000, 200).writeTo(t, filepath.Join(srv, "archive"))
+		attack, reader := c.save("east", client.Paths(srv)), c.Client("east")
+		require.False(t, attack.Unusual, "east knows of no archive")
+		allow()
+		c.Await("the attack is marked", func() bool {
+			listing, err := reader.Describe(c.ctx, attack.ID)
+			return err == nil && listing.Unusual
+		})
+	})
+}
+
+func TestR17_AnEmptyFolderStaysAcceptedAfterAnotherJob(t *testing.T) {
+	spool, etc := t.TempDir(), t.TempDir()
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		chartsFrom(0, 1).writeTo(t, spool)
+		chartsFrom(1, 1).writeTo(t, etc)
+		c.save("east", client.Paths(spool))
+		require.NoError(t, os.Remove(filepath.Join(spool, "0")))
+		_, err := c.Client("east").Backup(c.ctx, client.Paths(spool), client.BackupOptions{Source: "ward", AllowEmpty: true})
+		require.NoError(t, err)
+		for _, other := range []client.Input{client.Paths(etc), nodetest.Text("dump")} {
+			c.save("east", other)
+			_, err = c.Client("east").Backup(c.ctx, client.Paths(t.TempDir()), ofWard)
+			require.ErrorContains(t, err, "empty", "a new name is held against the source's last backup")
+			c.save("east", client.Paths(spool))
+		}
+	})
+}
