@@ -43,6 +43,9 @@ func (c *Client) twinAway(ctx context.Context, route remote.Route, cell vault.Ce
 func (c *Client) holdAlone(ctx context.Context, at vault.Site, cell vault.CellID, request *api.LoneHoldRequest) (*api.LoneHoldReply, error) {
 	route := c.anywhere(cell).At(at).With(twoSiteChange)
 	reply, err := judged(ctx, route, remote.Judge{Site: at, Cell: cell}, api.HoldAlone, request, &request.Ticket)
+	if id, none := vault.ID16[BackupID](request.Backup); none == nil && KindOf(err) == Unknown {
+		return nil, errMayChange(id, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -105,7 +105,7 @@ func finalAnswer[Request any](
 	reply, err := judged(ctx, c.routeTo(id).Gathered().With(twoSiteChange), home, method, request, ticket)
 	switch {
 	case KindOf(err) == Unknown:
-		return nil, vault.Errorf(Unknown, "the change to backup %s may or may not take effect: %w", id, err)
+		return nil, errMayChange(id, err)
 	case KindOf(err) == NotFound:
 		return nil, vault.Errorf(NotFound, "no such backup: %s", id)
 	case err != nil:
@@ -116,6 +116,10 @@ func finalAnswer[Request any](
 		c.cluster.NoteErased(id, true)
 	}
 	return reply, nil
+}
+
+func errMayChange(id BackupID, why error) error {
+	return vault.Errorf(Unknown, "the change to backup %s may or may not take effect: %w", id, why)
 }
 
 func changed(reply *api.ChangeReply, err error) (*Listing, error) {

@@ -13,4 +13,7 @@ The table is in `catalog/admission.go`. Its test drives each way through the log
 
 Replicas of 0.6.0 apply the same log during an upgrade, so a guard may refuse only what that release did, unless the command has a field of level 3. That is why a redaction and a repeat are spared the check for lost chunks in the log, and have the cells asked instead.
 
-**What is not done.** A guard's condition is still a field of the command, and one that is unset is not checked. Revocations and closing cases are still judged by the gateway.
+**Conditions.** A guard's condition is a field of the command, and at first one that was unset was not checked. At level 3 the log refuses a command that has neither the condition nor a waiver by name.
+Deriving the waivers from the unset fields would prove nothing, so each is set where the gateway learns that it applies. Writing this showed that the log never checked a group's members for emptiness, although its table said so. Their gateway does, and the row now says that.
+
+**What is not done.** Revocations and closing cases are still judged by the gateway.

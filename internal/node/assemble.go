@@ -423,7 +423,7 @@ func (n *node) openGateway() error {
 	parked := parking.New(parking.Config{
 		Peers: n.gated, Log: n.rebuild.Opened(), Logger: n.logger, Twin: n.twin, Keys: n.keys, Claims: claims, Names: door.Names,
 		GiveTwin: n.rebuild.GiveTwin, HearRevocations: n.settings.ConfirmAtBothSites, Doubts: n.revocations().Doubts, Server: n.server,
-		ReopenCases: cases.ParkedReopener(n.gated, n.cell),
+		ReopenCases: cases.ParkedReopener(n.gated, n.cell), ClashesInOtherCells: door.ClashesInOtherCells,
 	})
 	n.reporters = append(n.reporters, parked.Report)
 	logHolds := cases.Register(cases.Config{

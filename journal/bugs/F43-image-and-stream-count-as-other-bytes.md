@@ -1,13 +1,15 @@
-# F43: `--once` calls an image's bytes other bytes
+# F43: `--once` called an image's bytes other bytes
 
-Open. Nothing has been tried yet.
+Fixed.
 
 **Found by** a tester of the core who kept a record (a model).
 
-**How it shows.** A sparse file is saved with `--image`, and then as a stream of the same name with `--once`. That exits 3. Nothing is lost.
+**How it showed.** A sparse file was saved with `--image`, and then as a stream of the same name with `--once`. That exited 3.
 
-**Cause.** `names.Fingerprint` compares lists of chunks. An image has holes where a stream has chunks of zeros.
+**Cause.** Only lists of chunks were compared. An image has holes where a stream has chunks of zeros, and may be cut in other places.
 
-**A way to fix it.** Compare the bytes where two lists of one length differ, as `diff` does in the client.
+**Fix.** If either is an image and their sizes agree, the node compares the bytes where the cuts differ, with the code of `diff`. Between two cells or two sites' parked backups only the lists are exchanged, so equal bytes can still be refused there.
 
-**Test.** `TestKnownBug_F43`.
+**Cost.** Such a commit reads those chunks, one at a time.
+
+**Tests.** `TestR22_AnImageAndAStreamOfTheSameBytesAreTheSame`.

@@ -89,5 +89,9 @@ func sameContent(from, to *Snapshot, a, b *tree.Entry) (bool, error) {
 	if a.Content.Equal(b.Content) {
 		return true, nil
 	}
-	return sameBytes(from, to, a.Content, b.Content)
+	return tree.SameBytes(from.ctx, from.stored(a), to.stored(b))
+}
+
+func (s *Snapshot) stored(file *tree.Entry) tree.Stored {
+	return tree.Stored{Content: file.Content, Nodes: s.chunks.Tree, Chunk: s.Chunk}
 }

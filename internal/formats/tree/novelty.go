@@ -45,6 +45,14 @@ func (t Surveyed) Within(refs refset.Set) bool {
 	return (t.Draft == nil || len(t.Draft.blanks) == 0) && refs.Covers(t.Refs)
 }
 
+// Chunks returns how many distinct ones the tree reaches.
+func (t Surveyed) Chunks() int {
+	if t.Draft != nil {
+		return t.Refs.Len() + len(t.Draft.blanks)
+	}
+	return t.Refs.Len()
+}
+
 // NewSince counts what a tree has that none of some earlier ones has.
 func (t Surveyed) NewSince(ctx context.Context, earlier ...Surveyed) (Novelty, error) {
 	known := &keySample{keys: map[uint64]struct{}{}, highest: math.MaxUint64, most: maxComparedKeys}

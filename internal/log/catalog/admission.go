@@ -23,6 +23,30 @@ const (
 	waysIn
 )
 
+// Waivers name the guards that a command does without, although its way in has them. From level 3 on, the log refuses
+// a command that has neither a guard's condition nor its waiver. So a step that a gateway skips is not taken for a pass.
+type Waivers uint32
+
+// The waivers. They are logged.
+const (
+	// NamesItsWaivers puts a command under this rule. One whose record is tracked is under it anyway.
+	NamesItsWaivers Waivers = 1 << iota
+	// AnyName is for a backup that need not be the only one of its name.
+	AnyName
+	// NoQuota is for a source that has been found to have none.
+	NoQuota
+	// InNoUpload is for an object that is neither a part of a multipart upload nor its completion.
+	InNoUpload
+)
+
+// QuotaWaiver returns the waiver that goes with the outcome of holding a backup against its source's quota.
+func QuotaWaiver(c *Charge) Waivers {
+	if c == nil {
+		return NoQuota
+	}
+	return 0
+}
+
 // applicant is what asks to become a backup.
 type applicant struct {
 	way wayIn
@@ -36,10 +60,22 @@ type applicant struct {
 
 // guard is one reason to refuse an applicant. Its check writes nothing to the store.
 type guard struct {
-	name   string
-	check  func(*machine, *applicant) error
+	name  string
+	check func(*machine, *applicant) error
+	// isSet reports whether the command has all that the check needs, or a waiver.
+	isSet  func(*Commit) bool
 	waived map[wayIn]string
 }
+
+func (c *Commit) waives(w Waivers) bool { return Waivers(c.Waived)&w != 0 }
+
+func needsNothing(*Commit) bool { return true }
+func hasFence(c *Commit) bool   { return c.Backup.Object == nil || c.BucketFence != nil }
+func hasUpload(c *Commit) bool {
+	return c.Backup.Object == nil || len(c.Within) == idSize || c.waives(InNoUpload)
+}
+func hasName(c *Commit) bool      { return c.Once != nil || c.waives(AnyName) }
+func hasAllowance(c *Commit) bool { return c.Backup.Charge.GetAllowance() != nil || c.waives(NoQuota) }
 
 const (
 	judgedWhenParked = "it was judged when it was parked, and that has been acknowledged"
@@ -54,28 +90,33 @@ var notForObjects = map[wayIn]string{
 
 // guards run in this order. The quota comes last, since it completes the record's charge.
 var guards = []guard{
-	{"emptiness", (*machine).checkNotEmptied, map[wayIn]string{
+	{"emptiness", (*machine).checkNotEmptied, needsNothing, map[wayIn]string{
+		byGroup:     "a member has no upload to note its parent's files, so its gateway judges it",
 		byUnparking: judgedWhenParked, byRedaction: "an officer may take every file out", byRepeat: addsNoBackup,
 	}},
-	{"key holders", (*machine).checkKeyHolders, map[wayIn]string{
+	{"key holders", (*machine).checkKeyHolders, needsNothing, map[wayIn]string{
 		byUnparking: "repair keeps a parked key, and the cell's fence covers the twin's", byRepeat: "its gateway asks the holders (R19)",
 	}},
-	{"lost chunks", (*machine).checkNoLoss, map[wayIn]string{
+	{"lost chunks", (*machine).checkNoLoss, needsNothing, map[wayIn]string{
 		byRedaction: "the twin asks about every chunk before it decides (R19)", byRepeat: "its gateway asks about every chunk (R19)",
 	}},
-	{"bucket", (*machine).checkBucket, notForObjects},
-	{"multipart upload", (*machine).checkWithin, notForObjects},
-	{"name", (*machine).checkName, map[wayIn]string{byRedaction: takesAPlace, byRepeat: addsNoBackup}},
-	{"quota", (*machine).checkQuota, map[wayIn]string{
+	{"bucket", (*machine).checkBucket, hasFence, notForObjects},
+	{"multipart upload", (*machine).checkWithin, hasUpload, notForObjects},
+	{"name", (*machine).checkName, hasName, map[wayIn]string{byRedaction: takesAPlace, byRepeat: addsNoBackup}},
+	{"quota", (*machine).checkQuota, hasAllowance, map[wayIn]string{
 		byUnparking: judgedWhenParked, byRedaction: takesAPlace, byRepeat: addsNoBackup,
 	}},
 }
 
 // admission returns the first refusal of any guard.
 func (m *machine) admission(a *applicant) error {
+	isStrict := a.commit.Backup.Tracked || a.commit.waives(NamesItsWaivers)
 	for _, g := range guards {
 		if _, waived := g.waived[a.way]; waived {
 			continue
+		}
+		if isStrict && !g.isSet(a.commit) { // another try helps if the level has risen since its gateway began
+			return vault.Errorf(vault.Busy, "backup %s has not been held against the guard %q", a.upload.ID(), g.name)
 		}
 		if err := g.check(m, a); err != nil {
 			return err

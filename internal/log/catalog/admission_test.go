@@ -64,7 +64,7 @@ func (w *world) groupOfOne(alone bool) *Command {
 func TestEveryWayInMeetsEveryGuardThatIsNotWaivedByName(t *testing.T) {
 	// The columns are: upload, group, parking, unparking, redaction, repeat.
 	applies := map[string]string{
-		"emptiness":        "yyy---",
+		"emptiness":        "y-y---",
 		"key holders":      "yyy-y-",
 		"lost chunks":      "yyyy--",
 		"bucket":           "yy----",
@@ -87,6 +87,36 @@ func TestEveryWayInMeetsEveryGuardThatIsNotWaivedByName(t *testing.T) {
 				require.NoError(t, err, "%s, way %d", g.name, way)
 				require.NotEmpty(t, g.waived[way])
 			}
+		}
+	}
+}
+
+func TestAConditionThatIsNeitherGivenNorWaivedIsRefused(t *testing.T) {
+	const all = NamesItsWaivers | AnyName | NoQuota | InNoUpload
+	object := func(c *Commit) {
+		c.Backup.Object, c.Backup.NameHash, c.BucketFence = new(ObjectState), []byte("ab"), new(uint64)
+	}
+	// A guard that judges by the record and the log alone has nothing to forget.
+	forgetting := map[string]func(*Commit){
+		"emptiness": nil, "key holders": nil, "lost chunks": nil,
+		"bucket":           func(c *Commit) { object(c); c.BucketFence = nil },
+		"multipart upload": func(c *Commit) { object(c); c.Waived = uint32(all &^ InNoUpload) },
+		"name":             func(c *Commit) { c.Backup.Tracked, c.Waived = true, uint32(NoQuota) },
+		"quota":            func(c *Commit) { c.Backup.Charge, c.Waived = new(Charge), uint32(all&^NoQuota) },
+	}
+	commit := func(edit func(*Commit)) error {
+		w := newWorld(t)
+		command := w.commitCommands(w.begin(east, laptop()), 1, refsOf(1))[0]
+		command.GetCommit().Waived = uint32(all)
+		edit(command.GetCommit())
+		_, err := w.try(east, command)
+		return err
+	}
+	require.NoError(t, commit(object))
+	for _, g := range guards {
+		require.Contains(t, forgetting, g.name, "each guard has a row")
+		if forget := forgetting[g.name]; forget != nil {
+			require.ErrorContains(t, commit(forget), `the guard "`+g.name)
 		}
 	}
 }

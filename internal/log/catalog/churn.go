@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -35,11 +36,28 @@ type Comparison struct {
 	// Suspect and Gaps are as in a Backup.
 	Suspect bool
 	Gaps    policy.Omissions
+	// richer are those of the earlier backups that have over twice its chunks.
+	richer []*Backup
+}
+
+// Weigh notes how many distinct chunks an earlier backup has, and the new one.
+func (c *Comparison) Weigh(earlier *Backup, itsChunks, chunks int) {
+	if itsChunks-chunks >= LeastFiles && itsChunks > 2*chunks {
+		c.richer = append(c.richer, earlier)
+	}
+}
+
+// suspects reports whether b may be bad although no mark says so. A disk that was wiped into holes has lost
+// its chunks, but has kept its size and has nothing new. So has one that was only trimmed, which is why that is no alarm.
+func (c Comparison) suspects(b *Backup) bool {
+	return c.Suspect || slices.ContainsFunc(c.richer, func(earlier *Backup) bool {
+		return b.LogicalBytes >= earlier.LogicalBytes/2 && policy.Omissions(b.Filters).Within(earlier.Filters)
+	})
 }
 
 // Mark puts the outcome in the record of b, the new backup.
 func (c Comparison) Mark(b *Backup) {
-	b.Churn, b.Suspect = c.Churn(b), c.Suspect && b.Tracked
+	b.Churn, b.Suspect = c.Churn(b), c.suspects(b) && b.Tracked
 	if b.Tracked && b.Churn != nil {
 		b.ComparedWith, b.Gaps = c.Last.firstOrder(), c.Gaps
 	}

@@ -1305,7 +1305,9 @@ type Commit struct {
 	// Level 3, for an object: its source's bucket fence, from before the gateway read the bucket's settings.
 	BucketFence *uint64 `protobuf:"fixed64,860,opt,name=bucket_fence,json=bucketFence,proto3,oneof" json:"bucket_fence,omitempty"`
 	// Level 3, for a part or a completion: the multipart upload, which must be open.
-	Within        []byte `protobuf:"bytes,861,opt,name=within,proto3" json:"within,omitempty"`
+	Within []byte `protobuf:"bytes,861,opt,name=within,proto3" json:"within,omitempty"`
+	// Level 3: a catalog.Waivers.
+	Waived        uint32 `protobuf:"varint,820,opt,name=waived,proto3" json:"waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1396,13 @@ func (x *Commit) GetWithin() []byte {
 		return x.Within
 	}
 	return nil
+}
+
+func (x *Commit) GetWaived() uint32 {
+	if x != nil {
+		return x.Waived
+	}
+	return 0
 }
 
 // BucketChanged moves the fence of an S3 bucket, whose settings have changed.
@@ -3490,7 +3499,7 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
-	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xdd\x02\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xf6\x02\n" +
 	"\x06Commit\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12 \n" +
@@ -3500,7 +3509,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12,\n" +
 	"\x04once\x18\xd2\x01 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\x12'\n" +
 	"\fbucket_fence\x18\xdc\x06 \x01(\x06H\x00R\vbucketFence\x88\x01\x01\x12\x17\n" +
-	"\x06within\x18\xdd\x06 \x01(\fR\x06withinB\x0f\n" +
+	"\x06within\x18\xdd\x06 \x01(\fR\x06within\x12\x17\n" +
+	"\x06waived\x18\xb4\x06 \x01(\rR\x06waivedB\x0f\n" +
 	"\r_bucket_fence\"=\n" +
 	"\rBucketChanged\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +

@@ -655,6 +655,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Checkpoints = m.Checkpoints
 	r.AllowEmpty = m.AllowEmpty
 	r.Once = m.Once.CloneVT()
+	r.Waived = m.Waived
 	if rhs := m.Ticket; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Ticket }); ok {
 			r.Ticket = vtpb.CloneVT()
@@ -3064,6 +3065,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x35
 		i--
 		dAtA[i] = 0xe1
+	}
+	if m.Waived != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Waived))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Once != nil {
 		size, err := m.Once.MarshalToSizedBufferVT(dAtA[:i])
@@ -5924,6 +5932,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.Once != nil {
 		l = m.Once.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Waived != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Waived))
 	}
 	if m.BucketFence != nil {
 		n += 10
@@ -9655,6 +9666,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 820:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waived", wireType)
+			}
+			m.Waived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Waived |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 860:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BucketFence", wireType)
@@ -17013,6 +17043,25 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 820:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waived", wireType)
+			}
+			m.Waived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Waived |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 860:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BucketFence", wireType)

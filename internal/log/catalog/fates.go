@@ -132,7 +132,7 @@ func (b *Backup) lacks(tiers []*policy.Tier, counted time.Duration) (longest *Pe
 		if lock.Until < b.Lock.GetUntil() && b.Lock.lasts(b.Made) < lock.Length {
 			lock.Until = b.Lock.Until + 1 // its own was dated by fast clocks, and only a later date counts as a change
 		}
-		if lock.Length -= int64(counted); lock.Length > 0 && lock.Until > max(b.Lock.GetUntil(), longest.GetUntil()) {
+		if lock.Length -= int64(counted); lock.Length > 0 && lock.Until > b.Lock.GetUntil() && lock.Length > longest.GetLength() {
 			longest = lock
 		}
 	}

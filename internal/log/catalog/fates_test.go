@@ -153,3 +153,9 @@ func TestR17_WhatAnEarlierReleaseLeftUnmarkedDisplacesNoGoodBackup(t *testing.T)
 		assert.GreaterOrEqual(t, w.keptFor(t, ids[1]), policy.AlarmWindow, name)
 	}
 }
+
+func TestR17_BesideALockThatFastClocksDatedTheLongestTierWins(t *testing.T) {
+	b := &Backup{Lock: &Period{Until: (20 * year).Milliseconds(), Length: int64(time.Minute)}}
+	lock := b.lacks([]*policy.Tier{{LockNanos: int64(time.Hour)}, {LockYears: 7}}, 0)
+	require.Greater(t, time.Duration(lock.GetLength()), 6*year)
+}

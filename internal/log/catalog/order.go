@@ -25,6 +25,8 @@ const (
 	// While the orders are ahead, a commit leaves leastRoom of them free after its source's last backup, and one more
 	// for each roomEvery since that. The other site may have parked backups that belong in between.
 	leastRoom, roomEvery = 1000, 100 * time.Millisecond
+	// Nothing is parked unless the sites have been apart for leastCut.
+	leastCut = 4 * time.Second
 	// mostLeeway keeps a leeway within a time.Duration, in milliseconds.
 	mostLeeway = int64(100 * wildJump / time.Millisecond)
 )
@@ -48,11 +50,24 @@ func (m *machine) nextOrder(b *Backup) uint64 {
 			return max(order, totals.LastOrder+1)
 		}
 	case b.Tracked && b.Object == nil && order > orderAt(b.Created)+aheadSpan:
+		if m.mayFollowACut() {
+			order += aheadSpan
+		}
 		if last := Newest(m, b.Source); last != nil {
 			return max(order, last.Order+leastRoom+uint64(Since(m, m.meta.now(), last.Made)/roomEvery))
 		}
 	}
 	return order
+}
+
+// mayFollowACut reports whether the next commit may be the cell's first since backups were parked, so that it must leave
+// them their orders. That holds at most once in leastCut, so the date still catches up.
+func (m *machine) mayFollowACut() bool {
+	for id := range Listed(m, "", number(m.meta.order)) {
+		last := liveBackup(m, id)
+		return last.Placing != nil || time.Duration(m.meta.now().RunTime-last.Made.GetRunTime()) >= leastCut
+	}
+	return true
 }
 
 // noteOrders is for a backup that is being parked. A tracked one leaves the cell's orders as they are.
@@ -116,9 +131,12 @@ func (m *machine) place(b *Backup, today int64, clocks *Clocks) {
 		p.Date = today - (time.Duration(m.meta.now().RunTime-b.Made.GetRunTime()) + MaxTick).Milliseconds()
 		p.Leeway += b.Created - p.Date
 		b.Created = latest
+		p.Date = b.clientsDateWithin(p.Date, latest+dateSlack, p.Date)
+	} else if earlier := b.Created - clocks.Apart; clocks.Apart > 2*dateSlack { // the sites still disagree
+		p.Date = b.clientsDateWithin(earlier-dateSlack, b.Created+clocks.Apart+dateSlack, p.Date)
 	}
 	wanted := b.Order
-	if wanted > orderAt(p.Date)+aheadSpan {
+	if wanted > orderAt(p.Date)+aheadSpan || wanted < orderAt(p.Date) {
 		wanted = orderAfter(b.Parking.CellOrder, p.Date)
 	}
 	before, after := m.neighbours(b, wanted, func(other *Backup) bool { return b.cameAfter(other, p.Date, clocks.Apart) })
@@ -128,6 +146,15 @@ func (m *machine) place(b *Backup, today int64, clocks *Clocks) {
 		wanted = before.GetOrder() + (after.Order-before.GetOrder())/64 // most that are still to come belong after it
 	}
 	b.Placing, b.Order = p, max(wanted, before.GetOrder()+1)
+}
+
+// clientsDateWithin returns when b was made by its client's clock, if that lies between two dates, and otherwise a third.
+// The source has one clock for the backups that it parks at either site. It decides only what the servers' clocks leave open.
+func (b *Backup) clientsDateWithin(earliest, latest, otherwise int64) int64 {
+	if date := b.ID().AskedAt() + b.Timing.GetTook(); earliest <= date && date <= latest {
+		return date
+	}
+	return otherwise
 }
 
 // neighbours returns the backups between which a parked one belongs. Either may be nil. It searches from an order near them.

@@ -98,7 +98,7 @@ func ToCompare(r rsm.Reader, id vault.BackupID) (b, last *Backup) {
 
 // ToMark returns the intent that gives a misjudged backup the outcome of a new comparison.
 func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
-	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1, Suspect: c.Suspect}
+	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1, Suspect: c.suspects(b)}
 	marks.Gaps = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Gaps, []uint32(c.Gaps)))))
 	if b.Churn.GetUnusual() && (c.Last.Incomplete || c.Last.ShrunkFrom != nil) { // it may lack the very files that were replaced
 		marks.Churn = b.Churn

@@ -39,7 +39,7 @@ func LastBefore(r rsm.Reader, source string, series uint32, next *Backup) *Backu
 		parked := GetParked(r, idAtEnd(k))
 		switch {
 		case parked == nil || !parked.standsIn(series):
-		case next != nil && parked.cameAfter(next, parked.Created, 0):
+		case next != nil && (parked.ID() == next.ID() || parked.cameAfter(next, parked.Created, 0)):
 		case committed == nil || parked.cameAfter(committed, parked.Created, 0):
 			return parked
 		default:

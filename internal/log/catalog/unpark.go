@@ -60,7 +60,11 @@ func (m *machine) unpark(id vault.BackupID, c *Unpark) error {
 		return vault.Errorf(vault.Busy, "parked backup %s is being erased, or waits for an officer", id)
 	}
 	parts := b.EncodedRefs(m)
-	if err := m.admission(&applicant{byUnparking, &Upload{Id: b.Id, Source: b.Source}, &Commit{Once: c.Once, Backup: b}, parts}); err != nil {
+	commit := &Commit{Once: c.Once, Backup: b}
+	if !b.Parking.Once {
+		commit.Waived = uint32(AnyName)
+	}
+	if err := m.admission(&applicant{byUnparking, &Upload{Id: b.Id, Source: b.Source}, commit, parts}); err != nil {
 		return err
 	}
 	b.Wraps[m.at.Site.Other()], b.Unparked, b.Clashes = c.TwinsWrap, c.Date, c.Clashes

@@ -97,7 +97,8 @@ func (g *Gateway) compareWithAll(
 		if b.tree.Refs, err = g.Twin.Refs(b.ID()); err != nil {
 			return compared, -1, err
 		}
-		if record == last && len(n.deserted)+len(unread) == 0 && n.Within(b.tree.Refs) {
+		compared.Weigh(record, b.tree.Chunks(), n.Chunks())
+		if len(fuller) == 0 && len(n.deserted)+len(unread) == 0 && n.Within(b.tree.Refs) {
 			return compared, -1, nil
 		}
 		if err := g.openTree(ctx, b); err != nil {

@@ -81,7 +81,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 			return nil, err
 		}
 	} else if request.Once { // before the quota, since a repeat adds nothing
-		verdict, err := g.judgeOnce(ctx, u, request.Manifest)
+		verdict, err := g.judgeOnce(ctx, from, u, request.Manifest)
 		if err != nil {
 			return nil, err
 		}
@@ -92,10 +92,13 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 			return g.answerParked(ctx, from, verdict.parked)
 		}
 		commit.Once = verdict.condition
+	} else {
+		commit.Waived |= catalog.AnyName
 	}
 	if commit.Charge, err = g.Quotas.Charge(ctx, charged); err != nil {
 		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
+	commit.Waived |= catalog.QuotaWaiver(commit.Charge)
 	commit.Ticket, commit.Caller, commit.Terms = ticket(), from, terms
 	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
 	if err != nil {

@@ -279,10 +279,12 @@ func (x *JoinedGroup) GetWraps() []*catalog.Wrap {
 
 // NameRequest asks a cell for its backups of a stream's name. It needs level 3.
 type NameRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	FromTwin      bool                   `protobuf:"varint,3,opt,name=from_twin,json=fromTwin,proto3" json:"from_twin,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Source   string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Name     []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	FromTwin bool                   `protobuf:"varint,3,opt,name=from_twin,json=fromTwin,proto3" json:"from_twin,omitempty"`
+	// It is for a parked backup, which has taken its name already, and so waits for no rival.
+	IsParked      bool `protobuf:"varint,820,opt,name=is_parked,json=isParked,proto3" json:"is_parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *NameRequest) GetFromTwin() bool {
 	return false
 }
 
+func (x *NameRequest) GetIsParked() bool {
+	if x != nil {
+		return x.IsParked
+	}
+	return false
+}
+
 var File_internal_node_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_node_gateway_gateway_proto_rawDesc = "" +
@@ -356,11 +365,12 @@ const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"m\n" +
 	"\vJoinedGroup\x12/\n" +
 	"\x05group\x18\x01 \x01(\v2\x19.lockvault.catalog.UploadR\x05group\x12-\n" +
-	"\x05wraps\x18\x02 \x03(\v2\x17.lockvault.catalog.WrapR\x05wraps\"V\n" +
+	"\x05wraps\x18\x02 \x03(\v2\x17.lockvault.catalog.WrapR\x05wraps\"t\n" +
 	"\vNameRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1b\n" +
-	"\tfrom_twin\x18\x03 \x01(\bR\bfromTwinB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
+	"\tfrom_twin\x18\x03 \x01(\bR\bfromTwin\x12\x1c\n" +
+	"\tis_parked\x18\xb4\x06 \x01(\bR\bisParkedB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
 
 var (
 	file_internal_node_gateway_gateway_proto_rawDescOnce sync.Once

@@ -165,6 +165,7 @@ func (m *NameRequest) CloneVT() *NameRequest {
 	r := new(NameRequest)
 	r.Source = m.Source
 	r.FromTwin = m.FromTwin
+	r.IsParked = m.IsParked
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -496,6 +497,18 @@ func (m *NameRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsParked {
+		i--
+		if m.IsParked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FromTwin {
 		i--
 		if m.FromTwin {
@@ -649,6 +662,9 @@ func (m *NameRequest) SizeVT() (n int) {
 	}
 	if m.FromTwin {
 		n += 2
+	}
+	if m.IsParked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1325,6 +1341,26 @@ func (m *NameRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromTwin = bool(v != 0)
+		case 820:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsParked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsParked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2014,6 +2050,26 @@ func (m *NameRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FromTwin = bool(v != 0)
+		case 820:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsParked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsParked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

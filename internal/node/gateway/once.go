@@ -32,18 +32,18 @@ type onceVerdict struct {
 }
 
 // judgeOnce waits a little for a rival or a change that is under way. The manifest must have its root.
-func (g *Gateway) judgeOnce(ctx context.Context, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
+func (g *Gateway) judgeOnce(ctx context.Context, from *vault.Identity, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
 	if g.Keys.StreamHash(u.Source, manifest) == nil || manifest.Object != nil {
 		return verdict, errNoStream
 	}
 	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
-		verdict, err = g.tryOnce(ctx, u, manifest)
+		verdict, err = g.tryOnce(ctx, from, u, manifest)
 		return vault.NoEffect(err)
 	})
 	return verdict, err
 }
 
-func (g *Gateway) tryOnce(ctx context.Context, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
+func (g *Gateway) tryOnce(ctx context.Context, from *vault.Identity, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
 	query := names.Query{Source: u.Source, Name: keys.NameOf(manifest)}
 	hash := g.Keys.NameHash(query.Source, query.Name)
 	if err := g.checkNameAtTwin(ctx, u.Upload, manifest); err != nil {
@@ -66,12 +66,12 @@ func (g *Gateway) tryOnce(ctx context.Context, u *upload, manifest *api.Manifest
 	}
 	switch {
 	case len(saved.Committed()) > 0:
-		verdict.earlier, err = g.standBy(ctx, u, manifest, saved)
+		verdict.earlier, err = g.standBy(ctx, from, u, manifest, saved)
 	case len(saved.Backups) > 0:
-		if err := g.checkSameBytes(ctx, manifest, saved.Fingerprint, saved.Backups[0].Listing()); err != nil {
+		if err := g.checkSameBytes(ctx, manifest, saved, saved.Backups[0].Listing()); err != nil {
 			return verdict, err
 		}
-		if verdict.parked = parkedAlike(state, u.Upload, saved); verdict.parked == nil || !u.MayPark {
+		if verdict.parked = parkedAlike(state, from, u.Upload, saved); verdict.parked == nil || !u.MayPark {
 			return onceVerdict{}, errStillParked(saved.Backups[0].ID())
 		}
 	case g.guardsInLog():
@@ -83,14 +83,14 @@ func (g *Gateway) tryOnce(ctx context.Context, u *upload, manifest *api.Manifest
 }
 
 // standBy returns the committed backup that answers for the upload.
-func (g *Gateway) standBy(ctx context.Context, u *upload, manifest *api.Manifest, saved names.Saved) (*api.Backup, error) {
+func (g *Gateway) standBy(ctx context.Context, from *vault.Identity, u *upload, manifest *api.Manifest, saved names.Saved) (*api.Backup, error) {
 	committed := saved.Committed()
 	sound := slices.IndexFunc(committed, func(b *catalog.Backup) bool { return !b.Damaged })
 	earlier := committed[max(sound, 0)]
 	if err := g.Twin.AwaitSettled(ctx, earlier.ID()); err != nil {
 		return nil, err
 	}
-	if err := g.checkSameBytes(ctx, manifest, saved.Fingerprint, earlier.Listing()); err != nil {
+	if err := g.checkSameBytes(ctx, manifest, saved, earlier.Listing()); err != nil {
 		return nil, err
 	}
 	if earlier.Damaged {
@@ -100,5 +100,5 @@ func (g *Gateway) standBy(ctx context.Context, u *upload, manifest *api.Manifest
 	if err := g.confirmAgain(ctx, earlier.ID(), time.Time{}); err != nil {
 		return nil, err
 	}
-	return g.Twin.Prolong(ctx, earlier, u.Upload)
+	return g.Twin.Prolong(ctx, from, earlier, u.Upload)
 }

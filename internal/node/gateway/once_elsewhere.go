@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/node/names"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
@@ -26,12 +27,12 @@ func (g *Gateway) askForName(ctx context.Context, at vault.Site, cell vault.Cell
 	if !g.guardsInLog() {
 		return nil, nil
 	}
-	request := &NameRequest{Source: u.Source, Name: keys.NameOf(manifest), FromTwin: cell == u.ID().Cell()}
+	request := &NameRequest{Source: u.Source, Name: keys.NameOf(manifest), FromTwin: cell == u.ID().Cell(), IsParked: u.Expected}
 	reply, err := nameCall.Call(ctx, g.Peers.Cell(at, cell), request)
 	if err != nil || reply.Backup == nil {
 		return nil, err
 	}
-	return reply.Backup, g.checkSameBytes(ctx, manifest, reply.Fingerprint, reply.Backup)
+	return reply.Backup, g.checkSameBytes(ctx, manifest, names.Saved{Fingerprint: reply.Fingerprint}, reply.Backup)
 }
 
 // checkNameAtTwin fails if the twin has parked the name, or holds it back. It must come before the upload reserves
@@ -61,6 +62,22 @@ func (g *Gateway) checkNameInOtherCells(ctx context.Context, u *catalog.Upload, 
 	return asking.Wait()
 }
 
+// ClashesInOtherCells reports whether any has other bytes under a parked stream's name.
+// A mark is not worth keeping it parked for, so one that does not answer is passed over.
+func (g *Gateway) ClashesInOtherCells(ctx context.Context, parked *catalog.Backup, manifest *api.Manifest) bool {
+	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
+	defer cancel()
+	u := &catalog.Upload{Id: parked.Id, Source: parked.Source, Expected: true}
+	for _, at := range []vault.Site{u.ID().Home(), u.ID().Home().Other()} {
+		for _, cell := range g.Twin.OtherCellsOf(u.Source) {
+			if _, err := g.askForName(ctx, at, cell, u, manifest); vault.KindOf(err) == vault.Locked {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (g *Gateway) serveName(ctx context.Context, _ *vault.Identity, request *NameRequest) (*api.StreamReply, error) {
 	if err := g.Log.Barrier(ctx); err != nil {
 		return nil, err
@@ -70,7 +87,7 @@ func (g *Gateway) serveName(ctx context.Context, _ *vault.Identity, request *Nam
 	query := names.Query{Source: request.Source, Name: request.Name}
 	if request.FromTwin {
 		query.Admits = func(b *catalog.Backup) bool { return b.Parking != nil } // it has the others itself
-	} else if g.Keys.NameHash(query.Source, query.Name).Reserved(state, query.Source) {
+	} else if !request.IsParked && g.Keys.NameHash(query.Source, query.Name).Reserved(state, query.Source) {
 		return nil, vault.Errorf(vault.Busy, "another cell may be saving the same name of source %q", query.Source)
 	}
 	saved, err := g.Names.FindOnce(ctx, state, query)

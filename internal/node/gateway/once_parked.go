@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -20,7 +19,9 @@ func (g *Gateway) guardsInLog() bool { return g.Peers.Map().Level() >= vault.Gua
 
 // judgeOnceAlone is judgeOnce for an upload that is to be parked, by what this site knows. It returns a parked backup that
 // answers for the upload, or else the log's condition. No committed one can answer, since only both sites can extend its keep or its lock.
-func (g *Gateway) judgeOnceAlone(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) (verdict onceVerdict, _ error) {
+func (g *Gateway) judgeOnceAlone(
+	ctx context.Context, from *vault.Identity, u *catalog.Upload, manifest *api.Manifest,
+) (verdict onceVerdict, _ error) {
 	hash := g.Keys.StreamHash(u.Source, manifest)
 	if hash == nil {
 		return verdict, errNoStream
@@ -35,21 +36,21 @@ func (g *Gateway) judgeOnceAlone(ctx context.Context, u *catalog.Upload, manifes
 	defer release()
 	saved, err := g.Names.FindOnce(ctx, state, names.Query{Source: u.Source, Name: keys.NameOf(manifest)})
 	if err == nil && len(saved.Backups) > 0 {
-		err = g.checkSameBytes(ctx, manifest, saved.Fingerprint, saved.Backups[0].Listing())
+		err = g.checkSameBytes(ctx, manifest, saved, saved.Backups[0].Listing())
 	}
 	if err != nil {
 		return verdict, err
 	}
-	if verdict.parked = parkedAlike(state, u, saved); verdict.parked == nil && g.guardsInLog() {
+	if verdict.parked = parkedAlike(state, from, u, saved); verdict.parked == nil && g.guardsInLog() {
 		verdict.condition = catalog.OnceWithParked(state, u.Source, *hash, u.Round)
 	}
 	return verdict, nil
 }
 
-// checkSameBytes fails as Locked unless a stream has an earlier backup's fingerprint.
-func (g *Gateway) checkSameBytes(ctx context.Context, manifest *api.Manifest, fingerprint []byte, earlier *api.Backup) error {
-	own, err := g.Names.Fingerprint(ctx, manifest)
-	if err == nil && !bytes.Equal(own, fingerprint) {
+// checkSameBytes fails as Locked unless a stream has an earlier backup's bytes.
+func (g *Gateway) checkSameBytes(ctx context.Context, manifest *api.Manifest, saved names.Saved, earlier *api.Backup) error {
+	same, err := g.Names.Holds(ctx, manifest, saved)
+	if err == nil && !same {
 		return vault.Errorf(vault.Locked, "no backup was made: source %q has other bytes under that name, in backup %s",
 			earlier.Source, vault.BackupID(earlier.Id))
 	}
@@ -57,13 +58,14 @@ func (g *Gateway) checkSameBytes(ctx context.Context, manifest *api.Manifest, fi
 }
 
 // parkedAlike returns one of a name's backups that is parked, and will be committed with all that the upload asks for, or nil.
-func parkedAlike(state rsm.Reader, u *catalog.Upload, saved names.Saved) *catalog.Backup {
+// Another credential may have been revoked at the other site, and what it has parked may then never be committed.
+func parkedAlike(state rsm.Reader, from *vault.Identity, u *catalog.Upload, saved names.Saved) *catalog.Backup {
 	for _, b := range saved.Backups {
 		asked := b.Parking
 		if !asked.GetOnce() || b.Stuck() || catalog.GetIntent(state, b.ID()) != nil {
 			continue
 		}
-		if proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) {
+		if proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) && proto.Equal(asked.Caller, api.CallerOf(from)) {
 			return b
 		}
 	}

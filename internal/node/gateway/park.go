@@ -54,7 +54,7 @@ func (g *Gateway) park(
 		return nil, vault.Errorf(vault.Invalid, "an object of a bucket cannot be parked")
 	}
 	if request.Once {
-		verdict, err := g.judgeOnceAlone(ctx, b.Upload, request.Manifest)
+		verdict, err := g.judgeOnceAlone(ctx, from, b.Upload, request.Manifest)
 		if err != nil {
 			return nil, vault.NoEffect(err)
 		}
@@ -62,10 +62,13 @@ func (g *Gateway) park(
 			return g.answerParked(ctx, from, verdict.parked)
 		}
 		commit.Once = verdict.condition
+	} else {
+		commit.Waived |= catalog.AnyName
 	}
 	if commit.Charge, err = g.Quotas.ChargeParked(ctx, b); err != nil {
 		return nil, vault.NoEffect(err)
 	}
+	commit.Waived |= catalog.QuotaWaiver(commit.Charge)
 	commit.Parking = &catalog.Parking{Once: request.Once, Caller: api.CallerOf(from)}
 	if err := g.Twin.Park(ctx, b.Upload, commit); err != nil {
 		return nil, err

@@ -126,10 +126,14 @@ func (f *Finder) startRead(b *catalog.Backup) candidate {
 	return candidate{b, f.keys.StartRead(b)}
 }
 
+func errLeaving(row *catalog.Backup) error {
+	return vault.Errorf(vault.Unavailable,
+		"backup %s may be the one of that name: this site has removed it, and has yet to hear that the other has", row.ID())
+}
+
 func (c candidate) manifest(ctx context.Context) (*api.Manifest, error) {
 	if c.Leaving() {
-		return nil, vault.Errorf(vault.Unavailable,
-			"backup %s may be the one of that name: this site has removed it, and has yet to hear that the other has", c.ID())
+		return nil, errLeaving(c.Backup)
 	}
 	manifest, err := c.reading.Manifest(ctx)
 	switch {
@@ -142,9 +146,8 @@ func (c candidate) manifest(ctx context.Context) (*api.Manifest, error) {
 	return nil, vault.Errorf(vault.Unavailable, "read the name of backup %s: %v", c.ID(), err)
 }
 
-// Fingerprint returns a digest that two streams share only if they hold the same bytes, or nil if a redaction has taken
-// the stream out. It reads only the tree: a cluster's clients all cut the same bytes into the same chunks.
-func (f *Finder) Fingerprint(ctx context.Context, manifest *api.Manifest) ([]byte, error) {
+// file returns a stream's entry, or nil if a redaction has taken it out.
+func (f *Finder) file(ctx context.Context, manifest *api.Manifest) (*tree.Entry, error) {
 	root, err := vault.ParsePointer(manifest.Root)
 	if err != nil {
 		return nil, err
@@ -153,7 +156,46 @@ func (f *Finder) Fingerprint(ctx context.Context, manifest *api.Manifest) ([]byt
 	if vault.KindOf(err) == vault.NotFound {
 		return nil, nil
 	}
+	return file, err
+}
+
+// Holds reports whether a stream has the bytes that are saved under its name.
+func (f *Finder) Holds(ctx context.Context, manifest *api.Manifest, saved Saved) (bool, error) {
+	own, err := f.fingerprint(ctx, manifest)
 	if err != nil {
+		return false, err
+	}
+	return f.matches(ctx, manifest, own, saved)
+}
+
+// matches reads data only if either is an image, which may be cut in other places, and has holes for zeros.
+func (f *Finder) matches(ctx context.Context, manifest *api.Manifest, fingerprint []byte, saved Saved) (bool, error) {
+	if same := bytes.Equal(fingerprint, saved.Fingerprint); same || saved.manifest == nil || cmp.Or(manifest.Image, saved.manifest.Image) == nil {
+		return same, nil
+	}
+	a, err := f.file(ctx, manifest)
+	b, otherErr := f.file(ctx, saved.manifest)
+	if err := cmp.Or(err, otherErr); err != nil || a == nil || a.Size != b.Size {
+		return false, err
+	}
+	return tree.SameBytes(ctx, f.stored(a), f.stored(b))
+}
+
+func (f *Finder) stored(file *tree.Entry) tree.Stored {
+	return tree.Stored{Content: file.Content, Nodes: f.chunks, Chunk: func(ctx context.Context, dst []byte, p *vault.Pointer) ([]byte, error) {
+		plain, err := f.chunks(ctx, []vault.Pointer{*p})
+		if err != nil {
+			return nil, err
+		}
+		return append(dst, plain[0]...), nil
+	}}
+}
+
+// fingerprint returns a digest that two streams share only if they hold the same bytes, or nil if a redaction has taken
+// the stream out. It reads only the tree: a cluster's clients all cut the same bytes into the same chunks.
+func (f *Finder) fingerprint(ctx context.Context, manifest *api.Manifest) ([]byte, error) {
+	file, err := f.file(ctx, manifest)
+	if file == nil {
 		return nil, err
 	}
 	digest := sha256.New()
@@ -171,6 +213,8 @@ func (f *Finder) Fingerprint(ctx context.Context, manifest *api.Manifest) ([]byt
 type Saved struct {
 	Backups     []*catalog.Backup // newest first
 	Fingerprint []byte
+	// manifest is that of the backup with the fingerprint. It is nil if another cell has that backup.
+	manifest *api.Manifest
 }
 
 // Committed returns those of the backups that are not parked.
@@ -180,20 +224,50 @@ func (s Saved) Committed() []*catalog.Backup {
 
 // FindOnce is Find for a name that is to have one content. It fails as Locked if it has two.
 func (f *Finder) FindOnce(ctx context.Context, state rsm.Reader, q Query) (saved Saved, _ error) {
-	for stream, err := range f.Find(ctx, state, q) {
+	var leaving []*catalog.Backup
+	living := q
+	living.Admits = func(b *catalog.Backup) bool {
+		admitted := q.Admits == nil || q.Admits(b)
+		if admitted && b.Leaving() {
+			leaving = append(leaving, b)
+		}
+		return admitted && !b.Leaving()
+	}
+	for stream, err := range f.Find(ctx, state, living) {
+		if err == nil {
+			err = f.addTo(ctx, &saved, stream)
+		}
 		if err != nil {
 			return Saved{}, err
 		}
-		fingerprint, err := f.Fingerprint(ctx, stream.Manifest)
-		switch {
-		case err != nil:
-			return Saved{}, vault.Errorf(vault.KindOf(err), "backup %s has that name, and cannot be read: %v", stream.ID(), err)
-		case fingerprint == nil:
-			continue
-		case saved.Fingerprint != nil && !bytes.Equal(fingerprint, saved.Fingerprint):
-			return Saved{}, api.TwoContents(stream.Id, saved.Backups[0].Id)
+	}
+	for _, row := range leaving {
+		if !slices.ContainsFunc(saved.Backups, func(b *catalog.Backup) bool { return cannotDiffer(b, row) }) {
+			return Saved{}, errLeaving(row)
 		}
-		saved.Backups, saved.Fingerprint = append(saved.Backups, stream.Backup), fingerprint
 	}
 	return saved, nil
+}
+
+// cannotDiffer reports whether two backups have the same bytes if they have the same name, since both were saved once.
+// A removal in doubt then changes no answer, although its name can no longer be read.
+func cannotDiffer(a, b *catalog.Backup) bool {
+	return a.Independent && b.Independent && !a.Clashes && !b.Clashes && a.Parking == nil
+}
+
+func (f *Finder) addTo(ctx context.Context, saved *Saved, stream Stream) error {
+	fingerprint, err := f.fingerprint(ctx, stream.Manifest)
+	same := true
+	if err == nil && fingerprint != nil && saved.Fingerprint != nil {
+		same, err = f.matches(ctx, stream.Manifest, fingerprint, *saved)
+	}
+	switch {
+	case err != nil:
+		return vault.Errorf(vault.KindOf(err), "backup %s has that name, and cannot be read: %v", stream.ID(), err)
+	case !same:
+		return api.TwoContents(stream.Id, saved.Backups[0].Id)
+	case fingerprint != nil:
+		*saved = Saved{append(saved.Backups, stream.Backup), fingerprint, stream.Manifest}
+	}
+	return nil
 }

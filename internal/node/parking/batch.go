@@ -1,7 +1,6 @@
 package parking
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -230,6 +229,7 @@ func (b *batch) judgeName(ctx context.Context, m *member) error {
 	if err != nil {
 		return err
 	}
+	m.unpark.Clashes = b.ClashesInOtherCells(ctx, m.Backup, manifest)
 	query := names.Query{Source: m.Source, Name: keys.NameOf(manifest), CommittedOnly: true}
 	hash := b.Keys.NameHash(query.Source, query.Name)
 	if err := b.Twin.ReserveName(ctx, &catalog.Upload{Id: m.Id, Source: m.Source}, hash); err != nil {
@@ -246,8 +246,8 @@ func (b *batch) judgeName(ctx context.Context, m *member) error {
 	if err != nil || len(saved.Backups) == 0 {
 		return err
 	}
-	fingerprint, err := b.Names.Fingerprint(ctx, manifest)
-	m.unpark.Clashes = !bytes.Equal(fingerprint, saved.Fingerprint)
+	same, err := b.Names.Holds(ctx, manifest, saved)
+	m.unpark.Clashes = m.unpark.Clashes || !same
 	return err
 }
 

@@ -12,6 +12,6 @@ func (b *batch) freeFromPolicies(ctx context.Context, m *member) error {
 	if !m.Parking.Once || m.Independent || catalog.NewPeriod(m.Created, m.Parking.Keep) != nil {
 		return nil
 	}
-	_, err := b.Twin.Prolong(ctx, m.Backup, &catalog.Upload{By: m.Parking.Caller.GetName()})
+	_, err := b.Twin.Prolong(ctx, nil, m.Backup, &catalog.Upload{By: m.Parking.Caller.GetName()})
 	return err
 }

@@ -51,6 +51,8 @@ type Config struct {
 	Keys   *keys.Service
 	Claims *claim.Service
 	Names  *names.Finder
+	// ClashesInOtherCells reports whether any has other bytes under a parked stream's name.
+	ClashesInOtherCells func(context.Context, *catalog.Backup, *api.Manifest) bool
 	// GiveTwin returns once the other site has some refs, which its catalog has made roots.
 	GiveTwin func(context.Context, refset.Set) error
 	// ReopenCases reopens the erasure cases that have closed without seeing some parked backups.

@@ -49,20 +49,20 @@ func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error)
 	if err := s.checkCell(b.Upload); err != nil {
 		return nil, err
 	}
-	charge, err := s.judgeForBothSites(ctx, b, limit)
+	elsewhere, parked, err := s.usedAtBothSites(ctx, b.Source)
+	if err != nil {
+		return nil, s.note(b.Source, limit, err)
+	}
+	charge, err := s.judgeForBothSites(ctx, b, limit, elsewhere)
+	if vault.KindOf(err) == vault.Full && parked > 0 { // one that has been committed meanwhile has counted twice
+		if _, left, failed := s.usedAtBothSites(ctx, b.Source); failed == nil && left < parked {
+			return nil, vault.Errorf(vault.Busy, "parked backups of %q are being committed", b.Source)
+		}
+	}
 	return charge, s.note(b.Source, limit, err)
 }
 
-func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
-	elsewhere, _, err := s.usedBesideAccount(ctx, b.Source)
-	if err != nil {
-		return nil, err
-	}
-	parked, err := s.parkedAtTwin(ctx, b.Source)
-	if err != nil {
-		return nil, err
-	}
-	elsewhere.Bytes += parked
+func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64, elsewhere *api.Usage) (*catalog.Charge, error) {
 	charge, err := s.judge(ctx, b, limit, elsewhere)
 	if err != nil {
 		return nil, err

@@ -43,6 +43,17 @@ func (s *Service) usedBesideAccount(ctx context.Context, source string) (all *ap
 	return &api.Usage{Backups: elsewhere.Backups, Bytes: elsewhere.Bytes + parked}, parked, nil
 }
 
+// usedAtBothSites is usedBesideAccount with the twin's parked backups too.
+func (s *Service) usedAtBothSites(ctx context.Context, source string) (all *api.Usage, parked uint64, _ error) {
+	all, here, err := s.usedBesideAccount(ctx, source)
+	if err != nil {
+		return nil, 0, err
+	}
+	there, err := s.parkedAtTwin(ctx, source)
+	all.Bytes += there
+	return all, here + there, err
+}
+
 var parkedCall = wire.NewMethod[api.UsageRequest, api.Usage]("quota.parked", vault.RoleNode, wire.NeedsLeader)
 
 // parkedAtTwin returns what the source's parked backups use there. This replica then has all that the twin has committed instead.

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -15,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
@@ -113,4 +115,35 @@ func TestEntriesThatLeadToNoBackupAreLimited(t *testing.T) {
 		time.Sleep(wasteFor + time.Second)
 		require.NoError(t, enter("laptop", 0, 0))
 	})
+}
+
+func TestParkedBytesCountOnceAndInEveryCell(t *testing.T) {
+	const limit = 1 << 30
+	s := newService(t, &site.Quota{Sources: "*", Bytes: limit})
+	s.config.Size = func(context.Context, refset.Set) (uint64, error) { return 0, nil }
+	log := func(command *catalog.Command) {
+		_, err := s.config.Log.Propose(t.Context(), rsm.Catalog, command.Encode())
+		require.NoError(t, err)
+	}
+	group, parked, next := vault.NewBackupID(0, 0, 1, 1), vault.NewBackupID(0, 0, 1, 2), vault.NewBackupID(0, 0, 1, 3)
+	members := []*catalog.GroupMember{{Id: parked[:], Source: "laptop"}}
+	log(&catalog.Command{Id: group[:], Op: &catalog.Command_OpenGroup{OpenGroup: &catalog.OpenGroup{Alone: true, Members: members}}})
+	record := &catalog.Backup{
+		Source: "laptop", Files: 1, Wraps: []*catalog.Wrap{{}, {}}, Parking: new(catalog.Parking),
+		Charge: &catalog.Charge{Whole: limit * 3 / 4, Added: limit * 3 / 4, Allowance: &catalog.Allowance{Bytes: limit}},
+	}
+	commits := []*catalog.GroupCommit{{Commit: &catalog.Commit{Backup: record}}}
+	log(&catalog.Command{Id: group[:], Op: &catalog.Command_CommitGroup{CommitGroup: &catalog.CommitGroup{Members: commits}}})
+
+	used, err := s.serveCellUsage(t.Context(), nil, &api.UsageRequest{Source: "laptop"})
+	require.NoError(t, err)
+	assert.Positive(t, used.Backups, "or another cell would never ask again")
+	assert.Greater(t, used.Bytes, uint64(limit/2))
+
+	s.config.TwinHasParked = func(context.Context) (bool, error) {
+		log(catalog.ToUnpark(parked, &catalog.Unpark{TwinsWrap: new(catalog.Wrap)}))
+		return false, nil
+	}
+	_, err = s.Charge(t.Context(), Backup{Upload: &catalog.Upload{Id: next[:], Source: "laptop"}})
+	require.ErrorIs(t, err, vault.Busy, "its client tries again")
 }

@@ -57,7 +57,7 @@ func (s *Service) usedIn(ctx context.Context, cell vault.CellID, source string) 
 	return used, err
 }
 
-// serveCellUsage measures the source's backups in this cell alone.
+// serveCellUsage measures the source's backups in this cell alone. Its parked ones count as one.
 func (s *Service) serveCellUsage(ctx context.Context, _ *vault.Identity, request *api.UsageRequest) (*api.Usage, error) {
 	if err := catalog.CheckName("source", request.Source); err != nil {
 		return nil, err
@@ -65,6 +65,8 @@ func (s *Service) serveCellUsage(ctx context.Context, _ *vault.Identity, request
 	if err := s.config.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
+	var parked uint64 // first, so that one which is committed meanwhile is not missed
+	s.config.Log.View(func(r rsm.Reader) { parked = catalog.ParkedBytes(r, request.Source) })
 	used, err := s.refine(ctx, request.Source, func(*catalog.Account) bool { return false })
-	return &api.Usage{Backups: used.Backups, Bytes: used.AtMost}, err
+	return &api.Usage{Backups: used.Backups + min(parked, 1), Bytes: used.AtMost + parked}, err
 }

@@ -110,6 +110,10 @@ func (t *Terms) apply(commit *catalog.Commit, u *catalog.Upload, object *api.Obj
 	}
 	b := commit.Backup
 	commit.BucketFence, commit.Within = &t.Fence, object.Upload
+	commit.Waived |= uint32(catalog.NamesItsWaivers)
+	if len(object.Upload) == 0 {
+		commit.Waived |= uint32(catalog.InNoUpload)
+	}
 	b.Object.Completes = object.Completes()
 	if object.Kind == api.Object_PART {
 		b.Object.PartOf = object.Upload

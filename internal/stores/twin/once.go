@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -121,9 +122,9 @@ func (s *Service) extensions(b *catalog.Backup, u *catalog.Upload, date int64) (
 
 // Prolong gives an earlier backup the retention and the lock that an upload has asked for, where it has less.
 // It returns the backup's listing, or fails as Busy if that has gone meanwhile.
-func (s *Service) Prolong(ctx context.Context, b *catalog.Backup, u *catalog.Upload) (*api.Backup, error) {
+func (s *Service) Prolong(ctx context.Context, caller *vault.Identity, b *catalog.Backup, u *catalog.Upload) (*api.Backup, error) {
 	date, err := s.Today(ctx)
-	if err != nil {
+	if err := cmp.Or(err, s.admitAgain(caller)); err != nil {
 		return nil, err
 	}
 	listing := view(s, catalog.GetHolds).Listing(b)

@@ -1,9 +1,11 @@
 package away_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,11 +16,15 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
 // This test draws histories of sources that each save a folder and a dump, and holds the real nodes against the manual.
+
+var leftOut = flag.String("leave-out", "",
+	"to trace a failure, draw histories without some of: old, clocks, outages, twins, tidying, busy, sizes, partial, emptied")
+
+func drawn(what string) bool { return !strings.Contains(*leftOut, what) }
 
 // night is one backup of a series, and what the manual says of it.
 type night struct {
@@ -47,6 +53,8 @@ type hospital struct {
 	random  *rand.Rand
 	clients [vault.Sites]*client.Client
 	lives   []*life
+	servers []*server
+	twins   []*life
 	seeds   uint64
 }
 
@@ -62,7 +70,7 @@ func (h *hospital) change(l *life) (event string) {
 	switch {
 	case len(l.nights) == 0:
 		return "first"
-	case mayReplace && (l.busy == 1 || l.busy == 0 && draw == 0):
+	case mayReplace && (l.busy == 1 || l.busy == 0 && draw == 0 && drawn("busy")):
 		l.busy++
 		l.files = slices.Concat(h.fresh(size*3/4), l.files[size*3/4:])
 		return "busy"
@@ -70,6 +78,7 @@ func (h *hospital) change(l *life) (event string) {
 		l.files, l.attacked = h.fresh(size), true
 		l.nights[len(l.nights)-1].precious = true
 		return "attack"
+	case !drawn("sizes"):
 	case draw <= 3 && size < 200:
 		l.files = slices.Concat(l.files, h.fresh(2*size))
 		return "grown"
@@ -107,6 +116,9 @@ func (h *hospital) pass(nights int, park bool, sites ...vault.Site) {
 			}
 			l.nights = append(l.nights, n)
 		}
+		for _, s := range h.servers {
+			h.serverNight(s, park, sites)
+		}
 		time.Sleep(3 * time.Second) // more than the skew that is allowed
 	}
 }
@@ -132,9 +144,16 @@ func (h *hospital) beginUnderOldRelease() {
 func (h *hospital) outage(fastWhileParking bool) {
 	odd := vault.Site(h.random.IntN(vault.Sites))
 	h.cut()
-	if fastWhileParking { // no date can then order two sites' backups, so one site makes all
+	if drawn("twins") {
+		defer h.giveUpSecondCopies(h.parkTwice())
+	}
+	switch {
+	case !drawn("outages"):
+	case !drawn("clocks"):
+		h.pass(3, true, east, west)
+	case fastWhileParking: // no server's date can then order two sites' backups, so one site makes all
 		h.withClocks(h.at(odd), 10*time.Minute, func() { h.pass(2, true, odd) })
-	} else {
+	default:
 		h.withClocks(h.at(odd), 10*time.Minute, func() { h.parkNoise(nodetest.SiteNames[odd], "other", h.random.Uint64()) })
 		h.pass(3, true, east, west)
 	}
@@ -164,16 +183,18 @@ func (h *hospital) tidy(round uint64) {
 
 // check holds each series against the marks, and against a policy that keeps next to nothing.
 func (h *hospital) check() {
-	planner, err := policy.NewPlanner([]*policy.Rules{{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*policy.Tier{{}, {}, {}, {}}}})
-	require.NoError(h.T, err)
-	for _, l := range h.lives {
-		expiresAt, listed := map[client.BackupID]time.Duration{}, map[client.BackupID]*client.Listing{}
-		h.ViewCurrent(h.at(vault.Site(h.random.IntN(vault.Sites)))[0], func(r rsm.Reader) {
-			orders, _ := catalog.Orders(r, planner, l.source)
-			for _, o := range orders {
-				expiresAt[o.Backup.ID()] = time.Duration(o.Age.Length)
-			}
-		})
+	lives := slices.Concat(h.lives, h.twins)
+	for _, s := range h.servers {
+		lives = append(lives, &s.life)
+		_, expires := h.expiring(east, s.source)[s.full.id]
+		assert.False(h.T, expires, "the last full one expires: %s", s.source)
+	}
+	for i, l := range lives {
+		at := vault.Site(i % vault.Sites)
+		if i < len(h.lives) {
+			at = vault.Site(h.random.IntN(vault.Sites))
+		}
+		expiresAt, listed := h.expiring(at, l.source), map[client.BackupID]*client.Listing{}
 		var order []int
 		for _, listing := range nodetest.Collect(h.T, h.clients[east].List(h.ctx, l.source)) {
 			if at := slices.IndexFunc(l.nights, func(n *night) bool { return n.id == listing.ID }); at >= 0 {
@@ -202,16 +223,21 @@ func TestR17_NoPolicyExpiresTheLastGoodBackup(t *testing.T) {
 				for i := range 16 {
 					h.lives = append(h.lives, &life{source: fmt.Sprint("ward-", i/2), isDump: i%2 == 0, files: h.fresh(40)})
 				}
-				h.beginUnderOldRelease()
+				h.addServers(seed)
+				if drawn("old") {
+					h.beginUnderOldRelease()
+				}
 				for round := range uint64(2) {
 					h.pass(2, false, east, west)
-					if h.random.IntN(2) == 0 {
+					if h.random.IntN(2) == 0 && drawn("clocks") {
 						h.withClocks(h.Machines, 10*time.Minute, func() { h.pass(1, false, east, west) })
 					}
 					h.outage((seed+round)%2 == 1)
 					h.check()
-					h.tidy(round)
-					h.check()
+					if drawn("tidying") {
+						h.tidy(round)
+						h.check()
+					}
 				}
 			})
 		})

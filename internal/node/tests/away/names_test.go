@@ -3,12 +3,16 @@
 package away_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -138,5 +142,76 @@ func TestQ5_TheStartOfAParkedIDNamesNoSavedBackup(t *testing.T) {
 		id, err := c.Client("").Resolve(c.ctx, saved[0].String()[:12], "")
 		require.NoError(t, err, "a restore needs one site")
 		require.Equal(t, saved[0], id)
+	})
+}
+
+func TestR24_WhatAnotherCredentialHasParkedAnswersForNoRepeat(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		machine, options := c.issue("db", client.RoleSource), client.BackupOptions{Source: "db", Once: true, Park: true}
+		c.cut()
+		first, err := machine[east].Backup(c.ctx, nodetest.Text("7"), options)
+		require.ErrorIs(t, err, client.OneSite)
+		again, err := machine[east].Backup(c.ctx, nodetest.Text("7"), options)
+		require.ErrorIs(t, err, client.OneSite)
+		require.Equal(t, first.ID, again.ID)
+		require.NotEqual(t, first.ID, c.park("east", nodetest.Text("7"), options).ID, "the other site may have revoked the first")
+	})
+}
+
+func TestR26_ARepeatIsJudgedByARevocationThatComesWhileItRuns(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		machine, options := c.issue("db", client.RoleSource), client.BackupOptions{Source: "db", Once: true}
+		first, err := machine[east].Backup(c.ctx, nodetest.Text("7"), options)
+		require.NoError(t, err)
+		var revoked atomic.Bool
+		c.Steer(func(call *nodetest.HeldCall) error {
+			if call.Method == "gateway.name" && !revoked.Swap(true) {
+				_, err := c.Client("").Revoke(c.ctx, "db")
+				assert.NoError(t, err)
+			}
+			return call.Send()
+		})
+		options.Lock = client.Span{Duration: time.Hour}
+		_, err = machine[east].Backup(c.ctx, nodetest.Text("7"), options)
+		require.Error(t, err)
+		require.Zero(t, c.describe("east", first.ID).LockedUntil)
+	})
+}
+
+func TestR22_TwoContentsThatAreParkedAtTwoSitesAreRefusedToReaders(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		for _, at := range nodetest.SiteNames {
+			c.park(at, client.Stream("7", strings.NewReader(at)), client.BackupOptions{Source: "db", Once: true})
+			c.park(at, nodetest.Text("8"), client.BackupOptions{Source: "db", Once: true})
+		}
+		for _, at := range nodetest.SiteNames {
+			_, err := c.Client(at).Newest(c.ctx, client.NewestOptions{Source: "db", Stream: "7", Once: true, Parked: true})
+			require.ErrorIs(t, err, client.Locked)
+			_, err = c.Client(at).Newest(c.ctx, client.NewestOptions{Source: "db", Stream: "8", Once: true, Parked: true})
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestALoneHoldWhoseOutcomeIsUnknownNamesItsBackup(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		id := c.Save("east", "db")
+		c.cut()
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		answered := make(chan struct{})
+		defer close(answered)
+		c.BeforeProposals(func(p *nodetest.Proposal) {
+			if bytes.Contains(p.Command, []byte("the court's order")) {
+				cancel()
+			}
+			if ctx.Err() != nil {
+				<-answered // nor can the request be withdrawn
+			}
+		})
+		_, err := c.Client("east").Hold(ctx, id, "court", "the court's order")
+		require.ErrorIs(t, err, client.Unknown)
+		require.ErrorContains(t, err, id.String())
 	})
 }

@@ -212,3 +212,28 @@ func TestR17_AnEmptyFolderStaysAcceptedAfterAnotherJob(t *testing.T) {
 		}
 	})
 }
+
+func TestR17_AFileThatIsWipedIntoHolesSparesItsLastBackup(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.ctx}.ByHand(nodetest.MachineNamed("ward"))
+		defer done()
+		save := func(chunks uint64) client.BackupID {
+			h.Begin()
+			extents := []tree.Extent{{Length: 1<<20 - int64(chunks)*chartBytes}}
+			for seed := range chunks {
+				extents = append(extents, nodetest.WholeChunk(h.Put(nodetest.NoiseBytes(seed, chartBytes))))
+			}
+			var files []tree.Entry
+			for i, x := range extents {
+				files = append(files, nodetest.FileOf(fmt.Sprintf("%03d", i), 0, x))
+			}
+			id, err := h.Commit(&api.Manifest{Paths: [][]byte{[]byte("/disks")}}, files...)
+			require.NoError(t, err)
+			return id
+		}
+		first, good := save(60), save(50)
+		require.Zero(t, c.describe("east", save(0)).ShrunkFrom)
+		require.Less(t, c.expiring(east, "ward")[first], time.Second)
+		require.GreaterOrEqual(t, c.expiring(east, "ward")[good], policy.AlarmWindow)
+	})
+}

@@ -1,6 +1,7 @@
 package away_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -88,4 +89,41 @@ func TestR24_ASiteThatReturnsWithWrongClocksMovesNoParkedBackupsDates(t *testing
 			})
 		})
 	}
+}
+
+func TestR24_ASourcesOwnClockOrdersWhatItParksAtSitesThatDisagree(t *testing.T) {
+	for _, untilCommit := range []bool{false, true} {
+		t.Run(fmt.Sprint("until the commit ", untilCommit), func(t *testing.T) {
+			withSites(t, 1, func(_ *testing.T, c twoSites) {
+				var want []client.BackupID
+				c.cut()
+				c.withClocks(c.at(east), 10*time.Minute, func() {
+					for seed, at := range []string{"west", "east", "west", "east"} {
+						want = append(want, c.parkNoise(at, "ward", uint64(seed)))
+						time.Sleep(2 * time.Second)
+					}
+					if untilCommit {
+						nodetest.Join(c.at(east), c.at(west))
+						c.Await("all are committed", func() bool { return len(c.parked("east"))+len(c.parked("west")) == 0 })
+					}
+				})
+				c.heal()
+				c.requireOrder(want...)
+			})
+		})
+	}
+}
+
+func TestR24_AParkedBackupIsListedBeforeAnotherSourcesNewerOneAfterFastClocks(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		var want []client.BackupID
+		c.withClocks(c.Machines, 10*time.Minute, func() { want = append(want, c.Save("east", "a")) })
+		c.cut()
+		want = append(want, c.parkNoise("east", "b", 1))
+		allow := c.joinWithoutCommits()
+		want = append(want, c.Save("west", "c"))
+		allow()
+		c.Healthy()
+		require.Equal(t, want, c.saved("east"))
+	})
 }

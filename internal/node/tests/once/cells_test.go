@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,15 +15,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/gateway"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
 // withSplitSource runs a test while a source's first backup, of "first", waits in cell 0. Its second is in a cell that was added since.
-func withSplitSource(t *testing.T, firstIsOnce bool, test func(s *nodetest.Steered, save func(name string, seed uint64) error, finishFirst func() error)) {
+func withSplitSource(t *testing.T, first client.BackupOptions, test func(s *nodetest.Steered, save func(name string, seed uint64) error, finishFirst func() error)) {
 	t.Parallel()
 	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.CatalogCells = 2 }, func(t *testing.T, s *nodetest.Steered) {
 		grown, source := s.Secrets.Map.CloneVT(), ""
@@ -30,10 +33,11 @@ func withSplitSource(t *testing.T, firstIsOnce bool, test func(s *nodetest.Steer
 		for i := 0; source == "" || grown.CellFor(source) != 1; i++ {
 			source = fmt.Sprint("db-", i)
 		}
+		first.Source = source
 		data, producer := io.Pipe()
 		ended := make(chan error, 1)
 		go func() {
-			_, err := s.Client("west").Backup(t.Context(), client.Stream("first", data), client.BackupOptions{Source: source, Once: firstIsOnce})
+			_, err := s.Client("west").Backup(t.Context(), client.Stream("first", data), first)
 			ended <- err
 		}()
 		_, err := producer.Write(segment(1))
@@ -57,7 +61,7 @@ func withSplitSource(t *testing.T, firstIsOnce bool, test func(s *nodetest.Steer
 
 func TestF40_ANameIsTakenInEachCellOfItsSource(t *testing.T) {
 	var taken error
-	withSplitSource(t, false, func(s *nodetest.Steered, save func(string, uint64) error, finishFirst func() error) {
+	withSplitSource(t, client.BackupOptions{}, func(s *nodetest.Steered, save func(string, uint64) error, finishFirst func() error) {
 		require.NoError(s.T, finishFirst())
 		taken = save("first", 2)
 	})
@@ -65,7 +69,7 @@ func TestF40_ANameIsTakenInEachCellOfItsSource(t *testing.T) {
 }
 
 func TestQ3_RivalsInTwoCellsDoNotBothSaveAName(t *testing.T) {
-	withSplitSource(t, true, func(s *nodetest.Steered, save func(string, uint64) error, finishFirst func() error) {
+	withSplitSource(t, once, func(s *nodetest.Steered, save func(string, uint64) error, finishFirst func() error) {
 		var (
 			rivalled atomic.Bool
 			rival    error
@@ -80,5 +84,30 @@ func TestQ3_RivalsInTwoCellsDoNotBothSaveAName(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.True(s.T, rivalled.Load())
 		require.Error(s.T, errors.Join(first, rival))
+	})
+}
+
+func TestR24_AParkedNameClashesWithARivalInAnotherCell(t *testing.T) {
+	withSplitSource(t, client.BackupOptions{Once: true, Park: true}, func(s *nodetest.Steered, save func(string, uint64) error, finishFirst func() error) {
+		require.NoError(s.T, save("first", 2))
+		var sites [vault.Sites][]*nodetest.Machine
+		for _, m := range s.Machines {
+			at := m.Config.Self().SiteID()
+			sites[at] = append(sites[at], m)
+		}
+		nodetest.Split(sites[0], sites[1])
+		time.Sleep(nodetest.SettleTime)
+		s.Steer(func(call *nodetest.HeldCall) error {
+			if asked, is := call.Request.(*gateway.NameRequest); is {
+				asked.Name = []byte("another") // as if only the other site had the rival
+			}
+			return call.Send()
+		})
+		require.ErrorIs(s.T, finishFirst(), client.OneSite)
+		s.Steer(nil)
+		nodetest.Join(sites[0], sites[1])
+		s.Healthy()
+		listed := nodetest.Collect(s.T, s.Client("").List(s.T.Context(), ""))
+		require.True(s.T, slices.ContainsFunc(listed, func(l *client.Listing) bool { return l.Clashes }))
 	})
 }

@@ -77,7 +77,7 @@ func TestQ2_NoPolicyExpiresANameThatWasSavedOnce(t *testing.T) {
 			a.BeforeProposals(func(p *nodetest.Proposal) {
 				var c catalog.Command
 				if p.Machine == rsm.Catalog && c.UnmarshalVT(p.Command[1:]) == nil && c.GetPark() != nil {
-					c.GetPark().Once, c.GetPark().Backup.Independent = nil, false
+					c.GetPark().Once, c.GetPark().Backup.Independent, c.GetPark().Backup.Tracked = nil, false, false
 					p.Command = c.Encode()
 				}
 			})
