@@ -170,14 +170,17 @@ func (c *Client) parkedStream(ctx context.Context, request *api.ListRequest, opt
 	return found, nil
 }
 
-// parkedNames is streamNames for the parked backups of both sites.
-func (c *Client) parkedNames(ctx context.Context, source string) (names []string, _ error) {
+// parkedNames is streamNames for the parked backups of both sites. It passes over one that is away, and says so.
+func (c *Client) parkedNames(ctx context.Context, source string) (names []string, heardBoth bool, _ error) {
+	heard := 0
 	for _, there := range c.inReach(ctx, 0, 1) {
 		some, err := there.streamNames(ctx, &api.ListRequest{Source: source, Parked: true})
 		if err := there.unlessGone(ctx, err); err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		names = append(names, some...)
+		if names = append(names, some...); err == nil {
+			heard++
+		}
 	}
-	return names, nil
+	return names, heard == vault.Sites, nil
 }

@@ -29,7 +29,7 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	if KindOf(err) != NotFound || !wal.IsSegment(name) && !wal.IsHistory(name) {
 		return err
 	}
-	parked, parkedErr := c.parkedNames(ctx, source) // first, since they may be committed meanwhile
+	parked, heardBoth, parkedErr := c.parkedNames(ctx, source) // first, since they may be committed meanwhile
 	stored, listErr := c.streamNames(ctx, &api.ListRequest{Source: source})
 	stored, listErr = append(stored, parked...), cmp.Or(listErr, parkedErr)
 	if listErr != nil {
@@ -38,7 +38,13 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	if wal.IsSegment(name) && !slices.ContainsFunc(stored, wal.IsSegment) {
 		return vault.Errorf(Failed, "source %q holds no WAL segment at all: check its name", source)
 	}
-	next, listErr := c.walArchive(ctx, source, stored, options).After(name)
+	archive := c.walArchive(ctx, source, stored, options)
+	if options.ParkedWAL && !heardBoth {
+		if err := checkFollows(archive, name); err != nil {
+			return err
+		}
+	}
+	next, listErr := archive.After(name)
 	switch {
 	case listErr != nil:
 		return vault.Errorf(Unavailable, "WAL file %s is not stored, and later timelines cannot be ruled out: %v", name, listErr.Error())
@@ -60,6 +66,19 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 		return vault.Errorf(Unavailable, "%s was removed while it was being read", next.Partial)
 	}
 	return err
+}
+
+// checkFollows is for a recovery that takes parked segments, while a site is away. If it has come further than the
+// segments that are in reach, that site has given it the last one, and may have more.
+func checkFollows(archive wal.Archive, name string) error {
+	switch beyond, err := archive.EndsShortOf(name); {
+	case err != nil:
+		return vault.Rekind(Unavailable, err)
+	case beyond:
+		return vault.Errorf(Unavailable, "WAL file %s and the one before it may be parked at the site that does not answer: "+
+			"to go on without that site, leave out --parked", name)
+	}
+	return nil
 }
 
 func errBranches(name string, next wal.Sequel) error {

@@ -10,6 +10,6 @@ Fixed.
 
 **Fix.** It takes that look. Only what the same credential has parked answers for it.
 
-**Cost.** After a renewal, a repeat parks the same bytes again.
+**Cost.** Another credential's repeat parks the same bytes again.
 
 **Tests.** `TestR26_ARepeatIsJudgedByARevocationThatComesWhileItRuns` and `TestR24_WhatAnotherCredentialHasParkedAnswersForNoRepeat`.

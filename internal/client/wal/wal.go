@@ -6,6 +6,7 @@ package wal
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -52,6 +53,24 @@ type Sequel struct {
 	Branches []uint64
 	// Partial is the stored start of the missing segment, which a standby archives when it is promoted.
 	Partial string
+}
+
+// EndsShortOf reports whether the archive lacks even the segment before a missing one, and all later ones, in every timeline.
+func (a Archive) EndsShortOf(missing string) (bool, error) {
+	if !IsSegment(missing) {
+		return false, nil
+	}
+	place, _ := strconv.ParseUint(placeOf(missing), 16, 64) // its pattern has matched
+	before := place - 1
+	if uint32(place) == 0 { // the low half counts the segments in 4 GiB
+		size, err := a.segmentBytes()
+		if err != nil {
+			return false, err
+		}
+		before = place - 1<<32 + 1<<32/size - 1
+	}
+	least := fmt.Sprintf("%016X", before)
+	return !slices.ContainsFunc(a.Names, func(name string) bool { return IsSegment(name) && placeOf(name) >= least }), nil
 }
 
 // After returns what follows a missing segment or history file.

@@ -37,7 +37,7 @@ func (m *machine) protectedFrom(b *Backup, removal *Intent, copied *Tombstone) b
 		return false
 	case b.Lock != nil && b.Lock.Until > slices.Min(removal.Passed), m.neverAccepted(b, removal):
 		return true
-	case removal.AtLeast && b.keptPast(slices.Min(removal.Passed)):
+	case removal.AtLeast && b.keptPast(max(slices.Min(removal.Passed), copied.GetKeepJudged())):
 		return true
 	case copied == nil || m.version <= locksOnlyVersion:
 		return false

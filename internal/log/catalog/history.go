@@ -269,6 +269,6 @@ func (t *Tombstone) shared() *Tombstone {
 	}
 	return &Tombstone{
 		Shred: t.Shred, Erasure: t.Erasure, Committed: t.Committed, LockJudged: t.LockJudged, Lapse: t.Lapse,
-		Released: t.Released,
+		Released: t.Released, KeepJudged: t.KeepJudged,
 	}
 }

@@ -23,6 +23,14 @@ func (b *Backup) keptPast(date int64) bool {
 	return b.Keep.GetUntil() > date || b.Independent && !b.ownRetention()
 }
 
+// keepJudged returns what the backup's tombstone is to say. copied is the twin's tombstone, if the removal comes from there.
+func (b *Backup) keepJudged(copied *Tombstone) int64 {
+	if copied != nil || !b.Tracked {
+		return copied.GetKeepJudged()
+	}
+	return b.Keep.GetUntil()
+}
+
 // Covers reports whether a period, which may be nil, certainly ends no sooner than another that would start now.
 // That takes both the date and the countdown, since the dates may come from different wrong clocks (R13).
 func (p *Period) Covers(now *Moment, asked *Period) bool {

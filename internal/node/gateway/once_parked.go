@@ -65,7 +65,7 @@ func parkedAlike(state rsm.Reader, from *vault.Identity, u *catalog.Upload, save
 		if !asked.GetOnce() || b.Stuck() || catalog.GetIntent(state, b.ID()) != nil {
 			continue
 		}
-		if proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) && proto.Equal(asked.Caller, api.CallerOf(from)) {
+		if proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) && asked.Caller.GetName() == from.Name {
 			return b
 		}
 	}

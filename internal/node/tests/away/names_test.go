@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -213,5 +214,25 @@ func TestALoneHoldWhoseOutcomeIsUnknownNamesItsBackup(t *testing.T) {
 		_, err := c.Client("east").Hold(ctx, id, "court", "the court's order")
 		require.ErrorIs(t, err, client.Unknown)
 		require.ErrorContains(t, err, id.String())
+	})
+}
+
+func TestQ4_ASiteThatGoesInTheMiddleOfItsParkedWALDoesNotEndIt(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		const saved, parked, next = "0000000100000000000000FF", "000000010000000100000000", "000000010000000100000001"
+		once := client.BackupOptions{Source: "wal", Once: true}
+		_, err := c.Client("").Backup(c.ctx, nodetest.Text(saved), once)
+		require.NoError(t, err)
+		c.cut()
+		c.park("east", nodetest.Text(parked), once)
+		fetch := func(name string, withParked bool) error {
+			return c.Client("").WriteWAL(c.ctx, io.Discard, "wal", name, client.ReadOptions{ParkedWAL: withParked})
+		}
+		require.NoError(t, fetch(parked, true))
+		require.ErrorIs(t, fetch(next, true), client.NotFound)
+		c.stop(east)
+		require.ErrorIs(t, fetch(next, true), client.Unavailable)
+		require.ErrorIs(t, fetch(next, false), client.NotFound)
+		require.ErrorIs(t, fetch(parked, true), client.NotFound, "a recovery from one site still ends")
 	})
 }

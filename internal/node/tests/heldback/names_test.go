@@ -37,6 +37,25 @@ func TestF41_AnExtendedKeepSurvivesAnExpiryInAnotherHistory(t *testing.T) {
 	}
 }
 
+func TestAnExpiryUnderFastClocksIsNotHeldBackByOldDisks(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		s.Skew(s.Machines, time.Hour)
+		time.Sleep(nodetest.SettleTime)
+		for range 2 {
+			succeeds[*client.BackupResult](t)(saveOnce(s, "east", 1, client.Span{Duration: time.Minute}))
+		}
+		rollBack := s.Snapshot(s.Site(east))
+		time.Sleep(4 * time.Minute)
+		require.Empty(t, s.ListedAt(east))
+		s.Skew(s.Machines, 0)
+		time.Sleep(nodetest.SettleTime)
+		rollBack()
+		s.BootAndSettle(s.Site(east))
+		s.Healthy()
+	})
+}
+
 func TestF42_AHeldBackBackupKeepsItsName(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
