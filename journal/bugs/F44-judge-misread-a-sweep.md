@@ -10,6 +10,8 @@ Fixed. The judge was wrong.
 
 **Fix.** It counts the slots that two cycles found unmarked before the disks were put back. That no longer excuses a slot that was due and only condemned.
 
+**A gap in that.** A tester (a model) saw that it counted any two cycles, even if one between them had marked the slot. It now takes two sweeps in a row with no rescue between them, as the directory does. The first sweep on old disks may follow any earlier cycle.
+
 **Wrong guess.** That a sweep had been applied only after the restart.
 
-**Test.** The seed does not replay exactly, so only the trace shows the cause.
+**Test.** The seed does not replay exactly, so only the trace shows the cause. `TestOldDisksExcuseOnlyWhatTheyHadReclaimed` has the rule.

@@ -73,28 +73,38 @@ func (c *cell) hasLogged(era int64, parts ...[]byte) bool {
 }
 
 // reclaimedEarlier returns a pack's slots that the cell had reclaimed before it was last on old disks.
-// That takes two cycles which find a slot unmarked (R11).
+// That takes two sweeps in a row which find a slot unmarked, and no rescue between them (R10, R11).
 func (c *cell) reclaimedEarlier(id vault.PackID) (slots refset.Slots) {
 	c.logged.mu.Lock()
 	defer c.logged.mu.Unlock()
-	unmarked := map[uint64]refset.Slots{} // by cycle
+	// Old disks may be from any moment of an earlier era. So an era's first sweep may meet any slot that was ever condemned.
+	ever := map[uint64]refset.Slots{} // by cycle
 	for era := range c.era.Load() {
+		var condemned, rescued refset.Slots
+		var lastCycle uint64
 		for _, d := range c.logged.byEra[era] {
 			command := new(packdir.Command)
 			if d.machine != rsm.Packdir || command.UnmarshalVT(d.command[1:]) != nil {
 				continue
 			}
+			if refs, err := refset.Decode(command.GetRescue().GetRefs()); err == nil {
+				rescued = rescued.Or(refs[id])
+			}
 			for _, swept := range command.GetSweep().GetPacks() {
-				if bytes.Equal(swept.Pack, id[:]) {
-					cycle := command.GetSweep().Cycle
-					unmarked[cycle] = unmarked[cycle].Or((&packdir.Pack{Reclaimed: swept.Slots}).ReclaimedSlots())
+				cycle := command.GetSweep().Cycle
+				if !bytes.Equal(swept.Pack, id[:]) || cycle <= lastCycle {
+					continue
 				}
+				for earlier, some := range ever {
+					if lastCycle == 0 && earlier < cycle {
+						condemned = condemned.Or(some)
+					}
+				}
+				unmarked := (&packdir.Pack{Reclaimed: swept.Slots}).ReclaimedSlots()
+				slots, ever[cycle] = slots.Or(condemned.AndNot(rescued).And(unmarked)), ever[cycle].Or(unmarked)
+				condemned, rescued, lastCycle = unmarked, nil, cycle
 			}
 		}
-	}
-	var condemned refset.Slots
-	for _, inCycle := range unmarked {
-		slots, condemned = slots.Or(condemned.And(inCycle)), condemned.Or(inCycle)
 	}
 	return slots
 }
