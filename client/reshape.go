@@ -62,11 +62,11 @@ func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
 	for id, cell := range status.GetCells() {
 		for _, node := range cell.Nodes {
 			switch lead := node.Report.GetCell(); {
-			case lead == nil || !slices.Contains(cells, vault.CellID(id)):
-			case lead.WorstMissingShards <= vault.CellFailures:
+			case !slices.Contains(cells, vault.CellID(id)):
+			case lead != nil && lead.WorstMissingShards <= vault.CellFailures:
 				return vault.Errorf(vault.Failed, "cell %d at %s is working, and replacing it would leave one copy: "+
 					"use node replace, or stop it first. If only the link between the sites is down, mend that", id, status.Name)
-			case lead.Parked+lead.LoneHolds > 0 && !change.AcceptLoss:
+			case (lead.GetParked()+lead.GetLoneHolds() > 0 || node.Report.GetTookAlone()) && !change.AcceptLoss:
 				return vault.Errorf(vault.Failed, "nothing was replaced: cell %d at %s has parked backups or legal holds that the other site lacks. "+
 					"Mend the link between the sites, or give them up with --accept-loss", id, status.Name)
 			}

@@ -22,7 +22,8 @@ backup refuses it, with exit 5. This command ends that too, for all machines.
 
 A cell that has served before and is now empty at both sites serves nothing either. Mostly its disks
 are not mounted: mount them, and restart its nodes. If they are really gone, --afresh starts it
-again with nothing, and cleanup then frees the data of its backups in all other cells.`,
+again with nothing, and cleanup then frees the data of its backups in all other cells. Cell 0 then
+also loses every erasure case, the list of credentials and its part of the audit trail.`,
 		Example: `  lockvault site accept-old east --reason "west is destroyed, incident 4471"`,
 	}
 	reason, yes := command.Flags().String("reason", "", "why, as `TEXT` for the audit trail"), yesFlag(command)
@@ -34,7 +35,7 @@ again with nothing, and cleanup then frees the data of its backups in all other 
 		ctx, name := command.Context(), human.Name(args[0])
 		question := fmt.Sprintf("Let %s go on without the backups, locks and holds that it has forgotten, and restore some that were erased", name)
 		if *afresh {
-			question = "Give up, for good, all that was in the cells that are empty at both sites"
+			question = "Give up, for good, all that was in the cells that are empty at both sites, which in cell 0 includes every erasure case"
 		}
 		c, err := a.connect()
 		if err == nil && !*yes {
@@ -73,6 +74,9 @@ func (a *app) printAfresh(cells []int) {
 		}
 		for _, cell := range cells {
 			fmt.Fprintf(w, "Cell %d starts again with nothing. Run lockvault check, which names the backups that had data in it.\n", cell)
+			if cell == 0 {
+				fmt.Fprintln(w, "All erasure cases are gone: open the unfinished ones again. Check the S3 keys, buckets and jobs, which only the state folders keep.")
+			}
 		}
 	})
 }

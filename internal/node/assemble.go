@@ -219,6 +219,10 @@ func (n *node) openSettings() (err error) {
 		Open:          func() bool { return n.rebuild.Compared() },
 		ReachLevel:    n.level.Reach,
 		OnChange: func(m *site.Map) {
+			if n.config.Lend {
+				return
+			}
+			n.keepLastMap(m)
 			n.peers.SetMap(m)
 			n.takeRoll(m)
 			n.keepMap(m)
@@ -233,6 +237,8 @@ func (n *node) openSettings() (err error) {
 	if err == nil {
 		n.oldQuotas.Settings = n.settings
 		n.start(n.settings.Run)
+		n.start(func(ctx context.Context) { n.settings.WatchReplaced(ctx, n.peers.Dial) })
+		n.reporters = append(n.reporters, n.settings.Report)
 		n.closers = append(n.closers, n.settings.Close)
 	}
 	return err
@@ -242,6 +248,9 @@ func (n *node) openRebuild() error {
 	n.rebuild = rebuild.New(rebuild.Config{
 		Peers: n.peers, Afresh: n.peers.Afresh, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Settings: n.settings,
 		Mark: n.mark, Audit: func(ctx context.Context, event *catalog.Event) error { return n.twin.Audit(ctx, event) },
+		Note: func(ctx context.Context, nonce uint64, event *catalog.Event) error {
+			return n.twin.Note(ctx, nonce, event)
+		},
 		Credential: n.config.Credential, Trust: n.config.Trust,
 		Forced:      n.config.ForceFromSurvivors,
 		KeptRecords: n.replica.Vector, SharedRecords: n.revocations().SharedWrites(), KeepSpare: n.spare.TakeLog,
@@ -271,7 +280,7 @@ func (n *node) openStorage() (err error) {
 		}
 	})
 	if n.packs, err = packs.New(packs.Config{
-		Peers: n.gated, Lenders: n.peers, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
+		Peers: n.gated, Lenders: n.peers, Dial: n.peers.Dial, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
 		Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore, Clients: n.clients, Stop: n.abandon,
 		Running: n.rebuild.Running, Level: n.level.Reached,
 	}); err != nil {
@@ -279,7 +288,7 @@ func (n *node) openStorage() (err error) {
 	}
 	n.repair = repair.New(repair.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Packs: n.packs, Index: n.index, Compared: n.rebuild.Compared,
-		Reached: n.rebuild.Reached, ProbeTwin: n.peers.ProbeTwin,
+		Proven: n.rebuild.Proven, Reached: n.rebuild.Reached, ProbeTwin: n.peers.ProbeTwin,
 	})
 	n.closers = append(n.closers, n.packs.Close, n.repair.Close)
 	n.index.SetTables(n.packs.Table)

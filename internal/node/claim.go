@@ -26,7 +26,7 @@ func (n *node) claimFolders() error {
 	if err := n.claim(n.config.DataDir); err != nil {
 		return err
 	}
-	if err := n.checkTag(); err != nil {
+	if err := n.checkTagIn(n.config.DataDir); err != nil {
 		return err
 	}
 	if err := n.level.load(); err != nil {

@@ -29,10 +29,10 @@ const (
 
 // watchDisks returns once each of the node's folders has answered, and then watches them until ctx ends.
 func (n *node) watchDisks(ctx context.Context, watching *sync.WaitGroup) error {
-	// The stores report their own failures.
+	// The log soon meets a failure of the data folder, and ends the node. The keys may lie unused for an hour.
 	pulses := map[string]func(){n.config.DataDir: func() { _ = n.pulse(n.config.DataDir) }}
 	if n.config.KeyDir != "" {
-		pulses[n.keyDir()] = func() { _ = n.pulse(n.keyDir()) }
+		pulses[n.keyDir()] = func() { n.keys.NoteFolder(n.pulse(n.keyDir())) }
 	}
 	var found atomic.Pointer[stateFault]
 	pulses[n.stateDir()] = func() { found.Store(n.checkState()) }

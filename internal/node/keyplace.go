@@ -37,6 +37,7 @@ func (n *node) placeKeys() error {
 	if copiedBy != "" {
 		n.warnInStatus("keys are on " + copiedBy + ", which keeps erased ones on the disk: give a key_dir on ext4 or XFS")
 	}
+	n.watchFormerKeys()
 	if err == nil && n.config.KeyDir != "" {
 		n.noteInDataFolder(keyNote, []byte(n.keyDir()))
 		n.watchStaleKeys()

@@ -85,7 +85,8 @@ func (n *node) checkMounts() error {
 func (n *node) errMountChanged(dir string, was, now mounting) error {
 	// A mount that covers another is at a longer path, or at the same path once more.
 	if len(fmt.Sprint(now.Points)) > len(fmt.Sprint(was.Points)) || was.beneath(now) {
-		return vault.Errorf(vault.Failed, "a new mount at %s covers what the node has stored in %s. Unmount it, or copy the hidden files onto it. "+
+		return vault.Errorf(vault.Failed, "a new mount at %s covers what the node has stored in %s. Unmount it, or copy the hidden files onto it "+
+			"and shred the old file of key slots, which no erasure would reach. "+
 			"Once they are copied, or to give them up, run: %s", now.Points[0], dir, n.acceptMountsCommand())
 	}
 	return vault.Errorf(vault.Failed, "the disk that holds %s is not mounted at %s. Mount it, or an empty one in its place. "+

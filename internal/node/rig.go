@@ -31,6 +31,7 @@ type RecordsRig interface{ UseRecords(*recordstore.Store) }
 type Peers interface {
 	site.Peers
 	Afresh(vault.NodeID) (to wire.Caller, done func())
+	Dial(*site.Node) (to wire.Caller, done func())
 	Demoted() bool
 	ProbeTwin(context.Context) error
 	WatchDisk() (done func())

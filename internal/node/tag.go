@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
@@ -14,12 +15,12 @@ const (
 	ownerLine = "Node %d\n"
 )
 
-// checkTag refuses a data folder that names another cluster or node. Where the tag is missing or
+// checkTagIn refuses a data folder that names another cluster or node. Where the tag is missing or
 // damaged, the cached map names the cluster, and the log the node.
-func (n *node) checkTag() error {
-	tag, err := n.readSmall(n.dir(config.DataTagName), maxTagBytes)
+func (n *node) checkTagIn(data string) error {
+	tag, err := n.readSmall(filepath.Join(data, config.DataTagName), maxTagBytes)
 	if err != nil {
-		return fmt.Errorf("read whose %s is: %w", n.config.DataDir, err)
+		return fmt.Errorf("read whose %s is: %w", data, err)
 	}
 	var (
 		cluster []byte
@@ -29,9 +30,9 @@ func (n *node) checkTag() error {
 	const advice = "use that one's config, or another folder"
 	switch {
 	case len(cluster) == len(n.config.Map.ClusterId) && !bytes.Equal(cluster, n.config.Map.ClusterId):
-		return vault.Errorf(vault.Invalid, "%s holds the data of another cluster, %x: %s", n.config.DataDir, cluster, advice)
+		return vault.Errorf(vault.Invalid, "%s holds the data of another cluster, %x: %s", data, cluster, advice)
 	case read == 2 && owner != n.config.ID:
-		return vault.Errorf(vault.Invalid, "%s belongs to node %d, not to node %d: %s", n.config.DataDir, owner, n.config.ID, advice)
+		return vault.Errorf(vault.Invalid, "%s belongs to node %d, not to node %d: %s", data, owner, n.config.ID, advice)
 	}
 	return nil
 }

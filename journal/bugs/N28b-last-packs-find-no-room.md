@@ -1,6 +1,6 @@
 # N28b: the last large packs found no room
 
-Fixed, but for a cell that has restarted without its twin (N28c, below). No data was lost, but the only copy of some packs could outlast no further failure.
+Fixed, also for a cell that has restarted without its twin (N28c, below). No data was lost, but the only copy of some packs could outlast no further failure.
 
 **How it showed.** With the twin gone and two of eight nodes down, 46 large packs need about 95% of the other disks to get one spare shard each.
 In about one run in 45 of `TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups`, some pack still had none after twelve minutes.
@@ -22,6 +22,12 @@ The room for four shards that the warning about repair leaves each node had been
 
 ## N28c
 
-Open. That test's second case first stopped four of the eight nodes for a moment, while the twin was gone, and it failed with the fix too.
+Fixed. That test's second case first stopped four of the eight nodes for a moment, while the twin was gone, and it failed with the fix too.
 A cell that has lost its quorum cannot know that its log is current until it has met its twin. Until then it frees no shard (R16), so a move would gain no room.
-That rule protects data, and stays. The order of faults is kept as `TestKnownBug_N28c_ACellThatRestartedWithoutItsTwinMakesNoRoom`, and the plain test keeps its quorum.
+That rule protects shards that a newer log may know, and stays for all that a node finds on its disk.
+
+But a cell that has reached its high-water marks, packs included and with no `accept-old`, lacks nothing that was acknowledged. It would trust its log on no better evidence once its twin was replaced.
+So it now moves shards for a pack with no parity left, and for nothing else. A node frees only those that it has just offered and seen logged at their new place.
+
+The cost falls on a cell that runs on images of whole machines, marks and all, beside disks that are right. Shards may then move to a disk that is later taken away, which takes a pack without parity and full nodes as well.
+`TestACellThatRestartedWithoutItsTwinMakesRoomForPacksWithNoParity` has that order of faults.

@@ -10,7 +10,7 @@ Fixed.
 
 **Fix.** A cell that is to become the last copy reads all its key shards, and its packs for a minute, oldest first (`repair/sample.go`). It refuses if backups reach a chunk that it cannot read. A large store cannot be read in that time, and a full read first would double the time that the cluster has one copy. So the command and `status` say to keep the old disks until the copy is done.
 
-No way was built to fetch packs from replaced nodes. It turned out that their `shards` folders, put into the new nodes' empty data folders, are taken up by the search for missing chunks. The runbook has those steps.
+At first no way was built to fetch packs from replaced nodes. It turned out that their `shards` folders, put into the new nodes' empty data folders, are taken up by the search for missing chunks. That [failed for merged packs](F166-old-disks-gave-no-merged-pack.md), so replaced nodes can now lend their chunks.
 
 **Cost.** A replacement takes up to a minute longer. Rot that the minute misses needs those steps by hand, and a second copy of the cell.
 

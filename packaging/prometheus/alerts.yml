@@ -30,6 +30,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: 'No node answers in some cell of {{ $labels.site }}, so backups are refused. Run lockvault status.'}
+      - alert: LockvaultTooFewMarks
+        expr: sum by (site, cell) (lockvault_node_marking) < max by (site, cell) (lockvault_cell_marks_needed)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'Too few nodes of cell {{ $labels.cell }} at {{ $labels.site }} can write their state folders, so no backup is acknowledged. Run lockvault status.'}
       - alert: LockvaultTooFewNodes
         expr: sum by (site, cell) (lockvault_node_caught_up) < 6 unless min by (site, cell) (lockvault_node_unused) == 1
         for: 2m

@@ -137,6 +137,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="LockvaultTooFewNodes", cell="0"}', value: 1}
           - {labels: '{alertname="LockvaultCellSilent"}', value: 1}
+  - name: too few marks stop backups
+    interval: 1m
+    input_series:
+      - {series: 'lockvault_node_marking{cell="0"}', values: 4+0x2 3+0x8}
+      - {series: 'lockvault_node_marking{cell="1"}', values: 4+0x10}
+      - {series: 'lockvault_cell_marks_needed{cell="0"}', values: 4+0x10}
+      - {series: 'lockvault_cell_marks_needed{cell="1"}', values: 4+0x10}
+    promql_expr_test:
+      - expr: count by (cell) (ALERTS{alertstate="firing", alertname="LockvaultTooFewMarks"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{cell="0"}', value: 1}
   - name: a cell in which too few of the working nodes have room is full
     interval: 1m
     input_series:

@@ -145,7 +145,8 @@ func (s *Service) Report(report *api.NodeReport) {
 		report.Cell.OldestDeadByteAge = max(report.Cell.OldestDeadByteAge, int64(s.Clock.Now().Sub(time.UnixMilli(erased))), 1)
 	}
 	t := s.tenure.Load()
-	if t == nil {
+	if t == nil { // no cycle begins until the cell has met its twin and heard from its site's others
+		report.Cell.CycleHeldUp = s.Peers.Self().Cell == 0
 		return
 	}
 	if warning := t.marker.warning(); warning != "" {

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -46,13 +47,18 @@ func (s *Service) clearAlone() error {
 }
 
 // noteLostAlone tells of a loss that catching up cannot mend, before the marks that show it are lowered.
-func (s *Service) noteLostAlone(ctx context.Context) error {
-	if s.membersMarks(ctx).highest().Alone <= view(s, levelOf).Alone {
+func (s *Service) noteLostAlone(ctx context.Context, stamp uint64) error {
+	if view(s, func(r rsm.Reader) bool { return stamp <= levelOf(r).Alone || catalog.Noted(r, stamp) }) {
 		return nil
 	}
 	detail := fmt.Sprintf("cell %d is on old or empty disks, and has lost %s, unless that had got them", s.Peers.Self().Cell, takenAlone)
 	s.Logger.Error(detail)
-	return s.Audit(ctx, &catalog.Event{Action: lostAloneAction, By: "guard", Detail: detail})
+	return s.Note(ctx, stamp, &catalog.Event{Action: lostAloneAction, By: "guard", Detail: detail})
+}
+
+// TookAlone reports whether the mark of any node of a cell shows such changes. The cell needs no leader.
+func (s *Service) TookAlone(ctx context.Context, at vault.Site, cell vault.CellID) bool {
+	return askMarks(ctx, s, s.Peers.Map().Members(at, cell), markCall, &Nothing{}).highest().Alone > 0
 }
 
 // GiveTwin returns once the other site has the refs of some parked backups, which its catalog must have made roots.

@@ -59,7 +59,9 @@ func (s *Service) registerMarks() {
 		level.Packs, level.Alone = level.Beyond(view(s, levelOf)).Packs, 0
 		marks := marksAt(level).withNames(s.wantedNames(members))
 		marks.Fence, marks.Milestones = catalog.Fence(state), view(s, members.missedIn)
-		marks.Unsure = !found.sure && s.Peers.Map().Level() >= vault.GuardLevel
+		if s.Peers.Map().Level() >= vault.GuardLevel {
+			marks.Unsure, marks.Blank = found.certainty == unsure, found.certainty == exhausted
+		}
 		return marks, err
 	})
 	s.Log.Watch(rsm.Catalog, func(event []byte) {
@@ -152,9 +154,9 @@ func (s *Service) membersMarks(ctx context.Context) shown {
 
 // marksFound is how far a cell is known to have come, by all that lies outside its log.
 type marksFound struct {
-	level   highwater.Level
-	members shown
-	sure    bool // no silent node's mark can cover an acknowledged change that these do not
+	level     highwater.Level
+	members   shown
+	certainty certainty
 }
 
 func (s *Service) cellsMarks(ctx context.Context) (marksFound, error) {
@@ -167,7 +169,7 @@ func (s *Service) cellsMarks(ctx context.Context) (marksFound, error) {
 	if !found.level.Founded && !view(s, established) {
 		found.level.Founded = s.recalled(ctx)
 	}
-	found.sure = s.suffice(answers, found.level.Committed)
+	found.certainty = s.weighAnswers(answers, found.level.Committed)
 	return found, nil
 }
 
@@ -199,8 +201,7 @@ func (s *Service) shortfall(ctx context.Context, theirs *Marks, twinEstablished 
 	if err != nil {
 		return marks, lack, false, err
 	}
-	// Both sites mark each change, so the marks of either will do.
-	own, members, sure := found.level, found.members, found.sure || theirs != nil && !theirs.Unsure
+	own, members, sure := found.level, found.members, suffice(found.certainty, certaintyOf(theirs))
 	lacking := func() highwater.Level {
 		state, release := s.Log.Snapshot()
 		defer release()
@@ -248,7 +249,7 @@ func (s *Service) checkBothMarks(ctx context.Context, theirs *Marks, twinEstabli
 func (s *Service) closeIfShort(lack highwater.Level, sure bool) error {
 	if lack == (highwater.Level{}) {
 		if !sure {
-			return errTooFewWitnesses
+			return vault.Errorf(vault.Unavailable, "%w", errTooFewWitnesses)
 		}
 		return nil
 	}

@@ -48,7 +48,9 @@ type Marks struct {
 	// A node's mark is missing or rotten, or too few of a cell's nodes have shown one (level 3).
 	Unsure bool `protobuf:"varint,940,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// The node was started with an operator's word that a bare majority may go on (level 3).
-	Forced        bool `protobuf:"varint,941,opt,name=forced,proto3" json:"forced,omitempty"`
+	Forced bool `protobuf:"varint,941,opt,name=forced,proto3" json:"forced,omitempty"`
+	// All of a cell's nodes have answered, but too few have a mark to vouch for the twin's silent ones (level 3).
+	Blank         bool `protobuf:"varint,920,opt,name=blank,proto3" json:"blank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *Marks) GetUnsure() bool {
 func (x *Marks) GetForced() bool {
 	if x != nil {
 		return x.Forced
+	}
+	return false
+}
+
+func (x *Marks) GetBlank() bool {
+	if x != nil {
+		return x.Blank
 	}
 	return false
 }
@@ -526,7 +535,7 @@ var File_internal_node_rebuild_marks_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\x1a\"internal/log/catalog/records.proto\"\xc1\x03\n" +
+	"!internal/node/rebuild/marks.proto\x12\x11lockvault.rebuild\x1a\"internal/log/catalog/records.proto\"\xd8\x03\n" +
 	"\x05Marks\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\x04R\aremoved\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
@@ -543,7 +552,8 @@ const file_internal_node_rebuild_marks_proto_rawDesc = "" +
 	"\x05alone\x18\xcc\x03 \x01(\x04R\x05alone\x129\n" +
 	"\tkeep_hold\x18\xc8\x06 \x01(\v2\x1b.lockvault.catalog.LoneHoldR\bkeepHold\x12\x17\n" +
 	"\x06unsure\x18\xac\a \x01(\bR\x06unsure\x12\x17\n" +
-	"\x06forced\x18\xad\a \x01(\bR\x06forced\"!\n" +
+	"\x06forced\x18\xad\a \x01(\bR\x06forced\x12\x15\n" +
+	"\x05blank\x18\x98\a \x01(\bR\x05blank\"!\n" +
 	"\x06Raised\x12\x17\n" +
 	"\x06needed\x18\xac\a \x01(\rR\x06needed\"c\n" +
 	"\tMilestone\x12\x16\n" +

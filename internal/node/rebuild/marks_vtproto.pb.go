@@ -35,6 +35,7 @@ func (m *Marks) CloneVT() *Marks {
 	r.Alone = m.Alone
 	r.Unsure = m.Unsure
 	r.Forced = m.Forced
+	r.Blank = m.Blank
 	if rhs := m.Protected; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -259,6 +260,18 @@ func (m *Marks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3a
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Blank {
+		i--
+		if m.Blank {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.KeepHold != nil {
 		if vtmsg, ok := interface{}(m.KeepHold).(interface {
@@ -738,6 +751,9 @@ func (m *Marks) SizeVT() (n int) {
 			l = proto.Size(m.KeepHold)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Blank {
+		n += 3
 	}
 	if m.Unsure {
 		n += 3
@@ -1231,6 +1247,26 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blank", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blank = bool(v != 0)
 		case 940:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
@@ -2312,6 +2348,26 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blank", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blank = bool(v != 0)
 		case 940:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)

@@ -45,6 +45,8 @@ type Config struct {
 	Logger *slog.Logger
 	Mark   *highwater.Mark // may be nil
 	Audit  func(context.Context, *catalog.Event) error
+	// Note is Audit, once for each nonce.
+	Note func(ctx context.Context, nonce uint64, event *catalog.Event) error
 	// Forced is an operator's word, for this start, that a bare majority of the voters may go on.
 	Forced bool
 	// Credential is the node's own, and Trust the cluster's. They sign and check the seals of the audit trail.
@@ -104,18 +106,20 @@ type Service struct {
 
 	running atomic.Pointer[context.Context] // set by Run, and ends when the node stops
 
-	stage     atomic.Int32
-	joined    atomic.Bool            // the node has caught up with its own cell
-	hasServed atomic.Bool            // in this life, so enough marks were shown
-	wasBehind atomic.Bool            // as leader, it found the twin ahead
-	spare     atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
-	progress  atomic.Pointer[string] // what the leader is doing or waiting for
-	closedFor atomic.Pointer[string] // how the leader's last try found the cell behind the marks
-	unadopted atomic.Pointer[string] // what the leader has found that a comparison did not take up
-	heardUpTo atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
-	twinCame  pace.Bell              // the twin has called
-	grew      pace.Bell              // the cell has gained a pack
-	lacks     pace.Bell              // there may be keys or packs to fetch
+	stage      atomic.Int32
+	joined     atomic.Bool            // the node has caught up with its own cell
+	hasServed  atomic.Bool            // in this life, so enough marks were shown
+	wasCovered atomic.Bool            // the marks that were last shown cover all that was acknowledged
+	tookWord   atomic.Bool            // a forced start has stood in for marks
+	wasBehind  atomic.Bool            // as leader, it found the twin ahead
+	spare      atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
+	progress   atomic.Pointer[string] // what the leader is doing or waiting for
+	closedFor  atomic.Pointer[string] // how the leader's last try found the cell behind the marks
+	unadopted  atomic.Pointer[string] // what the leader has found that a comparison did not take up
+	heardUpTo  atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
+	twinCame   pace.Bell              // the twin has called
+	grew       pace.Bell              // the cell has gained a pack
+	lacks      pace.Bell              // there may be keys or packs to fetch
 
 	keeping pace.Lock // is held to replace the copies of holds
 	// hasAllHolds is set once enough nodes have shown this one their copies of lone holds.
@@ -187,6 +191,9 @@ func (s *Service) Whole() bool {
 	return s.Stage() >= Stage_OPEN && view(s, s.complete)
 }
 
+// Proven reports whether this cell has reached its marks, packs and all, with no accept-old to excuse a lack.
+func (s *Service) Proven() bool { return !s.MayLack() && !view(s, hasPardon) }
+
 // MayLack reports whether this node serves nothing yet, or its cell has yet to copy keys or packs from its twin.
 func (s *Service) MayLack() bool { return s.Stage() == Stage_CLOSED || !view(s, s.complete) }
 
@@ -207,6 +214,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	if report.Leader && stage >= Stage_OPEN && !s.Whole() {
 		report.Warnings = append(report.Warnings, "its cell is copying from the other site: wipe none of its old disks until that is done and no data is lost")
 	}
+	report.TookAlone = s.Mark.Value().Alone > 0 && s.Peers.Map().Level() >= vault.GuardLevel
 	if report.Cell != nil {
 		report.Cell.MarksNeeded = s.marksNeededHere()
 	}

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -13,8 +14,7 @@ import (
 // For example, six nodes of twelve mark a lock. Any seven that show a mark include one of them. Five, or seven of which
 // one has lost its state folder, may all have missed it.
 
-var errTooFewWitnesses = vault.Errorf(vault.Unavailable,
-	"too few of its nodes have shown a high-water mark: start the others, or see lockvault site accept-old --help")
+var errTooFewWitnesses = errors.New("too few of its nodes have shown a high-water mark: start the others, or see lockvault site accept-old --help")
 
 // marksNeeded returns how many of a cell's nodes must mark a change. It is never less than a quorum of the log.
 func marksNeeded(nodes int) int { return max(nodes/2, vault.Voters/2+1) }
@@ -27,7 +27,34 @@ type testimony struct {
 }
 
 // conclusive reports whether the marks that were shown cover all that the cell has acknowledged, or no others are left to ask for.
-func conclusive(nodes []testimony) bool {
+func conclusive(nodes []testimony) bool { return weigh(nodes) > unsure }
+
+// certainty is what a cell's marks prove.
+type certainty int32
+
+const (
+	unsure    certainty = iota // a silent node's mark may cover more
+	exhausted                  // too few have a mark, but there is no other to ask
+	covering                   // they cover all that was acknowledged, or an operator answers for that
+)
+
+// certaintyOf reads a twin's answer. One that is out of reach cannot be asked.
+func certaintyOf(theirs *Marks) certainty {
+	switch {
+	case theirs.GetUnsure():
+		return unsure
+	case theirs == nil || theirs.Blank:
+		return exhausted
+	}
+	return covering
+}
+
+// suffice judges a cell's marks with its twin's. Both sites mark each change, so either's will do if they cover all.
+func suffice(own, theirs certainty) bool {
+	return max(own, theirs) == covering || min(own, theirs) == exhausted
+}
+
+func weigh(nodes []testimony) certainty {
 	var silent, seated, unknownSeated, silentOthers int
 	for _, n := range nodes {
 		if !n.answered {
@@ -43,13 +70,19 @@ func conclusive(nodes []testimony) bool {
 			silentOthers++
 		}
 	}
-	return silent == 0 || unknownSeated < marksNeeded(seated) && unknownSeated+silentOthers < marksNeeded(len(nodes))
+	switch {
+	case unknownSeated < marksNeeded(seated) && unknownSeated+silentOthers < marksNeeded(len(nodes)):
+		return covering
+	case silent == 0:
+		return exhausted
+	}
+	return unsure
 }
 
-// suffice is conclusive for the answers of this cell's nodes. An operator's word stands in for those that are silent.
-func (s *Service) suffice(answers map[vault.NodeID]*Marks, highestCommitted uint64) bool {
-	if s.hasServed.Load() || view(s, hasPardon) || s.Forced || slices.ContainsFunc(inOrder(answers), (*Marks).GetForced) {
-		return true
+// weighAnswers is weigh for the answers of this cell's nodes. An operator's word stands in for those that are silent.
+func (s *Service) weighAnswers(answers map[vault.NodeID]*Marks, highestCommitted uint64) certainty {
+	if view(s, hasPardon) || s.hasServed.Load() && s.wasCovered.Load() {
+		return covering
 	}
 	// No node of a new cell has a mark yet, and it may be founded without some of them.
 	isNew := highestCommitted == 0 && view(s, levelOf).Committed == 0
@@ -63,7 +96,16 @@ func (s *Service) suffice(answers map[vault.NodeID]*Marks, highestCommitted uint
 			seated:   slices.Contains(seated, member.NodeID()),
 		})
 	}
-	return conclusive(nodes)
+	found := weigh(nodes)
+	switch {
+	case isNew && found == covering && !view(s, established), s.hasServed.Load() && found == unsure:
+		found = exhausted
+	case found == unsure && (s.Forced || slices.ContainsFunc(inOrder(answers), (*Marks).GetForced)):
+		s.tookWord.Store(true)
+		found = covering
+	}
+	s.wasCovered.Store(found == covering)
+	return found
 }
 
 // marksNeededHere leaves out the cell's nodes that have never run, so that adding many stops no backup.

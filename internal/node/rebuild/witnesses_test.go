@@ -20,3 +20,12 @@ func TestR16_ThoseWhoShowAMarkIncludeOneWhoTookIt(t *testing.T) {
 		}
 	}
 }
+
+func TestR16_OnlyMarksThatCoverAllStandInForTheTwins(t *testing.T) {
+	for pair, want := range map[[2]certainty]bool{
+		{unsure, unsure}: false, {unsure, exhausted}: false, {unsure, covering}: true, {exhausted, exhausted}: true,
+	} {
+		require.Equal(t, want, suffice(pair[0], pair[1]), pair)
+		require.Equal(t, want, suffice(pair[1], pair[0]), pair)
+	}
+}

@@ -15,6 +15,9 @@ import (
 // maxNodeText keeps the nodes from filling the map.
 const maxNodeText = 512
 
+// maxReplaced has room for a first replacement, and one that corrects it.
+const maxReplaced = 2 * config.MaxCellNodes
+
 var errRepeat = errors.New("the change has been made already")
 
 func invalid(format string, args ...any) error { return vault.Errorf(vault.Invalid, format, args...) }
@@ -75,6 +78,9 @@ func apply(m *site.Map, request *api.ReshapeRequest) error {
 	if request.WholeSite && len(lost) != len(m.Cells) {
 		return invalid("the new site has nodes for %d cells, and needs them for all %d", len(lost), len(m.Cells))
 	}
+	if slices.Contains(lost, 0) && m.Level() >= vault.GuardLevel {
+		noteReplaced(m, request.Add[0].SiteID())
+	}
 	drop(m, func(n *site.Node) bool { return slices.Contains(lost, n.CellID()) && n.Site == request.Add[0].Site })
 	for i, n := range request.Add {
 		if n.NodeID() != next+vault.NodeID(i) {
@@ -100,6 +106,16 @@ func apply(m *site.Map, request *api.ReshapeRequest) error {
 		}
 	}
 	return checkSizes(m)
+}
+
+// noteReplaced keeps where the nodes of a site's cell 0 were, so that the cluster notices if they run on (R8).
+func noteReplaced(m *site.Map, at vault.Site) {
+	var nodes []*site.Node
+	for _, n := range m.Members(at, 0) {
+		nodes = append(nodes, &site.Node{Id: n.Id, Address: n.Address})
+	}
+	nodes = append(nodes, m.Sites[at].Replaced...)
+	m.Sites[at].Replaced = nodes[:min(len(nodes), maxReplaced)]
 }
 
 // drop takes nodes out of the map for good.

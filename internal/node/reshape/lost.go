@@ -24,6 +24,8 @@ const (
 	surveyPatience = 10 * time.Second
 	// longCheck leaves the rest of a replacement most of a ticket's life.
 	longCheck = requests.TicketLife / 8
+	// cellsAskedOfCut is how many silent cells are taken for a silent site.
+	cellsAskedOfCut = 4
 	// maxLossBytes bounds what an error or an audit entry says of the cells that lack something.
 	maxLossBytes = catalog.MaxReasonBytes
 )
@@ -40,7 +42,7 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 	for i, cell := range lost {
 		all.Go(func() {
 			if m.Cells[cell].TakesPacks() { // any other has never held anything
-				lacks[i] = s.lackOf(ctx, cell, request.Ticket.GetRequest())
+				lacks[i] = cmp.Or(s.lackOf(ctx, cell, request.Ticket.GetRequest()), s.takenAloneIn(ctx, here.Other(), cell))
 			}
 			works, err := s.Rebuild.Works(ctx, here.Other(), cell)
 			if refusals[i] = err; works {
@@ -62,8 +64,9 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 			})
 		}
 	}
+	doubt := s.mayBeCutOff(ctx, lost)
 	all.Wait()
-	loss := strings.Join(slices.DeleteFunc(slices.Concat(lacks, needs), func(lack string) bool { return lack == "" }), "; ")
+	loss := strings.Join(slices.DeleteFunc(slices.Concat(lacks, needs, []string{doubt}), func(lack string) bool { return lack == "" }), "; ")
 	loss = strings.ToValidUTF8(loss[:min(len(loss), maxLossBytes)], "")
 	if err := cmp.Or(cmp.Or(refusals...), ctx.Err()); err != nil || loss == "" {
 		return "", err
@@ -75,6 +78,23 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 	return loss, nil
 }
 
+// mayBeCutOff says that the other site could be replacing this one's cell 0 just now. Otherwise it is empty. The cells that
+// stay would later merge the two maps into one, and so retire a pair of cells that had acknowledged backups.
+func (s *Service) mayBeCutOff(ctx context.Context, lost []vault.CellID) string {
+	m, other := s.Peers.Map(), s.Peers.Self().SiteID().Other()
+	var kept []vault.CellID
+	for id, cell := range m.Cells {
+		if cell.TakesPacks() && !slices.Contains(lost, vault.CellID(id)) {
+			kept = append(kept, vault.CellID(id))
+		}
+	}
+	if !slices.Contains(lost, 0) || len(kept) == 0 ||
+		slices.ContainsFunc(kept[:min(len(kept), cellsAskedOfCut)], func(cell vault.CellID) bool { return s.Rebuild.Leads(ctx, other, cell) }) {
+		return ""
+	}
+	return fmt.Sprintf("the other cells at %s are silent too, so it may only be cut off, and if it is lost, site replace is the command", m.Sites[other].Name)
+}
+
 // parkedIn says that a cell which stays has parked backups, whose only packs may be in one that is replaced. Otherwise it is empty.
 func (s *Service) parkedIn(ctx context.Context, at vault.Site, cell vault.CellID) string {
 	status, _ := s.Status(ctx, at, cell) // the operator is warned of a cell that cannot say
@@ -84,7 +104,18 @@ func (s *Service) parkedIn(ctx context.Context, at vault.Site, cell vault.CellID
 				cell, s.Peers.Map().Sites[at].Name, human.Count(parked, "parked backup"))
 		}
 	}
-	return ""
+	if status != nil && status.HasLeader() {
+		return ""
+	}
+	return s.takenAloneIn(ctx, at, cell)
+}
+
+// takenAloneIn says what the marks of a cell's nodes show, which they do even if too few run to have a leader. Otherwise it is empty.
+func (s *Service) takenAloneIn(ctx context.Context, at vault.Site, cell vault.CellID) string {
+	if !s.Rebuild.TookAlone(ctx, at, cell) {
+		return ""
+	}
+	return fmt.Sprintf("cell %d at %s has parked backups or legal holds that the other site lacks", cell, s.Peers.Map().Sites[at].Name)
 }
 
 // lackOf says why a cell of this site may not be a whole copy, or is empty.

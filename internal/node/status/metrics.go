@@ -80,6 +80,7 @@ type scrape struct {
 
 func (s scrape) node(r *api.NodeReport) {
 	s.gauge("node_caught_up", "Whether the node has caught up with its cell, serves, and can write to its disk.", truth(r.Works()))
+	s.gauge("node_marking", "Whether the node has caught up, and can write its high-water mark.", truth(r.CaughtUp && !r.Unmarked))
 	s.gauge("node_leader", "Whether the node leads its cell.", truth(r.Leader))
 	s.gauge("node_voter", "Whether the node votes in its cell.", truth(r.Voter))
 	s.gauge("node_problems", "Problems that lockvault status lists for the node.", float64(len(r.Problems)))
@@ -129,6 +130,7 @@ func (s scrape) cell(r *api.CellReport, settings *site.Settings) {
 	s.gauge("cell_worst_missing_shards", "The most shards that any pack or key lacks. Two can be spared.", float64(r.WorstMissingShards))
 	s.gauge("cell_live_voters", "Voters that the leader hears from.", float64(r.LiveVoters))
 	s.gauge("cell_cleanup_age_seconds", "Time since the last cleanup cycle, or since the leader started. An idle site runs none.", seconds(r.CycleAge))
+	s.gauge("cell_marks_needed", "Nodes that must write their high-water marks before a backup is acknowledged.", float64(r.MarksNeeded))
 	s.gauge("cell_cleanup_held_up", "Whether the site's cleanup cycle is failing or overdue. Only cell 0 knows.", truth(r.CycleHeldUp))
 	s.gauge("cell_oldest_dead_byte_age_seconds", "How long erased or expired bytes have waited on disk.", seconds(r.OldestDeadByteAge))
 	s.gauge("cell_compaction_deadline_seconds", "How long they may wait.", seconds(settings.CompactionDeadline))

@@ -64,7 +64,11 @@ type NodeReport struct {
 	// The sources whose last backups it has refused for their quotas.
 	RefusedSources []string `protobuf:"bytes,210,rep,name=refused_sources,json=refusedSources,proto3" json:"refused_sources,omitempty"`
 	// It cannot write its high-water mark (level 3).
-	Unmarked      bool `protobuf:"varint,940,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
+	Unmarked bool `protobuf:"varint,940,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
+	// By its mark, its cell has parked backups or holds that the twin lacks (level 3). It needs no leader to know.
+	TookAlone bool `protobuf:"varint,920,opt,name=took_alone,json=tookAlone,proto3" json:"took_alone,omitempty"`
+	// Nodes that were replaced have replaced this side in turn, and run on as a second cluster (level 3).
+	Rival         bool `protobuf:"varint,921,opt,name=rival,proto3" json:"rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +295,20 @@ func (x *NodeReport) GetRefusedSources() []string {
 func (x *NodeReport) GetUnmarked() bool {
 	if x != nil {
 		return x.Unmarked
+	}
+	return false
+}
+
+func (x *NodeReport) GetTookAlone() bool {
+	if x != nil {
+		return x.TookAlone
+	}
+	return false
+}
+
+func (x *NodeReport) GetRival() bool {
+	if x != nil {
+		return x.Rival
 	}
 	return false
 }
@@ -585,7 +603,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x93\a\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xca\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -624,7 +642,10 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\vknown_level\x18\xc1\x02 \x01(\rR\n" +
 	"knownLevel\x12(\n" +
 	"\x0frefused_sources\x18\xd2\x01 \x03(\tR\x0erefusedSources\x12\x1b\n" +
-	"\bunmarked\x18\xac\a \x01(\bR\bunmarked\"\xfb\a\n" +
+	"\bunmarked\x18\xac\a \x01(\bR\bunmarked\x12\x1e\n" +
+	"\n" +
+	"took_alone\x18\x98\a \x01(\bR\ttookAlone\x12\x15\n" +
+	"\x05rival\x18\x99\a \x01(\bR\x05rival\"\xfb\a\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

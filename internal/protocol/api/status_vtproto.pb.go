@@ -49,6 +49,8 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Release = m.Release
 	r.KnownLevel = m.KnownLevel
 	r.Unmarked = m.Unmarked
+	r.TookAlone = m.TookAlone
+	r.Rival = m.Rival
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -170,6 +172,30 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3a
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Rival {
+		i--
+		if m.Rival {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.TookAlone {
+		i--
+		if m.TookAlone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.KnownLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownLevel))
@@ -723,6 +749,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.KnownLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownLevel))
+	}
+	if m.TookAlone {
+		n += 3
+	}
+	if m.Rival {
+		n += 3
 	}
 	if m.Unmarked {
 		n += 3
@@ -1506,6 +1538,46 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TookAlone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TookAlone = bool(v != 0)
+		case 921:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rival", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rival = bool(v != 0)
 		case 940:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
@@ -2872,6 +2944,46 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TookAlone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TookAlone = bool(v != 0)
+		case 921:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rival", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rival = bool(v != 0)
 		case 940:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)

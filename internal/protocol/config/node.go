@@ -44,6 +44,9 @@ type Node struct {
 	// It gains a start from four of seven voters (not measured). Off, since one old disk among them loses acknowledged changes. Turn it on
 	// when the other voters and the twin are gone. See journal/old-disks.md.
 	ForceFromSurvivors bool `json:"-"`
+	// Lend has a replaced node read chunks for the survivor, and do nothing else. It gains chunks that the survivor has lost. Off, since
+	// such a node serves no client. Turn it on when a copy ends with lost packs. See journal/bugs/F166-old-disks-gave-no-merged-pack.md.
+	Lend bool `json:"-"`
 	// Dir is the folder that the config was loaded from, if any.
 	Dir string `json:"-"`
 }

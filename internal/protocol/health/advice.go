@@ -20,7 +20,7 @@ const (
 
 var verdictTexts = map[Verdict][2]string{
 	Healthy:  {"Healthy", "every node is up, and all data is at full redundancy at both sites"},
-	Degraded: {"Degraded", "backups and restores go on"},
+	Degraded: {"Degraded", "backups go on"},
 	Impaired: {"Impaired", "backups may be refused"},
 	DataLost: {"Data lost", "some backups can no longer be restored whole"},
 }
@@ -106,7 +106,7 @@ func (j *judge) risk() (atRisk bool, text string) {
 	return false, fmt.Sprintf("No data is at risk: both sites can read all of it; %s, and %s.", margin(worse), margin(better))
 }
 
-const erasuresWait = " Erasures and redactions cannot be completed in a cell with three nodes down."
+const erasuresWait = " Erasures and redactions cannot be completed in a cell with three nodes down or without their state folders."
 
 func (j *judge) works() string {
 	restores := "Every backup can be restored."
@@ -129,6 +129,8 @@ func (j *judge) works() string {
 		}
 	}
 	switch {
+	case j.Writable && j.rival:
+		return restores + " New backups and locks work. Nothing is erased or expires while the second cluster runs."
 	case j.Writable && j.erasuresWait:
 		return restores + " New backups and locks work." + erasuresWait
 	case j.Writable:
@@ -147,12 +149,20 @@ func (j *judge) works() string {
 	return restores + " New backups, locks and erasures may be refused."
 }
 
+// leaderlessAtBoth reports whether some cell has no twin to start again from, though both sites answer.
+func (j *judge) leaderlessAtBoth() bool {
+	return !j.oldDisks && !j.anySite(func(s Site) bool { return !s.Reachable }) && slices.ContainsFunc(j.Sites[0].CellsWithoutLeader, func(cell int) bool {
+		return !j.readable[cell] && slices.Contains(j.Sites[1].CellsWithoutLeader, cell)
+	})
+}
+
 func (j *judge) steps() (steps []string) {
 	step := func(due bool, format string, args ...any) {
 		if due {
 			steps = append(steps, fmt.Sprintf(format, args...))
 		}
 	}
+	step(j.rival, `Choose which cluster stays, and follow "Two clusters" in the runbook.`)
 	step(j.Verdict == DataLost, `Run "lockvault check" to name the damaged backups, and back their sources up again.`)
 	step(j.heldBack() > 0, `Have a compliance officer run "lockvault reinstate" for each backup that is held back.`)
 	for _, s := range j.Sites {
@@ -170,11 +180,13 @@ func (j *judge) steps() (steps []string) {
 		step(s.Reachable && len(s.CellsWithoutLeader) > 0 && len(s.Down) > 0, `If most of a cell's hosts at %s are gone for good, follow "A cell is lost" in the runbook.`, s.Name)
 		step(s.Reachable && s.FailuresTolerated == 0, "Stop no other node at %s until repair has finished.", s.Name)
 	}
+	step(j.leaderlessAtBoth(), `A cell has a leader at neither site. If its nodes say that too few still have their log, waiting will not help: `+
+		`mount their own disks, or follow "A cell and its twin are both hit" in the runbook.`)
 	full := j.anySite(func(s Site) bool { return len(s.FullCells) > 0 })
 	step(full && !j.hasRoom(), `Erase what is not needed and run "lockvault gc --wait", or add nodes or a cell.`)
 	step(full && j.hasRoom(), "A full cell gets room again as its backups go, or if nodes are added to it.")
 	step(j.unwritable, "Mend or replace the disks of the nodes that cannot store shards or keys.")
-	step(j.unmarked, "Mend the disks of the state folders that cannot be written. Backups need them on half of a cell's nodes.")
+	step(j.unmarked, "Mend the disks of the state folders that cannot be written. Backups need them on half of a cell's nodes, and erasures on all but two.")
 	step(len(steps) == 0, `Wait: nodes catch up and repair by themselves. If a problem stays, read the log of the node that it names.`)
 	return steps
 }

@@ -31,7 +31,8 @@ type judge struct {
 	unwritable   bool // some node's disk fails its writes
 	unmarked     bool // some node cannot write its high-water mark
 	oldDisks     bool // some cell is closed until it gets its right disks, its twin or an operator's word
-	erasuresWait bool // some cell with backups has too many nodes down to destroy a key
+	rival        bool // replaced nodes run on as a second cluster
+	erasuresWait bool // some cell with backups has too many nodes down or unmarked to destroy a key
 	nodeProblems []string
 	parted       []string     // the sites whose cells do not all reach each other
 	roomy        map[int]int  // at how many sites each cell has room
@@ -85,13 +86,16 @@ func (j *judge) site(status *api.SiteStatus) Site {
 	for id, cell := range status.Cells {
 		var lead *api.CellReport
 		var leader string
-		ready, full, failing, marking, downBefore := 0, 0, 0, 0, len(s.Down)
+		ready, full, failing, marking, unwiping := 0, 0, 0, 0, 0
 		for _, node := range cell.Nodes {
 			if j.node(&s, node); node.Report.GetUnwritable() {
 				failing++
 			}
 			if node.Report.GetCaughtUp() && !node.Report.Unmarked {
 				marking++
+			}
+			if node.Report == nil || node.Report.Unmarked {
+				unwiping++
 			}
 			if node.Report.Works() {
 				if ready++; node.Report.Full() {
@@ -123,7 +127,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			continue
 		}
 		s.addCell(lead)
-		j.erasuresWait = j.erasuresWait || len(s.Down)-downBefore > vault.CellFailures && lead.Backups+lead.RemovedBackups > 0
+		j.erasuresWait = j.erasuresWait || unwiping > vault.CellFailures && lead.Backups+lead.RemovedBackups > 0
 		// A disk that fails its writes may fail its reads too.
 		tolerated := min(failuresTolerated(lead, len(cell.Nodes)), max(vault.CellFailures-failing, 0))
 		if s.FailuresTolerated = min(s.FailuresTolerated, tolerated); tolerated >= 0 {
@@ -157,7 +161,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 	}
 	s.NodesUp++
 	j.unwritable, j.oldDisks = j.unwritable || r.Unwritable, j.oldDisks || r.OldDisks
-	j.unmarked = j.unmarked || r.Unmarked
+	j.unmarked, j.rival = j.unmarked || r.Unmarked, j.rival || r.Rival
 	if !r.CaughtUp {
 		s.NodesCatchingUp = append(s.NodesCatchingUp, node.Name)
 	}

@@ -59,3 +59,18 @@ func TestNoRestoreIsPromisedAcrossALinkThatIsCutForSomeCells(t *testing.T) {
 	require.Contains(t, works(true), "Every backup can be restored")
 	require.Contains(t, works(false), "cannot be restored while the link is down")
 }
+
+func TestErasuresAreNotSaidToWorkWithThreeStateFoldersFailed(t *testing.T) {
+	works := func(failed int) string {
+		cell := &api.CellStatus{TwinAnswers: true}
+		for i := range 8 {
+			cell.Nodes = append(cell.Nodes, &api.NodeStatus{Report: &api.NodeReport{
+				CaughtUp: true, FreeBytes: 1 << 40, Unmarked: i < failed, Problems: []string{"some"}, Cell: &api.CellReport{LiveVoters: 7, Backups: 1},
+			}})
+		}
+		site := &api.SiteStatus{Cells: []*api.CellStatus{cell}}
+		return Judge(&api.StatusReply{Sites: []*api.SiteStatus{site, site}}, time.Now()).Advice.Works
+	}
+	require.Contains(t, works(2), "erasures work")
+	require.Contains(t, works(3), "Erasures and redactions cannot be completed")
+}

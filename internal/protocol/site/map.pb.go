@@ -348,7 +348,9 @@ type SiteInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Grows when the site is replaced (R8).
-	Incarnation   uint32 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint32 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The ID and address of the last nodes of its cell 0 that were given up for lost (level 3). They may only have been cut off.
+	Replaced      []*Node `protobuf:"bytes,920,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *SiteInfo) GetIncarnation() uint32 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *SiteInfo) GetReplaced() []*Node {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
 }
 
 type Cell struct {
@@ -931,10 +940,11 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x04Step\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04part\x18\x03 \x01(\rR\x04part\"@\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\"s\n" +
 	"\bSiteInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"Y\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x121\n" +
+	"\breplaced\x18\x98\a \x03(\v2\x14.lockvault.site.NodeR\breplaced\"Y\n" +
 	"\x04Cell\x12\x18\n" +
 	"\ajoining\x18\x01 \x01(\bR\ajoining\x12\x1f\n" +
 	"\vholds_packs\x18\x02 \x01(\bR\n" +
@@ -1020,13 +1030,14 @@ var file_internal_protocol_site_map_proto_depIdxs = []int32{
 	2,  // 8: lockvault.site.Lineage.made:type_name -> lockvault.site.Step
 	2,  // 9: lockvault.site.Lineage.voided:type_name -> lockvault.site.Step
 	2,  // 10: lockvault.site.Lineage.edits:type_name -> lockvault.site.Step
-	8,  // 11: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
-	10, // 12: lockvault.site.Revocation.made_alone:type_name -> lockvault.site.Revocation.MadeAloneEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 11: lockvault.site.SiteInfo.replaced:type_name -> lockvault.site.Node
+	8,  // 12: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
+	10, // 13: lockvault.site.Revocation.made_alone:type_name -> lockvault.site.Revocation.MadeAloneEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_site_map_proto_init() }

@@ -43,6 +43,8 @@ const (
 	OnceJoined
 	// FromRetired may be called by a node that has been replaced or removed.
 	FromRetired
+	// Lent is served by a replaced node that runs only to lend chunks.
+	Lent
 	// Always is never refused for the state of either node.
 	Always
 

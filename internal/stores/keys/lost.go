@@ -144,9 +144,13 @@ func (s *Service) recoverKey(ctx context.Context, read Reading) (vault.BackupKey
 		return key, nil
 	}
 	key, err := s.reveal(ctx, b.ID())
-	switch {
-	case err == nil:
+	if err == nil {
 		return key, nil
+	}
+	if key, found := s.openEarlier(ctx, b); found {
+		return key, nil
+	}
+	switch {
 	case vault.KindOf(err) == vault.NotFound && s.isHeldBack(b.ID()) && vault.KindOf(ours) == vault.Damaged:
 		// The twin has destroyed its copy.
 	case vault.KindOf(err) != vault.Damaged:

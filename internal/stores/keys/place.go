@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,13 @@ type overwriting struct {
 func KeptIn(disk vfs.FS, dir string) bool {
 	_, err := disk.Stat(disk.PathJoin(dir, slotFileName))
 	return err == nil
+}
+
+// KeptApart reports whether a folder has a file of slots that is not the one in use, under another name.
+func KeptApart(disk vfs.FS, dir, inUse string) bool {
+	other, _ := os.Stat(disk.PathJoin(dir, slotFileName)) // a simulated disk has no links
+	own, _ := os.Stat(disk.PathJoin(inUse, slotFileName))
+	return KeptIn(disk, dir) && !os.SameFile(other, own)
 }
 
 // Prepare makes the slot file one that is overwritten in place (R14). Where that cannot be had, it refuses

@@ -234,6 +234,7 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	if s.backup(b.ID()) == nil {
 		return catalog.NoSuchBackup(b.ID())
 	}
+	wrap.Earlier = s.earlierWraps(b)
 	_, err = s.Log.Propose(ctx, rsm.Catalog, catalog.SwitchSecretCommand(b.ID(), wrap))
 	return err
 }

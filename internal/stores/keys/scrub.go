@@ -79,6 +79,16 @@ func (s *Service) serveScrub(ctx context.Context, _ *vault.Identity, _ *Blob) (*
 	return new(Blob), errors.Join(s.Log.Barrier(ctx), s.Reconcile(ctx))
 }
 
+// NoteFolder takes the outcome of another write to the slots' folder. After a fault the slots are read, so that status tells of it.
+func (s *Service) NoteFolder(err error) {
+	if isFault(err) && s.slots.failing.cause() == nil {
+		s.slots.trouble.Note(err)
+		if _, whole := s.slots.inspect(); !whole {
+			s.examineAll.Ring()
+		}
+	}
+}
+
 // keepScrubbed does Reconcile's work now and then, without holding up any write.
 func (s *Service) keepScrubbed(ctx context.Context) {
 	for pace.Sleep(ctx, scrubEvery) {

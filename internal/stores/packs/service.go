@@ -31,11 +31,13 @@ import (
 // Config is what a Service needs.
 type Config struct {
 	Peers site.Peers
-	// Lenders reaches the other site even before this cell has compared itself with its twin. Only ReadInto needs it.
+	// Lenders reaches the other site even before this cell has compared itself with its twin. Only ReadInto and Lend need it.
 	Lenders site.Peers
-	Server  wire.Registrar
-	Log     rsm.Log
-	FS      vfs.FS
+	// Dial reaches a replaced node that lends chunks.
+	Dial   func(*site.Node) (to wire.Caller, done func())
+	Server wire.Registrar
+	Log    rsm.Log
+	FS     vfs.FS
 	// Dir is a folder for this service alone.
 	Dir    string
 	Clock  *clock.Wall
@@ -72,6 +74,7 @@ type Service struct {
 	pulling            *semaphore.Weighted
 	pulls              pace.Turns // by pack
 	cells              sync.Map   // vault.CellID: its free bytes, as of the last pack sent to it
+	offers             sync.Map   // of loanOffer, by the lender's ID
 	packsPlaced        atomic.Uint64
 	stint              stint
 	gate               gate
@@ -113,6 +116,8 @@ func New(config Config) (*Service, error) {
 	piecesMethod.Handle(config.Server, s.servePieces)
 	describeMethod.Handle(config.Server, s.serveDescribe)
 	sliceMethod.Handle(config.Server, s.serveSlice)
+	offerLoanMethod.Handle(config.Server, s.serveOfferLoan)
+	loanMethod.Handle(config.Server, s.serveLoan)
 	pullMethod.Handle(config.Server, s.servePull)
 	config.Log.Watch(rsm.Packdir, s.see)
 	return s, nil

@@ -28,12 +28,8 @@ func (s *Service) TwinIsDown() bool { return wire.Down(site.Twin(s.config.Peers)
 func (s *Service) RecoverChunks(ctx context.Context, w *shard.Want, sought refset.Slots) (slots refset.Slots, chunks []pack.Chunk, err error) {
 	found := make(map[uint16]pack.Chunk, w.Slots.Len())
 	w.Shards.Join(func(slot uint16, chunk pack.Chunk) { found[slot] = chunk })
-	var absent refset.Slots
-	for slot := range sought.All() {
-		if found[slot].Sealed == nil {
-			absent = absent.With(slot)
-		}
-	}
+	s.borrow(ctx, w.Pack, sought, found)
+	absent := absentFrom(found, sought)
 	lacking, at := s.RefsOf(w.Pack, absent), slices.Collect(absent.All())
 	fromTwin, unsure := s.ReadCell(ctx, s.self.SiteID().Other(), s.self.CellID(), lacking, Background)
 	if unsure != nil {

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -12,6 +13,11 @@ func (p *Peers) Afresh(id vault.NodeID) (to wire.Caller, done func()) {
 	if to = p.Node(id); listed == nil || !wire.Down(to) {
 		return to, func() {}
 	}
+	return p.Dial(listed)
+}
+
+// Dial reaches a node that the map need not list. Call done when the calls have ended.
+func (p *Peers) Dial(n *site.Node) (to wire.Caller, done func()) {
 	pool := wire.NewPool(p.dialling)
-	return farCaller{&p.link, pool.At(listed.Address, id)}, pool.Close
+	return farCaller{&p.link, pool.At(n.Address, n.NodeID())}, pool.Close
 }

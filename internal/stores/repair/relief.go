@@ -38,7 +38,7 @@ func (s *Service) keepRoomy(ctx context.Context) {
 		pause = reliefTick
 		space := s.store.Space()
 		toFree := s.health.lastScarcity().bytesToFree(space)
-		if toFree == 0 && !s.packs.SpaceIsLow() || space.Used == 0 || !s.mayTrade() {
+		if toFree == 0 && (!s.packs.SpaceIsLow() || !s.compared()) || space.Used == 0 || !s.mayTrade() {
 			continue
 		}
 		r := s.newRound()
@@ -198,13 +198,17 @@ func (r *round) offer(ctx context.Context, held []shard.Held, pressed bool) (err
 			clear(r.rooms)
 			return errors.Join(err, failed)
 		}
+		var taken []shard.Held
 		held = slices.DeleteFunc(held, func(h shard.Held) bool {
 			gone := !r.isMine(r.packs.Record(h.Pack), h)
 			if gone {
-				r.moved += int64(h.Bytes)
+				r.moved, taken = r.moved+int64(h.Bytes), append(taken, h)
 			}
 			return gone
 		})
+		if !r.compared() { // compaction then keeps all that has no place, but this node has just seen where these went
+			err = errors.Join(err, r.dropOrphans(ctx, taken))
+		}
 		if r.space.Free > r.space.Used/roundPart {
 			r.clients.Rest(ctx, time.Since(began))
 		}

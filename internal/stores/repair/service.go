@@ -40,6 +40,8 @@ type Config struct {
 	Index  Index
 	// Compared reports whether the cell has all of its twin's records. Without it, the log is taken to be current.
 	Compared func() bool
+	// Proven, if set, reports whether a cell that has yet to meet its twin has shown by its marks that it lacks nothing.
+	Proven func() bool
 	// Reached returns those of some refs of this cell that backups reach. After an error there may be more.
 	Reached func(context.Context, refset.Set) (refset.Set, error)
 	// ProbeTwin fails if no node of the twin cell answers. Without it, the twin is taken to be there.

@@ -32,9 +32,11 @@ func (s *Service) evensOut(room, free, bytes int64) bool {
 	return s.farMore(room, free) && room-bytes >= max(free+bytes, 0)
 }
 
-// mayTrade reports whether this node stays in its cell, and can trust the log.
+func (s *Service) compared() bool { return s.config.Compared == nil || s.config.Compared() }
+
+// mayTrade reports whether this node stays in its cell, and can trust the log. For a pack with no parity left, the marks' word will do.
 func (s *Service) mayTrade() bool {
-	return (s.config.Compared == nil || s.config.Compared()) &&
+	return (s.compared() || s.health.lastScarcity().exposed && s.config.Proven != nil && s.config.Proven()) &&
 		slices.ContainsFunc(s.config.Peers.Members(), func(n *site.Node) bool { return n.Id == s.self.Id && !n.Leaving })
 }
 

@@ -56,6 +56,7 @@ type Service struct {
 	clientsNeed   atomic.Uint64
 	confirmations *batch.Batcher[struct{}, struct{}]
 	lease         lease
+	split         atomic.Bool // a second cluster of this identity answers
 
 	taking pace.Lock
 	saved  uint64 // the version that a restart would find

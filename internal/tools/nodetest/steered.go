@@ -17,6 +17,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/mount"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/cell"
@@ -36,6 +37,8 @@ type Steered struct {
 	*Cluster
 	hook atomic.Pointer[func(*HeldCall) error]
 	Rigs sync.Map // by machine
+	// Mounts, if set, is every host's table of mounts.
+	Mounts func(folder string) (mount.Place, error)
 
 	beforeProposal atomic.Pointer[func(*Proposal)]
 }
@@ -140,7 +143,7 @@ func (s *Steered) Boot(machines []*Machine) {
 		p, rig := m.Process, &SteeringRig{of: s, machine: m}
 		p.Stop = stop
 		s.Rigs.Store(m, rig)
-		host := node.Host{FS: errorfs.Wrap(s.Mount(m.Disk), p.diskDelay()), Network: p, Logger: logger, Rig: rig}
+		host := node.Host{FS: errorfs.Wrap(s.Mount(m.Disk), p.diskDelay()), Network: p, Logger: logger, Rig: rig, Mounts: s.Mounts}
 		go func() { p.Ended <- node.RunOn(ctx, m.Config, host) }()
 	}
 }
@@ -206,13 +209,22 @@ type SteeringRig struct {
 	machine *Machine
 	Log     atomic.Pointer[node.Cell]
 	Keys    atomic.Pointer[keys.Service]
+	peers   atomic.Pointer[peers.Peers]
 	records atomic.Pointer[recordstore.Store]
 	wall    atomic.Pointer[clock.Wall]
 }
 
 // NewPeers implements node.Rig.
 func (r *SteeringRig) NewPeers(config peers.Config) node.Peers {
-	return steeredPeers{peers.New(config), r}
+	made := peers.New(config)
+	r.peers.Store(made)
+	return steeredPeers{made, r}
+}
+
+// Local makes calls to a running node in its own name.
+func (s *Steered) Local(m *Machine) wire.Caller {
+	rig, _ := s.Rigs.Load(m)
+	return rig.(*SteeringRig).peers.Load().Node(m.Config.ID)
 }
 
 // OpenCell implements node.Rig.

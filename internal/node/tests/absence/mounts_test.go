@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -107,5 +108,56 @@ func TestANodeWithoutAStateFolderDoesNotStart(t *testing.T) {
 		require.ErrorContains(t, refusedStart(t, cfg, readOnly), "set state_dir")
 		cfg.StateDir = cfg.DataDir + "/state"
 		require.ErrorContains(t, refusedStart(t, cfg, vfs.NewMem()), "set state_dir")
+	})
+}
+
+func TestR15_StatusNamesTheKeyShardsInAFormerDataFolder(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		warnings := func() string {
+			s.Healthy()
+			status, err := s.Client("").Status(t.Context())
+			require.NoError(t, err)
+			return strings.Join(status.Warnings, "\n")
+		}
+		moved := s.Machines[3:4]
+		s.Mounts = mountTable{}.holding
+		s.CopyDisks(moved)
+		require.NotContains(t, warnings(), "old key shards")
+		s.Halt(moved)
+		_, err := vfs.Clone(moved[0].Disk, moved[0].Disk, "/data", "/larger", vfs.CloneSync)
+		require.NoError(t, err)
+		moved[0].Config.DataDir = "/larger"
+		s.Boot(moved)
+		require.Contains(t, warnings(), "/data/keys")
+		require.NoError(t, moved[0].Disk.RemoveAll("/data/keys"))
+		require.NotContains(t, warnings(), "old key shards")
+	})
+}
+
+func TestStatusNoticesAKeyVolumeThatFailsWhileTheClusterIsIdle(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		var dead atomic.Bool
+		s.Mount = func(disk vfs.FS) vfs.FS {
+			return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				// A file system that has shut down still answers for names from its cache.
+				if dead.Load() && strings.HasPrefix(op.Path, nodetest.ApartKeyDir) && op.Kind != errorfs.OpStat && op.Kind != errorfs.OpFileStat {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		}
+		keepKeysApart(s, s.Site(0))
+		s.Save("east", "records")
+		time.Sleep(nodetest.SettleTime)
+		dead.Store(true)
+		time.Sleep(nodetest.SettleTime)
+		status, err := s.Client("").Status(t.Context())
+		dead.Store(false)
+		require.NoError(t, err)
+		require.False(t, status.Writable)
+		require.Negative(t, status.Sites[0].FailuresTolerated)
+		s.Healthy()
 	})
 }

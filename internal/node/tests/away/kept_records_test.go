@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -37,4 +38,25 @@ func TestF22_AcceptOldRevivesNoS3Key(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestR16_ACellZeroThatStartsAfreshKeepsS3KeysAndRevocations(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		admin := c.Client("")
+		_, err := admin.IssueS3Key(c.ctx, "archive", "*")
+		require.NoError(t, err)
+		laptop := c.issue("laptop", client.RoleSource)
+		_, err = admin.Revoke(c.ctx, "laptop")
+		require.NoError(t, err)
+		c.Halt(c.Machines)
+		c.SwapData(c.Machines, nil)
+		c.BootAndSettle(c.Machines)
+		_, err = admin.StartAfresh(c.ctx, "east", "the disks are lost")
+		require.NoError(t, err)
+		c.Healthy()
+		require.ErrorIs(t, c.listAs(laptop[east]), client.Denied)
+		keys, err := admin.S3Keys(c.ctx)
+		require.NoError(t, err)
+		require.Len(t, keys, 1)
+	})
 }

@@ -94,3 +94,29 @@ func TestNodesThatHaveNeverRunAreNotNeededForMarks(t *testing.T) {
 		require.True(t, status.Writable)
 	})
 }
+
+// West has lost its machines. That all of them answer says nothing of what east's silent nodes have marked.
+func TestR16_ABlankTwinDoesNotVouchForNodesThatMissedALock(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
+		east, west, id := s.Site(0), s.Site(1), s.Save("east", "records")
+		old := s.CopyDisks(east)
+		for i := range 5 {
+			s.Halt(east[i : i+1])
+			time.Sleep(nodetest.SettleTime) // another node takes its vote
+		}
+		require.NoError(t, protections["lock"](s, id))
+		s.Halt(s.Machines[5:])
+		s.SwapData(east[:5], old)
+		s.SwapData(west, nil)
+		s.LoseStateFolders(west)
+		s.Boot(west)
+		s.BootAndSettle(east[:5])
+		_, err := s.Client("").Describe(t.Context(), id)
+		require.ErrorIs(t, err, client.Unavailable)
+
+		s.Boot(east[5:])
+		s.Healthy()
+		requireLockListed(s, id)
+	})
+}

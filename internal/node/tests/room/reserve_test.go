@@ -12,7 +12,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -172,14 +171,18 @@ func TestFullNodesMakeRoomForPacksThatOnlyTheyCanRepair(t *testing.T) {
 	})
 }
 
-// A cell that has lost its quorum frees no shard until it has compared itself with its twin (R16).
-func TestKnownBug_N28c_ACellThatRestartedWithoutItsTwinMakesNoRoom(t *testing.T) {
+// A cell that has lost its quorum frees no other shard until it has compared itself with its twin (R16).
+func TestACellThatRestartedWithoutItsTwinMakesRoomForPacksWithNoParity(t *testing.T) {
 	withCrowded(t, func(c *crowded) {
-		c.fillTo(71)
+		saved := c.fillTo(71)
 		c.Halt(c.west)
 		c.Halt(c.east[4:6])
 		c.shrinkTwo(smallDisk * 5 / 8)
-		knowntest.Expect(c.T, c.toleratedAfter(17*time.Minute-nodetest.SettleTime) == 1, "every pack gets a spare shard")
+		require.Equal(c.T, 1, c.toleratedAfter(17*time.Minute-nodetest.SettleTime))
+		east := c.Client("east")
+		for seed, id := range saved {
+			nodetest.Restores(c.T, east, id, nodetest.NoiseBytes(seed, smallBytes))
+		}
 	})
 }
 

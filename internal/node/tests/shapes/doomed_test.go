@@ -14,7 +14,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/stores/keys"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -83,27 +82,6 @@ func TestR8_AClientThatReachesASiteBehindACutDoesNotCallItLost(t *testing.T) {
 		s.Halt(s.Site(0))
 		require.NoError(t, s.Client("").ConfirmLost(t.Context(), replacing(s, 0)))
 	})
-}
-
-// Neither administrator's machine reaches the other site, so ConfirmLost would stop neither.
-func TestKnownBug_F24(t *testing.T) {
-	t.Parallel()
-	noticed := false
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		east, west := s.Site(0), s.Site(1)
-		admins := []*client.Client{s.ClientAmong("east", east), s.ClientAmong("west", west)}
-		nodetest.Split(east, west)
-		time.Sleep(nodetest.SettleTime)
-		_, err := admins[1].Reshape(t.Context(), replacing(s, 0))
-		require.NoError(t, err)
-		added := s.ReshapeBy(admins[0], replacing(s, 1))
-		nodetest.Join(east, west)
-		s.Boot(added)
-		time.Sleep(2 * time.Minute)
-		status, err := admins[0].Status(t.Context())
-		noticed = err != nil || !status.Healthy
-	})
-	knowntest.Expect(t, noticed, "two sites that have replaced each other say so once the link is back")
 }
 
 func TestR15_NodesWipeTheKeysThatAReplacedNodeLeftOnTheirHost(t *testing.T) {

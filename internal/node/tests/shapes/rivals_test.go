@@ -1,0 +1,105 @@
+package shapes_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// Neither administrator's machine reaches the other site, so ConfirmLost would stop neither.
+func TestR8_TwoSitesThatHaveReplacedEachOtherSaySoAndEraseNothing(t *testing.T) {
+	t.Parallel()
+	for name, wholeSite := range map[string]bool{"sites": true, "cells": false} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				id, first := s.Save("east", "records"), s.Secrets.Map
+				halves := [][]*nodetest.Machine{slices.Clone(s.Site(0)), slices.Clone(s.Site(1))}
+				nodetest.Split(halves[0], halves[1])
+				time.Sleep(nodetest.SettleTime)
+				var admins []*client.Client
+				for at, name := range nodetest.SiteNames {
+					s.Secrets.Map = first
+					change := s.WithNodes(&client.Reshaping{Lost: true, WholeSite: wholeSite}, vault.Site(at).Other(), 0, config.MinCellNodes)
+					for _, n := range change.Add {
+						n.Address = name + "s-" + n.Address
+					}
+					added := s.ReshapeBy(s.ClientAmong(name, halves[at]), change)
+					admins = append(admins, s.Client(""))
+					s.Boot(added)
+					halves[at] = append(halves[at], added...)
+					nodetest.Split(halves[0], halves[1])
+					require.NoError(t, admins[at].WaitHealthy(t.Context(), nodetest.Patience))
+				}
+				nodetest.Join(halves[0], halves[1])
+				time.Sleep(40 * time.Second)
+				for _, admin := range admins {
+					status, err := admin.Status(t.Context())
+					require.NoError(t, err)
+					require.False(t, status.Healthy)
+					require.Contains(t, strings.Join(status.Advice.Steps, "\n"), "Two clusters")
+					_, err = admin.Erase(t.Context(), id)
+					require.ErrorContains(t, err, "second cluster", "the other would go on restoring it")
+					_, err = admin.Backup(t.Context(), nodetest.Rota(), client.BackupOptions{Source: "ward"})
+					require.NoError(t, err)
+				}
+
+				s.Halt(halves[1])
+				require.NoError(t, admins[0].WaitHealthy(t.Context(), 10*time.Minute))
+				_, err := admins[0].Erase(t.Context(), id)
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func TestR8_NodesWithoutALeaderStillTellOfWhatTheirSiteTookAlone(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		east, west, admin := s.Site(0), s.Site(1), s.Client("west")
+		nodetest.Split(east, west)
+		time.Sleep(nodetest.SettleTime)
+		_, err := s.Client("east").Backup(t.Context(), nodetest.Rota(), client.BackupOptions{Source: "ward", Park: true})
+		require.ErrorContains(t, err, "is parked")
+		s.Halt(east[3:])
+		time.Sleep(nodetest.SettleTime)
+		change := replacing(s, 0)
+		require.ErrorContains(t, admin.ConfirmLost(t.Context(), change), "parked backups")
+
+		s.Halt(east[:3])
+		s.BootAndSettle(east[:3])
+		nodetest.Join(east[:3], west)
+		time.Sleep(nodetest.SettleTime)
+		require.ErrorContains(t, admin.ConfirmLost(t.Context(), change), "parked backups", "after a restart")
+		_, err = admin.Reshape(t.Context(), change)
+		require.ErrorContains(t, err, "parked backups", "the survivor asks them too")
+
+		change.AcceptLoss = true
+		require.NoError(t, admin.ConfirmLost(t.Context(), change))
+		s.ReshapeBy(admin, change)
+	})
+}
+
+func TestR8_CellZeroIsNotReplacedBehindACutThatHidesItsWholeSite(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+		east, west, admin := s.Site(0), s.Site(1), s.Client("west")
+		nodetest.Split(east, west)
+		time.Sleep(nodetest.SettleTime)
+		change := s.WithNodes(&client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes)
+		_, err := admin.Reshape(t.Context(), change)
+		require.ErrorContains(t, err, "may only be cut off")
+
+		nodetest.Join(east, west)
+		s.Halt(east[:config.MinCellNodes])
+		time.Sleep(nodetest.SettleTime)
+		s.ReshapeBy(admin, change)
+	})
+}

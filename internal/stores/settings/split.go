@@ -1,0 +1,70 @@
+package settings
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// In a cut neither site can tell the other from a destroyed one, so each may be made to replace the other. That leaves two
+// clusters of one identity, which never call each other. So the nodes of cell 0 keep asking those that were given up (R8).
+// While one of them answers for such a cluster, status says so, and nothing is removed here that it would go on restoring.
+
+// splitCheck is how often a node asks.
+const splitCheck = 30 * time.Second
+
+var errSplit = vault.Errorf(vault.Unavailable, "nodes that were replaced run on as a second cluster: see lockvault status")
+
+// WatchReplaced runs until ctx ends. reach dials a node that the map no longer lists.
+func (s *Service) WatchReplaced(ctx context.Context, reach func(*site.Node) (to wire.Caller, done func())) {
+	for live := s.config.Peers.Self().Cell == 0; live; live = pace.Tick(ctx, splitCheck) {
+		var all sync.WaitGroup
+		var found atomic.Bool
+		m := s.Map()
+		for at, info := range m.Sites {
+			for _, old := range info.Replaced {
+				if slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return n.Address == old.Address }) {
+					continue // a successor listens there
+				}
+				all.Go(func() {
+					to, done := reach(old)
+					defer done()
+					ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+					defer cancel()
+					reply, err := fetchMethod.Call(ctx, to, new(FetchRequest))
+					if err == nil && reply.Map != nil && reply.Map.Node(old.NodeID()) != nil && hasGivenUp(reply.Map, m.Members(vault.Site(at).Other(), 0)) {
+						found.Store(true)
+					}
+				})
+			}
+		}
+		all.Wait()
+		if was := s.split.Swap(found.Load()); found.Load() && !was {
+			s.config.Logger.Error(errSplit.Error())
+		}
+	}
+}
+
+// hasGivenUp reports whether a map has dropped a whole cell, and is not merely older than all its nodes.
+func hasGivenUp(m *site.Map, members []*site.Node) bool {
+	listed := func(n *site.Node) bool { return m.Node(n.NodeID()).GetAddress() == n.Address }
+	known := func(n *site.Node) bool { return n.NodeID() < m.NextNode() }
+	return !slices.ContainsFunc(members, listed) && slices.ContainsFunc(members, known)
+}
+
+// Report tells of a second cluster.
+func (s *Service) Report(report *api.NodeReport) {
+	if report.Leader && s.split.Load() {
+		report.Rival = true
+		report.Problems = append(report.Problems,
+			"Nodes that were replaced have replaced this side in turn, and run on as a second cluster. Each lacks the other's new backups.")
+	}
+}
