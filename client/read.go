@@ -150,6 +150,10 @@ func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOption
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache, Critical: options.Critical, BytesPerSecond: options.BytesPerSecond,
 		WasParked: options.wasParked,
 	}, id)
+	if err == nil && s.Manifest.GetObject().GetDeleteMarker() {
+		s.Close()
+		return nil, vault.Errorf(Failed, "backup %s is an S3 delete marker, and holds no object: take an earlier backup of that key", id)
+	}
 	if err != nil || options.Opened == nil {
 		return s, err
 	}

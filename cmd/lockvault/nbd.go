@@ -59,6 +59,7 @@ func (a *app) nbdCommand() *cobra.Command {
 }
 
 // leasedOutput leaves no reply waiting for a slow client while an erasure is acknowledged.
+// A reply that has begun can no longer carry an error, so it waits out an outage.
 func leasedOutput(backup *client.BackupFS, conn net.Conn) (io.WriteCloser, error) {
 	file, err := conn.(*net.UnixConn).File()
 	if err != nil {
@@ -67,7 +68,7 @@ func leasedOutput(backup *client.BackupFS, conn net.Conn) (io.WriteCloser, error
 	return struct {
 		io.Writer
 		io.Closer
-	}{backup.Output(file), file}, nil
+	}{backup.PatientOutput(file), file}, nil
 }
 
 // mostSocketPath is the shortest limit among the systems.

@@ -190,3 +190,18 @@ func TestAnOpenFileFailsInAnOutageAndWorksAgainAfterIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "diagnosis", string(text))
 }
+
+func TestF132_LatestFollowsARedactionAndNoNewerBackup(t *testing.T) {
+	needFUSE(t)
+	t.Parallel()
+	c, files := e2e.StartCluster(t), t.TempDir()
+	e2e.WriteFile(t, files+"/monday", nil)
+	e2e.WriteFile(t, files+"/patient", nil)
+	first, ward := c.Backup(files, "ward").ID, mount(t, c.User).path+"/ward"
+	require.FileExists(t, ward+"/latest/monday")
+	e2e.WriteFile(t, files+"/tuesday", nil)
+	c.Backup(files, "ward")
+	c.OK("redact", first, "--path", "patient", "--yes")
+	require.Len(t, namesIn(t, ward), 3)
+	require.Equal(t, []string{"monday"}, namesIn(t, ward+"/latest"))
+}

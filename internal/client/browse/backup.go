@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -199,3 +200,14 @@ func (b *Backup) CacheableFor() time.Duration {
 // Output returns a writer that passes bytes on to w only while a lease runs. If w is an
 // *os.File that waits for its reader, no write is left waiting while an erasure is acknowledged.
 func (b *Backup) Output(w io.Writer) io.Writer { return snapshot.NewOutput(w, b.Check) }
+
+// PatientOutput is Output, but a write waits out an outage, until the backup is closed.
+func (b *Backup) PatientOutput(w io.Writer) io.Writer {
+	return snapshot.NewOutput(w, func() error {
+		err := b.Check()
+		for vault.Transient(err) && pace.Sleep(b.ctx, time.Second) {
+			err = b.Check()
+		}
+		return err
+	})
+}

@@ -81,3 +81,14 @@ func TestF126_AnAccountWhoseNameHadNoRoomGivesItsRightsToNobodyElse(t *testing.T
 		require.EqualValues(t, strangers, result.Strangers.Count)
 	}
 }
+
+func TestF133_AnArchiveOfAWholeSystemGivesOwnersByNumber(t *testing.T) {
+	g := newGateways(t)
+	record := g.file("a", nil)
+	record.User, record.Group, record.UID = "records-user", "records-group", 4001
+	for id, named := range map[vault.BackupID]bool{g.save(record): true, g.save(record, folder("etc", 0o755), g.file("etc/passwd", nil)): false} {
+		var archive bytes.Buffer
+		require.NoError(t, g.client("").WriteTar(t.Context(), &archive, id, client.ReadOptions{}, nil))
+		require.Equal(t, named, strings.Contains(archive.String(), "records-"))
+	}
+}

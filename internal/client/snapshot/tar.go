@@ -48,11 +48,11 @@ var tarFailure = fmt.Appendf(nil, "%-1024s", "The restore failed, so this archiv
 // WriteTar writes the selection, and the folders that lead to it, as a POSIX (pax) archive. The archive gets its end
 // marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
-	accounts, err := s.aclNames(selection)
+	byNumber, err := s.HasAccounts(selection)
 	if err != nil {
 		return s.Finish(err)
 	}
-	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress, accounts: accounts}
+	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress, accounts: s.aclNames(byNumber), byNumber: byNumber}
 	file, isFile := out.(*os.File)
 	if isFile {
 		w.piped, w.start = waitsForReader(file), startIn(file)
@@ -105,6 +105,8 @@ type tarWriter struct {
 	shown  int64 // the last byte of the last body that is all sent
 
 	accounts func(group bool, id uint32) string
+	// byNumber leaves out the names of accounts, since the list of those comes back too.
+	byNumber bool
 
 	trimmed      int // entries that lack attributes
 	firstTrimmed string
@@ -118,6 +120,9 @@ func (w *tarWriter) begin(e *tree.Entry) error {
 		return err
 	}
 	header := tarHeader(e, w.accounts)
+	if w.byNumber {
+		header.Uname, header.Gname = "", ""
+	}
 	if trim(header, e.Xattrs) {
 		w.trimmed, w.firstTrimmed = w.trimmed+1, cmp.Or(w.firstTrimmed, strings.Clone(cmp.Or(e.Path, ".")))
 	}
@@ -258,21 +263,17 @@ func tarName(e *tree.Entry) string {
 	return "./" + e.Path
 }
 
-// aclNames returns the names of the accounts in ACLs. There are none if the list of accounts comes back too: the numbers then hold.
-func (s *Snapshot) aclNames(selection Selection) (func(group bool, id uint32) string, error) {
+// aclNames returns the names of the accounts in ACLs.
+func (s *Snapshot) aclNames(byNumber bool) func(group bool, id uint32) string {
 	names := map[bool]map[uint32]string{false: {}, true: {}}
 	accounts := s.Manifest.GetCoverage().GetAclAccounts()
-	if len(accounts) > 0 {
-		if own, err := s.HasAccounts(selection); err != nil {
-			return nil, err
-		} else if own {
-			accounts = nil
-		}
+	if byNumber {
+		accounts = nil
 	}
 	for _, a := range accounts {
 		names[a.Group][a.Id] = string(a.Name)
 	}
-	return func(group bool, id uint32) string { return names[group][id] }, nil
+	return func(group bool, id uint32) string { return names[group][id] }
 }
 
 func tarHeader(e *tree.Entry, accounts func(group bool, id uint32) string) *tar.Header {

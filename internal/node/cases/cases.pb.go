@@ -130,7 +130,9 @@ type Cutoff struct {
 	// When the closing was asked for, in Unix milliseconds. It is the same in every cell.
 	Date int64 `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
 	// The cell's count of ticks.
-	Tick          uint64 `protobuf:"varint,4,opt,name=tick,proto3" json:"tick,omitempty"`
+	Tick uint64 `protobuf:"varint,4,opt,name=tick,proto3" json:"tick,omitempty"`
+	// Level 3: that of the first time, if the cell has logged it anew.
+	FirstTick     uint64 `protobuf:"varint,880,opt,name=first_tick,json=firstTick,proto3" json:"first_tick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *Cutoff) GetDate() int64 {
 func (x *Cutoff) GetTick() uint64 {
 	if x != nil {
 		return x.Tick
+	}
+	return 0
+}
+
+func (x *Cutoff) GetFirstTick() uint64 {
+	if x != nil {
+		return x.FirstTick
 	}
 	return 0
 }
@@ -1419,12 +1428,14 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x06copied\x18\x04 \x01(\bR\x06copied\x12\x12\n" +
 	"\x04void\x18\x05 \x01(\bR\x04void\x121\n" +
 	"\aopening\x18\xe6\x01 \x01(\v2\x16.lockvault.api.OpeningR\aopening\x120\n" +
-	"\x06cutoff\x18\xa4\x03 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\"h\n" +
+	"\x06cutoff\x18\xa4\x03 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\"\x88\x01\n" +
 	"\x06Cutoff\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\x03R\x04date\x12\x12\n" +
-	"\x04tick\x18\x04 \x01(\x04R\x04tick\"R\n" +
+	"\x04tick\x18\x04 \x01(\x04R\x04tick\x12\x1e\n" +
+	"\n" +
+	"first_tick\x18\xf0\x06 \x01(\x04R\tfirstTick\"R\n" +
 	"\aClosing\x12/\n" +
 	"\x06cutoff\x18\x01 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\x12\x16\n" +
 	"\x06legacy\x18\x02 \x01(\bR\x06legacy\"'\n" +

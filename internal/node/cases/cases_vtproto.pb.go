@@ -76,6 +76,7 @@ func (m *Cutoff) CloneVT() *Cutoff {
 	r.Reference = m.Reference
 	r.Date = m.Date
 	r.Tick = m.Tick
+	r.FirstTick = m.FirstTick
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -785,6 +786,13 @@ func (m *Cutoff) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTick))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Tick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tick))
@@ -2124,6 +2132,9 @@ func (m *Cutoff) SizeVT() (n int) {
 	if m.Tick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
 	}
+	if m.FirstTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstTick))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3029,6 +3040,25 @@ func (m *Cutoff) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTick", wireType)
+			}
+			m.FirstTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6280,6 +6310,25 @@ func (m *Cutoff) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTick", wireType)
+			}
+			m.FirstTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

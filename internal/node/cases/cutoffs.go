@@ -87,7 +87,13 @@ func (s *service) newTick(ctx context.Context) (tick uint64, err error) {
 
 func (s *service) logCutoffAt(ctx context.Context, cutoff *Cutoff, tick uint64) error {
 	cutoff = cutoff.CloneVT()
-	cutoff.Tick = tick
+	cutoff.Tick, cutoff.FirstTick = tick, 0
+	if s.Peers.Map().Level() >= vault.GuardLevel {
+		s.Log.View(func(r rsm.Reader) {
+			own, _ := ownCutoff(r, &Closing{Cutoff: cutoff}) // one that cannot be read counts as none
+			cutoff.FirstTick = own.knownSince()
+		})
+	}
 	command, err := (&Command{Cutoff: cutoff}).encode()
 	if err == nil {
 		_, err = s.Log.Propose(ctx, rsm.Cases, command)
@@ -99,3 +105,6 @@ func (s *service) logCutoffAt(ctx context.Context, cutoff *Cutoff, tick uint64) 
 func (c *Cutoff) covers(b *catalog.Backup) bool {
 	return c != nil && (!b.Adopted() || b.Made.Ticks < c.Tick)
 }
+
+// knownSince returns the tick at which the cell first logged a cutoff.
+func (c *Cutoff) knownSince() uint64 { return cmp.Or(c.GetFirstTick(), c.GetTick()) }

@@ -129,16 +129,21 @@ type sourceNode struct {
 func (n *sourceNode) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	var entries []fuse.DirEntry
 	created := map[client.BackupID]time.Time{}
-	latest, fixed := n.latest.Load(n.name)
+	var standIns []*client.Listing
+	stored, _ := n.latest.Load(n.name)
+	latest, fixed := stored.(*client.Listing)
 	for listing, err := range n.client.List(n.ctx, n.name) {
 		if err != nil {
 			return nil, 0, n.errno(err)
 		}
 		created[listing.ID] = listing.Created
+		if fixed && listing.Created.Equal(latest.Created) && listing.Series == latest.Series {
+			standIns = append(standIns, listing)
+		}
 		entries = append(entries, dirEntry(listing.ID.String(), identify(n.mount, syscall.S_IFDIR, listing.ID)))
 	}
-	if fixed && created[latest.(client.BackupID)].IsZero() { // it has been erased, or has expired
-		n.latest.CompareAndDelete(n.name, latest)
+	if len(standIns) == 1 { // it is that backup, or its redacted copy
+		n.latest.Store(n.name, standIns[0])
 	}
 	if len(entries) > 0 {
 		entries = append(entries, dirEntry(client.Latest, n.latestIdentity()))
@@ -239,8 +244,8 @@ func (n *latestNode) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrO
 
 func (n *latestNode) Readlink(context.Context) ([]byte, syscall.Errno) {
 	m := n.source.mount
-	if id, fixed := m.latest.Load(n.source.name); fixed {
-		return []byte(id.(client.BackupID).String()), fs.OK
+	if latest, fixed := m.latest.Load(n.source.name); fixed {
+		return []byte(latest.(*client.Listing).ID.String()), fs.OK
 	}
 	newest, err := m.client.Newest(m.ctx, client.NewestOptions{Source: n.source.name})
 	if err != nil {
@@ -254,8 +259,8 @@ func (n *latestNode) Readlink(context.Context) ([]byte, syscall.Errno) {
 	if m.FollowLatest {
 		return []byte(newest.ID.String()), fs.OK
 	}
-	id, _ := m.latest.LoadOrStore(n.source.name, newest.ID)
-	return []byte(id.(client.BackupID).String()), fs.OK
+	latest, _ := m.latest.LoadOrStore(n.source.name, newest)
+	return []byte(latest.(*client.Listing).ID.String()), fs.OK
 }
 
 // topNode is a backup's top folder. Its own attributes are made up, or ls -l would open every backup of a source.

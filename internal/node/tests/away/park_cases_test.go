@@ -41,6 +41,14 @@ func TestJ7_ACaseIsNotRetainedOverABackupThatWasParked(t *testing.T) {
 }
 
 func TestJ7_AParkedBackupThatAClosingNeverSawReopensTheCase(t *testing.T) {
+	parkOutOfAClosingsSight(t, 0)
+}
+
+func TestF130_ABackupThatFastClocksDatedAfterTheClosingReopensTheCase(t *testing.T) {
+	parkOutOfAClosingsSight(t, time.Hour)
+}
+
+func parkOutOfAClosingsSight(t *testing.T, fast time.Duration) {
 	withSites(t, 1, func(t *testing.T, c twoSites) {
 		admin := c.Client("")
 		closeCase := func(reference, source string) {
@@ -53,7 +61,9 @@ func TestJ7_AParkedBackupThatAClosingNeverSawReopensTheCase(t *testing.T) {
 		closeCase("earlier", "records")
 		rollBack := c.Snapshot(c.at(east))
 		c.cut()
+		c.Skew(c.at(east), fast)
 		id := c.park("east", nodetest.Text("chart"), client.BackupOptions{Source: "records"}).ID
+		c.Skew(c.at(east), 0)
 		right := nodetest.Images(c.Cluster, c.at(east))
 		rollBack()
 		c.Boot(c.at(east))

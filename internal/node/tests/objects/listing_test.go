@@ -132,3 +132,16 @@ func TestJ9_AnOfficersErasureUncoversNoDeletedVersion(t *testing.T) {
 		require.Empty(t, s.pages(s.east, "", "", true))
 	})
 }
+
+func TestF131_ADeleteMarkerIsNotRestoredAsAnEmptyFile(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		s.change(api.BucketChange_SET_VERSIONING, &api.Bucket{Versioning: api.Bucket_ENABLED})
+		s.mustPut(s.east, text("note", "scan"))
+		marker, err := s.west.Delete(t.Context(), []byte("note"), nil)
+		require.NoError(t, err)
+		dest := t.TempDir()
+		_, err = s.Client("").Restore(t.Context(), vault.BackupID(marker.Backup.Id), dest, client.RestoreOptions{})
+		require.ErrorContains(t, err, "delete marker")
+		require.NoFileExists(t, dest+"/note")
+	})
+}
