@@ -73,7 +73,7 @@ func Stream(name string, r io.Reader) Input { return Input{name: name, stream: r
 // It also fails if the command's Stdin is a regular file or a block device, and is written meanwhile.
 func Command(name string, command *exec.Cmd) Input { return Input{name: name, command: command} }
 
-// Checked has a Stream or a Command call check at the end of the data. An error from it fails the backup.
+// Checked has the backup call check at the end of the data. An error from it fails the backup.
 func (in Input) Checked(check func() error) Input {
 	in.check = check
 	return in
@@ -255,6 +255,9 @@ func (o *BackupOptions) check(input Input) error {
 
 // open points the job at the input. Call done afterwards.
 func (in Input) open(ctx context.Context, job *backup.Job, options *BackupOptions, secrets source.Secrets) (done func(), err error) {
+	if in.stream == nil && in.command == nil {
+		job.CheckInput = in.check
+	}
 	switch {
 	case in.image != nil:
 		job.StreamName, job.Paths, job.Image = in.name, []string{in.name}, new(*in.image)

@@ -42,3 +42,14 @@ func TestF147_ReadingThatSavesNothingIsNoStall(t *testing.T) {
 	_, err = c.Backup(t.Context(), client.Command("dump", filter), client.BackupOptions{Source: "filtered", Progress: alive})
 	require.NoError(t, err)
 }
+
+func TestF150_ACheckCanFailAnyInput(t *testing.T) {
+	c, err := client.Open(configPath(), client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	folder := folderWith("disk", "rows")
+	for _, input := range []client.Input{client.Paths(folder), client.Image("disk", folder+"/disk")} {
+		_, err = c.Backup(t.Context(), input.Checked(func() error { return os.ErrClosed }), client.BackupOptions{Source: "checked"})
+		require.ErrorContains(t, err, os.ErrClosed.Error())
+	}
+}

@@ -31,6 +31,7 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	}
 	parked, heardBoth, parkedErr := c.parkedNames(ctx, source) // first, since they may be committed meanwhile
 	stored, listErr := c.streamNames(ctx, &api.ListRequest{Source: source})
+	committed := stored
 	stored, listErr = append(stored, parked...), cmp.Or(listErr, parkedErr)
 	if listErr != nil {
 		return vault.Errorf(Unavailable, "WAL file %s is not stored, and later ones cannot be ruled out: %v", name, listErr.Error())
@@ -49,6 +50,9 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	case listErr != nil:
 		return vault.Errorf(Unavailable, "WAL file %s is not stored, and later timelines cannot be ruled out: %v", name, listErr.Error())
 	case next.Later == "" && next.Partial == "" && len(next.Branches) == 0:
+		if wal.IsSegment(name) && !options.EndAtBranch {
+			return cmp.Or(c.checkSameServer(ctx, source, committed, options), err)
+		}
 		return err
 	}
 	// A server that still runs may have archived both since the first look.
@@ -77,6 +81,27 @@ func checkFollows(archive wal.Archive, name string) error {
 	case beyond:
 		return vault.Errorf(Unavailable, "WAL file %s and the one before it may be parked at the site that does not answer: "+
 			"to go on without that site, leave out --parked", name)
+	}
+	return nil
+}
+
+// checkSameServer fails if the last segment among a source's names is another server's. Its WAL would then seem to end at once.
+func (c *Client) checkSameServer(ctx context.Context, source string, names []string, options ReadOptions) error {
+	if options.DataFolder == "" {
+		return nil
+	}
+	system := wal.SystemOf(options.DataFolder)
+	segments := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !wal.IsSegment(name) })
+	if system == nil || len(segments) == 0 {
+		return nil
+	}
+	const advice = "to end there all the same, give --end-at-branch"
+	var header wal.Header
+	if err := c.writeOnce(ctx, &header, source, segments[len(segments)-1], options); err != nil {
+		return vault.Errorf(Unavailable, "cannot tell whose WAL source %q holds: %v; %s", source, err.Error(), advice)
+	}
+	if !header.IsOf(system) {
+		return vault.Errorf(Failed, "the last WAL of source %q is another server's, or from after a pg_upgrade: check its name; %s", source, advice)
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ It exits 3 if FILE is stored with two contents, and 5 if FILE is only parked, un
 		Args:    cobra.MatchAll(cobra.ExactArgs(1), a.refuseJSON),
 	}
 	source := command.Flags().String("source", "", "the `NAME` of the source that holds the WAL (default: the credential's own)")
-	var options client.ReadOptions
+	options := client.ReadOptions{DataFolder: "."} // PostgreSQL runs its restore_command there
 	a.readFlags(command, &options)
 	parkedFlag(command, &options.ParkedWAL)
 	command.Flags().BoolVar(&options.EndAtBranch, "end-at-branch", false, "let the WAL end with FILE's timeline, and go without those that branch off")

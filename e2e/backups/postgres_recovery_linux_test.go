@@ -232,3 +232,15 @@ set -o pipefail
 	r.start("alone", "archive_mode = off\n")
 	require.Equal(t, "5000", r.sql("SELECT count(*) FROM visits"))
 }
+
+func TestF149_ARecoveryDoesNotGoLiveOnAnotherServersEarlierWAL(t *testing.T) {
+	t.Parallel()
+	r := newRecipe(t)
+	r.run(`initdb --pgdata other --no-sync --locale C --wal-segsize 1; first=$(ls other/pg_wal | head -1)
+		lockvault backup --config client.json --source wal-records --once --stdin-name $first <other/pg_wal/$first`)
+	stop := r.start("old", "")
+	r.sql("CREATE TABLE visits (); SELECT pg_switch_wal()")
+	r.run(r.baseBackup)
+	stop(syscall.SIGQUIT)
+	r.requireRecoveryStops("new", "is another server's")
+}

@@ -51,6 +51,8 @@ type Job struct {
 	StreamName string
 	// CheckStream, if set, is called at the end of the stream, and can still fail it.
 	CheckStream func() error
+	// CheckInput is the same for a tree or an image.
+	CheckInput func() error
 	// StreamRead, if set, is shown each part of the stream before that is sent.
 	StreamRead func(data []byte, last bool)
 	// Image, if set, takes the place of Stream.
@@ -295,6 +297,11 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 		r.check(r.Image.failure(r.Image.Unchanged()))
 	}
 	r.finishReview(manifest)
+	if r.CheckInput != nil {
+		if err := r.CheckInput(); err != nil {
+			return nil, vault.Errorf(vault.Failed, "no backup was made: %v", err)
+		}
+	}
 	if r.counts.Files == 0 && r.counts.Unreadable > 0 {
 		return nil, vault.Errorf(vault.Failed, "no backup was made, as no file could be read: %s: %s", r.firstLoss.Path, r.firstLoss.Reason)
 	}

@@ -56,6 +56,9 @@ func sized(read func(into []byte) (int, error)) (string, error) {
 	if err != nil || size == 0 {
 		return "", err
 	}
+	if size > pageBytes {
+		awaitCollector()
+	}
 	value := make([]byte, 2*size)
 	size, err = uninterrupted(func() (int, error) { return read(value) })
 	if errors.Is(err, unix.ERANGE) { // it has grown meanwhile
