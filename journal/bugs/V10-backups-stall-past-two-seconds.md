@@ -8,4 +8,14 @@ Open. No backup is lost.
 
 **Test.** `TestKnownBug_V10_AnEntryNodeThatOnlyClientsReachStallsBackups` shows the first. A single cut showed it in one run of six, so the test cuts each node off in turn.
 
-**What failed.** Two patterns of repeated freezes were tried in simulated time, on a leader and on a follower. The slowest backup took 1.8 s, so that fault still has no test.
+**What failed.** Two patterns of repeated freezes were tried in simulated time, on a leader and on a follower. The slowest backup took 1.8 s. The likely reason is that a muted node's timers run, so it reports no wait for a processor, and is demoted where a frozen one is not.
+
+**Models of the others.** Simulated time has no processors, so these tests stand in for them. They show each mechanism, and their figures mean nothing.
+
+| Test | Stands in by | Slowest backup |
+| --- | --- | --- |
+| `TestKnownBug_N78_ANodeThatFreezesAgainAndAgainStallsBackups` | Switching demotion off, as a frozen node's excuse does | 7.7 to 14 s |
+| `TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver` | A queue for all the calls that one entry node makes | Over 2 s |
+| `TestKnownBug_N31_ACrowdThatSendsLateSlowsOtherSources` | One queue for the storing of all packs | 3.3 s |
+
+**Would a cure need a new protocol?** By reading, N78 and N78a do not: a caller's patience and a cut-off node's waits are local. The starved host needs a demotion that moves only clients, and N31 a turn for each put. Both would be new calls between nodes, but hints that no stored state depends on. Neither was built.

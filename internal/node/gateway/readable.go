@@ -47,12 +47,13 @@ func (g *Gateway) awaitReadable(ctx context.Context, u *upload, word func(contex
 	}
 }
 
-// notToInherit is duplicatesIn, with those refs of a stream that one of the sites cannot read now. The next stream is read
-// only once, so it must know that while it has the bytes. It fails if they are too many to name.
-func (g *Gateway) notToInherit(ctx context.Context, u *upload, parent vault.BackupID, manifest *api.Manifest) ([]byte, error) {
+// notToInherit is duplicatesIn, with those refs of a stream's parent that one of the sites cannot read now. A stream is read only once,
+// so it must know that while it has the bytes. An older client does not say that it sends one, so the parent's kind counts too.
+// It fails if they are too many to name.
+func (g *Gateway) notToInherit(ctx context.Context, u *upload, parent vault.BackupID, manifest *api.Manifest, stream bool) ([]byte, error) {
 	duplicates := g.duplicatesIn(parent)
 	// A stream's name may have slashes, and then looks like a relative path.
-	mayBeStream := manifest.Image == nil && manifest.Object == nil && len(manifest.Paths) == 1 && !bytes.HasPrefix(manifest.Paths[0], []byte("/"))
+	mayBeStream := stream || manifest.Image == nil && manifest.Object == nil && len(manifest.Paths) == 1 && !bytes.HasPrefix(manifest.Paths[0], []byte("/"))
 	if !mayBeStream || wire.Down(site.Twin(g.Peers)) {
 		return duplicates, nil
 	}

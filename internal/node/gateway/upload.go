@@ -64,7 +64,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		}
 		var shunned []byte
 		if err == nil {
-			shunned, err = g.notToInherit(ctx, u, parent.ID(), manifest)
+			shunned, err = g.notToInherit(ctx, u, parent.ID(), manifest, request.Stream)
 		}
 		if err == nil {
 			reply.Parent, reply.ParentManifest, reply.Duplicates = record.Parent, manifest, shunned

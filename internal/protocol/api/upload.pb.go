@@ -88,7 +88,9 @@ type BeginRequest struct {
 	// If the other site is away, or goes away, keep the backup at this one (R24).
 	Park bool `protobuf:"varint,460,opt,name=park,proto3" json:"park,omitempty"`
 	// Level 3, for a backup of paths: what its manifest will have as paths, scan_started and zone_offset. That names its series.
-	Outline       *Manifest `protobuf:"bytes,820,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline *Manifest `protobuf:"bytes,820,opt,name=outline,proto3" json:"outline,omitempty"`
+	// The backup can be read only once, so it must hear now which chunks of its parent are unreadable (level 3).
+	Stream        bool `protobuf:"varint,920,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *BeginRequest) GetOutline() *Manifest {
 		return x.Outline
 	}
 	return nil
+}
+
+func (x *BeginRequest) GetStream() bool {
+	if x != nil {
+		return x.Stream
+	}
+	return false
 }
 
 type BeginReply struct {
@@ -1097,7 +1106,7 @@ var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xac\x02\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xc5\x02\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
@@ -1107,7 +1116,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x05nonce\x18\x0e \x01(\x06R\x05nonce\x12\x19\n" +
 	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\x12\x13\n" +
 	"\x04park\x18\xcc\x03 \x01(\bR\x04park\x122\n" +
-	"\aoutline\x18\xb4\x06 \x01(\v2\x17.lockvault.api.ManifestR\aoutline\"\xe7\x03\n" +
+	"\aoutline\x18\xb4\x06 \x01(\v2\x17.lockvault.api.ManifestR\aoutline\x12\x17\n" +
+	"\x06stream\x18\x98\a \x01(\bR\x06stream\"\xe7\x03\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +

@@ -110,6 +110,14 @@ func (s *Service) twinHas(ctx context.Context, p *packdir.Pack, w *shard.Want) (
 	return slices.ContainsFunc(chunks, func(c pack.Chunk) bool { return c.Sealed != nil }), err
 }
 
+// TwinKeeps reports whether the twin says that it has all that a pack keeps here.
+func (s *Service) TwinKeeps(ctx context.Context, p *packdir.Pack) bool {
+	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
+	defer cancel()
+	theirs, err := describeMethod.Call(ctx, site.Twin(s.config.Peers), &DescribeRequest{Pack: p.Id})
+	return err == nil && p.KeptSlots().AndNot(theirs.KeptSlots().AndNot(theirs.MissingSlots())).Empty()
+}
+
 func (s *Service) serveDescribe(ctx context.Context, _ *vault.Identity, request *DescribeRequest) (*packdir.Pack, error) {
 	id, err := vault.ID16[vault.PackID](request.Pack)
 	if err != nil {

@@ -59,3 +59,22 @@ func TestMergingGoesOnBesideTwoNewDisksAndAWeekAfterMore(t *testing.T) {
 		})
 	}
 }
+
+func TestARefillWithThreeNewDisksWidensOnlyWhatTheTwinHas(t *testing.T) {
+	inWideCells(t, func(t *testing.T, c *packstest.Cluster) {
+		halt(c, 6, 7, 8, 9, 10, 11)
+		shared, only := storeAs(c, wide, packstest.RandomChunks(10, 2000), 0, wideWest), storeAs(c, wide, packstest.RandomChunks(10, 2000), 0)
+		c.Wipe(1, 2)
+		time.Sleep(time.Minute)
+		c.Wipe(3)
+		time.Sleep(time.Minute)
+		for i, n := range c.Nodes[:wideWest] {
+			if n.Copying.Store(true); i >= 6 {
+				c.Start(i)
+			}
+		}
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, wide, geometries(c, 0, shared)[0])
+		require.NotEqual(t, wide, geometries(c, 0, only)[0])
+	})
+}

@@ -19,6 +19,8 @@ const (
 	recodeRetry = 10 * time.Minute
 	// maxRecoded bounds one round.
 	maxRecoded = 64 << 10
+	// maxAskedOfTwin does so while the twin must be asked about each pack.
+	maxAskedOfTwin = 1 << 10
 )
 
 // keepRecoded is the leader's job. It widens narrowed packs once the cell can place their shards, so that they take less
@@ -85,7 +87,12 @@ func (s *Service) refilling() bool {
 // them lets the copy finish. So it waits neither for that end nor for room to spare: it writes into the headroom, which
 // copies leave alone meanwhile, and has the old shards dropped whenever that is used up.
 func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) error {
-	for compacted := false; len(groups) > 0 && ctx.Err() == nil && s.packs.CanPlace(pack.Wide) && s.mayMerge(); {
+	atTwin := !s.mayMerge()
+	if atTwin {
+		// Other disks may yet take these ones' places, and lack the new shards. That loses nothing which the twin has.
+		groups = slices.DeleteFunc(groups[:min(len(groups), maxAskedOfTwin)], func(group []*packdir.Pack) bool { return !s.twinKeepsMembers(ctx, group[0]) })
+	}
+	for compacted := false; len(groups) > 0 && ctx.Err() == nil && s.packs.CanPlace(pack.Wide) && (atTwin || s.mayMerge()); {
 		// The nodes that hold a narrowed pack gain by its widening, and others lose. So those of the fullest go first.
 		rooms := s.packs.Cell().Rooms(ctx)
 		roomOf := func(group []*packdir.Pack) (sum int64) {
@@ -107,6 +114,14 @@ func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) er
 		groups, compacted = groups[widened:], full
 	}
 	return nil
+}
+
+// twinKeepsMembers asks by the members' IDs, since a narrowed pack's own is known only here.
+func (s *Service) twinKeepsMembers(ctx context.Context, p *packdir.Pack) bool {
+	state, release := s.config.Log.Snapshot()
+	members := packdir.Members(state, p)
+	release()
+	return !slices.ContainsFunc(members, func(member *packdir.Pack) bool { return !s.packs.TwinKeeps(ctx, member) })
 }
 
 // widenSome ends at the first failure, and returns how many it has done.

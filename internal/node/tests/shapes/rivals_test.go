@@ -1,6 +1,8 @@
 package shapes_test
 
 import (
+	"context"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -9,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -102,4 +106,27 @@ func TestR8_CellZeroIsNotReplacedBehindACutThatHidesItsWholeSite(t *testing.T) {
 		time.Sleep(nodetest.SettleTime)
 		s.ReshapeBy(admin, change)
 	})
+}
+
+func TestR8_AFewSecondsOfSilenceDoNotMakeASiteLost(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		nodetest.Split(s.Site(0), s.Site(1))
+		time.Sleep(nodetest.SettleTime)
+		admin := s.ClientOn("west", lossyUntil{&s.Network, time.Now().Add(6 * time.Second)})
+		require.ErrorContains(t, admin.ConfirmLost(t.Context(), replacing(s, 0)), "is working")
+	})
+}
+
+// lossyUntil is a network on which no dial gets through before a time.
+type lossyUntil struct {
+	wire.Network
+	end time.Time
+}
+
+func (n lossyUntil) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if !pace.Sleep(ctx, time.Until(n.end)) {
+		return nil, ctx.Err()
+	}
+	return n.Network.Dial(ctx, address)
 }

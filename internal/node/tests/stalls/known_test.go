@@ -3,14 +3,22 @@
 package stalls_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -41,4 +49,112 @@ func TestKnownBug_V10_AnEntryNodeThatOnlyClientsReachStallsBackups(t *testing.T)
 		}
 	})
 	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
+}
+
+// Each freeze is just short enough to be outwaited, and so earns the node more patience for the next.
+func TestKnownBug_N78_ANodeThatFreezesAgainAndAgainStallsBackups(t *testing.T) {
+	t.Parallel()
+	var slowest time.Duration
+	nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
+		s.NeverDemotes = true
+		s.CopyDisks(s.Machines)
+		s.Ail(&nodetest.Ailment{Delay: time.Millisecond}) // so that a backup takes more than one gap between freezes
+		defer s.Ail(nil)
+		load := startLoad(s.Cluster, 1)
+		for _, tenths := range []time.Duration{3, 3, 3, 5, 8, 8, 15, 19, 19, 19, 19, 19} {
+			resume := s.Site(0)[3].Process.Mute()
+			time.Sleep(tenths * time.Second / 10)
+			resume()
+			time.Sleep(time.Millisecond)
+		}
+		slowest = load.finish()
+	})
+	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
+}
+
+// processor is one that work must queue for.
+type processor struct{ taken pace.Lock }
+
+func (p *processor) work(took time.Duration) {
+	p.taken.Lock()
+	defer p.taken.Unlock()
+	time.Sleep(took)
+}
+
+// slowestSmallBackup makes twenty, a fifth of a second apart.
+func slowestSmallBackup(s *nodetest.Steered) time.Duration {
+	var all sync.WaitGroup
+	took := make([]time.Duration, 20)
+	for i := range took {
+		own := s.Client("east")
+		all.Go(func() {
+			began := time.Now()
+			_, err := own.Backup(s.T.Context(), nodetest.Noise(uint64(1000+i), 9<<10), client.BackupOptions{Source: fmt.Sprint("small-", i)})
+			assert.NoError(s.T, err)
+			took[i] = time.Since(began)
+		})
+		time.Sleep(200 * time.Millisecond)
+	}
+	all.Wait()
+	return slices.Max(took)
+}
+
+// The first node to take a backup gets so little processor time that each call of its own takes 15 ms to make. Probes excuse such waits.
+func TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver(t *testing.T) {
+	t.Parallel()
+	var slowest time.Duration
+	nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
+		var starved atomic.Pointer[nodetest.Machine]
+		var host processor
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "packs.store" {
+				starved.CompareAndSwap(nil, h.From)
+			}
+			if h.From == starved.Load() && !strings.HasPrefix(h.Method, "cell.") {
+				host.work(15 * time.Millisecond)
+			}
+			return h.Send()
+		})
+		slowest = slowestSmallBackup(s)
+		s.Steer(nil)
+	})
+	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
+}
+
+// A source takes its turns as its backups begin. These begin while the nodes are idle, and then all send at once.
+func TestKnownBug_N31_ACrowdThatSendsLateSlowsOtherSources(t *testing.T) {
+	t.Parallel()
+	var slowest time.Duration
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		var shared processor
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "packs.store" {
+				shared.work(time.Duration(h.Request.SizeVT()) * 100 * time.Nanosecond)
+			}
+			return h.Send()
+		})
+		var crowd sync.WaitGroup
+		for i := range uint64(30) {
+			own, data := s.Client("east"), bytes.NewReader(nodetest.NoiseBytes(i, 1100<<10))
+			crowd.Go(func() {
+				_, err := own.Backup(t.Context(), client.Stream("dump", lateReader{data, time.Now().Add(5 * time.Second)}), client.BackupOptions{Source: "greedy"})
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(5 * time.Second)
+		slowest = slowestSmallBackup(s)
+		crowd.Wait()
+	})
+	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
+}
+
+// lateReader gives nothing before a time.
+type lateReader struct {
+	io.Reader
+	from time.Time
+}
+
+func (r lateReader) Read(p []byte) (int, error) {
+	time.Sleep(time.Until(r.from))
+	return r.Reader.Read(p)
 }

@@ -3,6 +3,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -153,9 +154,16 @@ func TestR19_AStreamAndAnImageSendAgainWhatTheirParentsHaveUnderRepair(t *testin
 	const size = 700 << 10
 	disk := filepath.Join(t.TempDir(), "disk")
 	require.NoError(t, os.WriteFile(disk, nodetest.NoiseBytes(1, size), 0o600))
+	imaged := false
 	for name, input := range map[string]func() client.Input{
 		"stream": func() client.Input { return nodetest.Noise(1, size) },
 		"image":  func() client.Input { return client.Image("disk", disk) },
+		"stream after an image": func() client.Input {
+			if imaged = !imaged; imaged {
+				return client.Image("disk", disk)
+			}
+			return client.Stream("disk", bytes.NewReader(nodetest.NoiseBytes(1, size)))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
