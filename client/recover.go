@@ -97,6 +97,8 @@ type RecoverOptions struct {
 	Restart bool
 	// Confirm is as in RestoreOptions, for a step with Delete.
 	Confirm func(RecoveredSource) error
+	// AnyFolder is as in RestoreOptions.
+	AnyFolder bool
 	// Progress is called once the backups are chosen, and then every second.
 	Progress func(*Recovery)
 	// Ended gets each source once it is back, or has failed.
@@ -247,7 +249,7 @@ func (r *recoverer) progressOf(t *task) func(done, total uint64) {
 }
 
 func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, error) {
-	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, NumericOwners: t.step.NumericOwners}
+	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, AnyFolder: r.AnyFolder, NumericOwners: t.step.NumericOwners}
 	mayBeInUse := t.earlier == recovery.Partly
 	if mayBeInUse && options.Delete {
 		return Restored{}, errPartlyBack

@@ -92,13 +92,20 @@ func (r rollback) mayMean(other otherSeries) bool {
 	})
 }
 
-// leavesOut reports whether the destination is also the top of another series, which holds more of it and may still be saved.
-// One that only came before a backup with the same top is taken for the same job, before its paths changed.
+// leavesOut reports whether another series holds more of the destination, and may still be saved.
+// One that only came before a backup of that top is taken for the same job, before its paths changed.
 func (r rollback) leavesOut(other otherSeries) bool {
-	if other.Details == nil || !filepath.IsAbs(other.Details.Top) || !sameFile(other.Details.Top, r.dest) {
+	d := other.Details
+	if d == nil || r.own.holds(r.dest) || r.own.covers(d) {
 		return false
 	}
-	return !r.own.covers(other.Details) && (other.inTurn || other.recent && !sameFile(r.own.Top, r.dest))
+	isItsPlace := d.holds(r.dest) || filepath.IsAbs(d.Top) && sameFile(d.Top, r.dest)
+	return isItsPlace && (other.inTurn || other.recent && !sameFile(r.own.Top, r.dest))
+}
+
+// holds reports whether a backup names a folder of this machine, or one above it.
+func (d *Details) holds(folder string) bool {
+	return slices.ContainsFunc(d.Paths, func(path string) bool { return filepath.IsAbs(path) && liesIn(folder, path) })
 }
 
 // covers reports whether a backup names all that another does, or folders above that.

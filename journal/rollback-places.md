@@ -18,3 +18,14 @@ Three rounds of guards each named wrong folders by their paths: above the top, u
 **What it cannot tell.** Two installations of one program are copies of each other by any test of files. So is a folder into which the backup has been restored with `--overwrite`. And the folder at the saved path counts as the saved one on any machine, since that is how a replacement is restored.
 
 **Cost.** One more walk of the tree and the folder, except in the saved folder itself. Fifteen tests of the pruner rolled a backup of `/srv` back over an unrelated temporary folder, and were refused. They now say that the backup is of that folder, and assert what they did.
+
+**What the first form broke.** A tester (a model) found these. `TestF1a_ACopyThatWouldLoseFarMoreThanItSharesNeedsTheUsersWord`, `TestF1a_AVolumeOnNoDiskIsNeverTheSavedOne` and the F2a cases cover the mends.
+
+| Find | Mend |
+| --- | --- |
+| Two FUSE mounts with one name passed for the same volume, and so past every guard. | Only a volume on a disk counts, and the guards by path come first. |
+| Under the top `/`, where every folder lies, nothing could vouch for a copy. | `--yes` counts under the top too, if the folder has most of the top's names. `recover --yes` vouches as well. |
+| Three files from a skeleton let 500 be deleted. | One unchanged file speaks against ten at most. |
+| A job of one file still hid a job with two paths. | Any series that names the destination, or a folder above it, counts. |
+
+A folder whose files all get new names each night, as dated dumps do, is never a copy by this rule. A script that refreshes one needs `--yes`.

@@ -59,7 +59,7 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 	// Gains a rollback to backups that lack a full record of what they left out (not measured). Off, since it can delete files that were only
 	// excluded. Turn it on when a dry run of the restore shows nothing that must stay. See
 	// journal/bugs/C3-delete-removed-what-was-left-out.md.
-	yes := flags.Bool("yes", false, `let "delete" go by backups that have no full record of what they left out`)
+	yes := flags.Bool("yes", false, `let "delete" go by backups that have no full record of what they left out, and work in folders that are no copies of them`)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		plan, err := client.ReadRecoveryPlan(args[0])
 		if err != nil {
@@ -82,6 +82,7 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 		if rehearse {
 			return a.rehearse(command.Context(), c, plan, options)
 		}
+		options.AnyFolder = *yes
 		options.Confirm = func(s client.RecoveredSource) error {
 			if *yes {
 				return nil

@@ -109,6 +109,12 @@ func TestF1_LatestOverwritesNoPlaceThatMayBeAnotherJobs(t *testing.T) {
 			c.OK("restore", "latest", root, "--source", source, "--delete")
 		})
 	}
+	t.Run("F2a one file of another job's second path", func(t *testing.T) {
+		root := folders(t, "etc", "srv")
+		saveUnder(c, "second", root, "etc srv")
+		saveUnder(c, "second", root, "srv/srv.txt")
+		refused(t, root+"/srv", "second", "--delete")
+	})
 	t.Run("a dump over a disk", func(t *testing.T) {
 		root := folders(t, "disk")
 		c.OK("backup", "--image", root+"/disk/disk.txt", "--name", "disk.img", "--source", "vm")

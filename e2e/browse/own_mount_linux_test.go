@@ -40,10 +40,13 @@ func TestF127_ABackupLeavesOutAnOverlayAndALateBindOfAMountOfBackups(t *testing.
 	shown := aside + "/records/" + c.Backup(records, "records").ID
 	e2e.WriteFile(t, root+"/bound", nil)
 	require.NoError(t, os.Mkdir(root+"/merged", 0o700))
-	serve(t, c.User, aside, "mount", aside)
-	if err := syscall.Mount("overlay", root+"/merged", "overlay", 0, "lowerdir="+t.TempDir()+":"+shown); err != nil {
+	require.NoError(t, os.Mkdir(root+"/older", 0o700))
+	if err := syscall.Mount("overlay", root+"/older", "overlay", 0, "lowerdir="+t.TempDir()+":"+aside); err != nil {
 		t.Skip("this user may not mount an overlay:", err)
 	}
+	defer func() { require.NoError(t, syscall.Unmount(root+"/older", syscall.MNT_DETACH)) }()
+	serve(t, c.User, aside, "mount", aside)
+	require.NoError(t, syscall.Mount("overlay", root+"/merged", "overlay", 0, "lowerdir="+t.TempDir()+":"+shown))
 	defer func() { require.NoError(t, syscall.Unmount(root+"/merged", syscall.MNT_DETACH)) }()
 
 	disk, err := source.OpenDisk([]string{root}, source.Filter{})

@@ -1,6 +1,6 @@
 # F122: A redacted copy outlived another history's erasure
 
-Fixed.
+Fixed, but for [F122a](F122a-other-historys-copy-has-gone.md).
 
 **Found by** a tester (a model), by reading. The test below then showed it.
 

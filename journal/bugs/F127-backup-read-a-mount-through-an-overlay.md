@@ -13,3 +13,5 @@ Fixed.
 **Cost.** Changes that are made in such an overlay are saved only if it is named, or its upper folder is. A share of a mount, and a layer that was given by a relative path or through a link, do not show in the table. They are saved, as a copy of those files would be.
 
 **Test.** `TestF127_ABackupLeavesOutAnOverlayAndALateBindOfAMountOfBackups`.
+
+**What the first fix broke.** An overlay was skipped if backups were later mounted where its layer had once been. The mount must now be the older, unless the layer's path names a backup. The same test covers it.

@@ -56,11 +56,11 @@ func (j *job) checkFit(dest string) error {
 		}
 	}
 	onVolume, sameVolume := source.NewMatcher(j.snapshot.Manifest, dest).PathFromTop()
-	if f.isDest(f.top) || sameVolume && onVolume == "" {
+	if f.isDest(f.top) {
 		return nil
 	}
 	underTop := f.pathsUnderTop()
-	if sameVolume {
+	if onVolume != "" {
 		underTop = append(underTop, onVolume)
 	}
 	meant := cmp.Or(f.aboveTop(), f.belowTop(underTop), f.otherThanChosen())
@@ -69,7 +69,7 @@ func (j *job) checkFit(dest string) error {
 		return f.failure
 	case meant != "":
 		return f.misfit(meant)
-	case j.Delete:
+	case j.Delete && (!sameVolume || onVolume != ""):
 		return f.checkCopy(len(underTop) > 0)
 	}
 	return nil

@@ -21,11 +21,16 @@ type likeness struct {
 	unchanged int // those of them that also have the saved size and time
 	doomed    int // in the destination, for Delete to remove
 	example   string
+	// These count the names of any kind in the top folder: the backup's, and those that the destination has too.
+	savedAtTop, sharedAtTop int
 }
+
+// mostDoomedForEach bounds the files that one unchanged file can speak against. Homes that were made from one skeleton share a few.
+const mostDoomedForEach = 10
 
 // isCopy asks for more of names than of sizes and times, since unrelated folders share names such as index.html.
 func (l likeness) isCopy() bool {
-	if 2*l.unchanged > l.saved || l.unchanged > l.doomed {
+	if 2*l.unchanged > l.saved && l.doomed <= mostDoomedForEach*l.unchanged || l.unchanged > l.doomed {
 		return true
 	}
 	hasHalf := 2*l.shared > l.saved || l.unchanged > 0 && 2*l.unchanged == l.saved
@@ -35,25 +40,27 @@ func (l likeness) isCopy() bool {
 // checkCopy refuses Delete in a destination that is not the top itself, unless that is harmless or plainly meant.
 func (f *fitting) checkCopy(underTop bool) error {
 	whole := f.selection.Contains("")
-	if (f.AnyFolder || whole && len(f.Paths) > 0) && !underTop {
+	vouched := f.AnyFolder || whole && len(f.Paths) > 0
+	if vouched && !underTop {
 		return nil
 	}
 	chosen, err := f.compare(f.selection)
-	switch {
-	case err != nil || chosen.isCopy():
+	if err != nil || chosen.isCopy() || chosen.doomed == 0 {
 		return err
-	case underTop && whole && !f.oneFile:
-		return f.misfit(localPath(f.top))
-	case chosen.doomed == 0:
-		return nil
 	}
 	if !whole {
 		if all, err := f.compare(snapshot.Selection{""}); err != nil || all.isCopy() {
 			return err
 		}
 	}
-	return fmt.Errorf("%w; it is no copy of the top, and would lose files such as %q: to make it one all the same, give --yes, "+
-		"or paths: [.] in a plan", f.misfit(localPath(f.top)), chosen.example)
+	switch {
+	case underTop && 2*chosen.sharedAtTop <= chosen.savedAtTop: // it is not even laid out like the top
+		return f.misfit(localPath(f.top))
+	case vouched:
+		return nil
+	}
+	return fmt.Errorf("the destination stands for the backup's top, %q, and does not fit it, so nothing was changed: it is no copy of the top, "+
+		"and would lose files such as %q; to make it one all the same, give --yes", localPath(f.top), chosen.example)
 }
 
 // compare changes nothing. It stops at a lost part of the tree, as Delete does.
@@ -74,6 +81,11 @@ func (f *fitting) compare(selection snapshot.Selection) (l likeness, _ error) {
 		return f.snapshot.Interrupted()
 	}
 	err = m.walk(f.snapshot.Entries(selection, true), nil, func(e *tree.Entry, now twin) error {
+		if above, _ := tree.Split(e.Path); above == "" && e.Path != "" {
+			if l.savedAtTop++; now.err == nil {
+				l.sharedAtTop++
+			}
+		}
 		if e.Kind == tree.Dir {
 			return nil
 		}

@@ -49,3 +49,19 @@ func TestF1a_DeleteRemovesFilesOnlyFromTheTopOrACopyOfIt(t *testing.T) {
 		require.NoFileExists(t, one.dest+"/lib/new", name)
 	}
 }
+
+func TestF1a_ACopyThatWouldLoseFarMoreThanItSharesNeedsTheUsersWord(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	g.madeOf("", "etc", "home") // every folder lies under this top
+	id := g.save(folder("etc", 0o755), folder("home", 0o755), g.file("home/.profile", []byte("skeleton")))
+	_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+	require.NoError(t, err)
+	for _, name := range "abcdefghijk" {
+		write(t, dest, map[string]string{"home/" + string(name): ""})
+	}
+	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Delete: true})
+	require.ErrorContains(t, err, "give --yes")
+	_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Delete: true, AnyFolder: true})
+	require.NoError(t, err)
+	require.NoFileExists(t, dest+"/home/a")
+}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
@@ -38,12 +40,28 @@ func (ms mounts) showsBackups(m *mountinfo.Info) bool {
 	for option := range strings.SplitSeq(m.VFSOptions, ",") {
 		name, layers, _ := strings.Cut(option, "=")
 		for layer := range strings.SplitSeq(strings.ReplaceAll(layers, `\040`, " "), ":") {
-			if strings.HasPrefix(name, "lowerdir") && path.IsAbs(layer) && isOwnMount(ms[ms.holding(path.Clean(layer))]) {
+			if strings.HasPrefix(name, "lowerdir") && path.IsAbs(layer) && servesLayer(ms[ms.holding(path.Clean(layer))], m, layer) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// inBackup matches a path from a mount of backups into one of them.
+var inBackup = regexp.MustCompile(`^/[^/]+/([0-9a-f]{32}|latest)(/|$)`)
+
+// servesLayer reports whether a mount is one of backups, and already had a layer's path when the overlay was made.
+func servesLayer(holder, overlay *mountinfo.Info, layer string) bool {
+	if !isOwnMount(holder) {
+		return false
+	}
+	table := mountTable()
+	place := func(m *mountinfo.Info) int {
+		return slices.IndexFunc(table, func(other *mountinfo.Info) bool { return other.ID == m.ID })
+	}
+	// The table is by age, except in a namespace that has copied it.
+	return inBackup.MatchString(strings.TrimPrefix(path.Clean(layer), holder.Mountpoint)) || place(holder) < place(overlay)
 }
 
 // boundLate reports whether a file was bound from a mount of backups after the backup began.

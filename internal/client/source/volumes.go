@@ -186,9 +186,13 @@ func realPathOf(osPath string) string {
 func (m *Matcher) InPlace() bool { return m.inPlace }
 
 // PathFromTop returns the way from the folder that was backed up down to the destination, if that lies in it on the same
-// volume. It does not depend on where either is mounted.
+// volume. It does not depend on where either is mounted. Volumes that are on no disk may share one name, so they never count.
 func (m *Matcher) PathFromTop() (rest string, under bool) {
-	for found := m.mounts.locate(m.dest, true); !same(m.record.GetTop(), found.digest("")); found.path = path.Dir(found.path) {
+	found := m.mounts.locate(m.dest, true)
+	if found.mount == nil || !isOnDevice(found.mount) && found.mount.FSType != "zfs" {
+		return "", false
+	}
+	for ; !same(m.record.GetTop(), found.digest("")); found.path = path.Dir(found.path) {
 		if len(found.path) <= 1 {
 			return "", false
 		}

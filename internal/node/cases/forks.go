@@ -148,6 +148,7 @@ func (s *service) mendOnce(ctx context.Context, f fork) (done bool, _ error) {
 			return true, err
 		}
 	case len(f.theirs.Replacement) > 0: // nothing tells any more what that copy lacked
+		s.Logger.Warn("a redacted copy still has files that another history may have erased, whose own copy has gone", "backup", own.ID())
 		return true, nil
 	}
 	if refusal := protection(own); refusal != nil { // asking would put a refusal in the audit trail each time

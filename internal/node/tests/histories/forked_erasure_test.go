@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -56,4 +57,22 @@ func TestF122_ACopyKeepsNothingThatAnotherHistoryErased(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBug_F122a_AnErasedCopyComesBackAsTheOtherHistorys(t *testing.T) {
+	var left int
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ctx, id := t.Context(), saveChart(s)
+		redact := func() client.BackupID {
+			copied, _, err := s.Client("").Redact(ctx, id, []string{"chart"})
+			require.NoError(t, err)
+			return copied.ID
+		}
+		partHistories(s, func() {
+			_, err := s.Client("").Erase(ctx, redact())
+			require.NoError(t, err)
+		}, func() { redact() })
+		left = len(nodetest.Collect(t, s.Client("").List(ctx, "ward")))
+	})
+	knowntest.Expect(t, left == 0, "no copy outlives the erasure of another copy of its backup")
 }
