@@ -26,7 +26,7 @@ class Request(Solo):
     def grant(self, officer: str) -> bool:
         """A wrong clock may have let the request lapse."""
         event = self.run.call("grant", "approval", "grant", self.id, who=officer, site=self.rng.choice(ANY))
-        self.run.demand(event["rc"] != 4 or self.run.skewed, "request-forgotten", event)
+        self.run.demand(event["rc"] != 4 or self.run.may_have_lapsed(self.began), "request-forgotten", event)
         return bool(event["rc"] == 0)
 
     def repeat(self, act: Act, sites: tuple[str | None, ...]) -> bool:
@@ -34,7 +34,8 @@ class Request(Solo):
         for_each(sites, lambda site: events.append(act(site)))
         exits = [event["rc"] for event in events]
         self.run.demand(exits.count(0) <= 1, "approval-used-twice", events[-1], exits)
-        self.run.demand({0, 5, 6} & set(exits) or self.run.skewed, "approval-forgotten", events[-1], exits)
+        lapsed = self.run.may_have_lapsed(self.began)
+        self.run.demand({0, 5, 6} & set(exits) or lapsed, "approval-forgotten", events[-1], exits)
         return 0 in exits and 6 not in exits
 
     def invite(self, site: str | None) -> Event:

@@ -72,7 +72,7 @@ class Chain(Solo):
         event = self.save(self.top, "--label", f"n={number}")
         if event["rc"] == 0:
             shrunk = event["out"]["shrunk"]
-            if self.live and not self.live[-1].marked_shrunk and not self.run.skewed:
+            if self.live and not self.live[-1].marked_shrunk:
                 self.run.demand(shrunk == (small and not self.live[-1].small), "M33-shrunk", event, event["out"])
             self.live.append(Link(event["out"]["id"], number, picture(self.top), small, shrunk))
         return event
@@ -91,9 +91,7 @@ class Chain(Solo):
             looks += [self.look_at_receipt, self.look_for_erased, self.look_at_trail]
         if self.live:
             looks += [self.look_by_label, self.look_at_paths, self.look_at_diff, self.look_by_prefix]
-            looks += [self.look_at_metadata]
-        if self.live and not self.run.skewed:
-            looks += [self.look_by_date, self.look_at_report]
+            looks += [self.look_at_metadata, self.look_by_date, self.look_at_report]
         self.rng.choice(looks)()
 
     def look_at_list(self) -> None:
@@ -150,7 +148,7 @@ class Chain(Solo):
         for row in self.ask("list", "--source", self.source, "--brief")["out"] or []:
             if row["id"] == link.id:
                 event = self.read("cat", "latest", "n", "--source", self.source, "--at", row["created"])
-                if not self.run.skewed:
+                if not self.run.skews_since(self.began):  # or its dates may be out of order
                     self.expect(event, "M65-at", str(link.number))
 
     def look_at_metadata(self) -> None:
@@ -167,7 +165,7 @@ class Chain(Solo):
             return out["damaged"] + [entry for entry in out["missed"] if entry.get("source") == self.source]
 
         event = self.change("report", extract=complaints)
-        if not self.run.skewed:
+        if not self.run.skews_since(self.began):
             self.expect(event, "M104-report", [])
 
 

@@ -28,7 +28,7 @@ def issue_for_recovery(run: Run, name: str, source: str, site: str) -> Event:
         return asked
     issued = run.call(*argv, who="admin", site=site, refusable=True, **since)
     parted = alone or f"Only {site} has the request" in issued["err"]  # the judge knows whether the sites met meanwhile
-    lawful = run.skewed or (parted and approval_asked(issued))
+    lawful = run.may_have_lapsed(asked["t0"]) or (parted and approval_asked(issued))
     run.demand(issued["rc"] not in (2, 8) or lawful, "approval-forgotten", issued)
     return issued
 
@@ -145,8 +145,10 @@ def tokens(run: Run, rng: random.Random) -> float:
 
     def follow(change: Event, state: str) -> None:
         register.changed(change, [state])
-        for site in () if run.skewed else ANY:  # under a wrong clock a certificate may be listed as expired
-            register.check(run.ask("change", "credential", "list", site=site, extract=states))
+        for site in ANY:
+            listed = run.ask("change", "credential", "list", site=site, extract=states)
+            if not run.may_have_lapsed(invited["t0"]):
+                register.check(listed)
 
     register = Register(run, "M96-list")
     follow(won[0], "enrolled")

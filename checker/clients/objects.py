@@ -185,7 +185,7 @@ def objects(run: Run, rng: random.Random, store: Store) -> float:
 def locked_objects(run: Run, rng: random.Random, store: Store) -> float:
     """A version under a compliance lock outlasts a delete marker and each try to delete it, and then goes for good."""
     ready = store.make_bucket(rng, LOCKED)
-    if not ready or run.skewed:  # a lock until a date is counted by the servers' clocks
+    if not ready:
         return 1
     path, body, ends = f"{LOCKED}/object-{rng.getrandbits(32):08x}", rng.randbytes(UNIT), now() + LOCK - 1
     date = datetime.datetime.fromtimestamp(int(time.time()) + LOCK, datetime.timezone.utc)

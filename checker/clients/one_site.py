@@ -34,7 +34,7 @@ def parked_lister(run: Run, rng: random.Random, site: str) -> float:
             if row.damaged:  # it can never commit, so an officer gives it up
                 erasure = run.erase(row.id, site=site)
                 if erasure["rc"] == 3:
-                    run.damage_held_at = erasure["t0"]
+                    run.damage_held_by.update(row.holds)
     return 2
 
 
@@ -50,9 +50,9 @@ def holder(run: Run, rng: random.Random, placed: list[Event]) -> float:
 
 def releaser(run: Run, rng: random.Random, placed: list[Event]) -> float:
     """A hold that exited 9 stays until the cluster has been healthy, and an erasure at the other site has tried it."""
-    due = max(run.healthy_at, run.damage_held_at)
-    while placed and (placed[0]["rc"] != ONE_SITE or placed[0]["t1"] < due):
-        hold = placed.pop(0)
+    due = [e for e in placed if e["rc"] != ONE_SITE or e["t1"] < run.healthy_at or e["name"] in run.damage_held_by]
+    for hold in due:
+        placed.remove(hold)
         if hold["rc"] == ONE_SITE and "id" in hold and not run.args.no_removals:
             run.erase(hold["id"], site=other(hold["site"]))
         if hold["rc"] in (0, 6, ONE_SITE) and "id" in hold:

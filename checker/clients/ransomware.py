@@ -23,7 +23,7 @@ def ransomware(run: Run, rng: random.Random) -> float:
         ids.append(saved["out"]["id"])
         run.stop.wait(rng.random() * run.args.pace)
     shutil.rmtree(own.top)
-    if len(ids) < attack + 2 or run.cell_added or run.skewed:  # a new cell has nothing to compare with
+    if len(ids) < attack + 2 or run.cell_added:  # a new cell has nothing to compare with
         return 1
     marks = own.ask("list", "--source", own.source, extract=lambda out: [row["id"] for row in out if row["unusual"]])
     own.expect(marks, "wrong-alarm", [ids[attack]])

@@ -2,7 +2,7 @@
 import random
 from typing import Any
 
-from checker.rig.record import SOLO, Event
+from checker.rig.record import SOLO, Event, now
 from checker.rig.run import ANY, Run
 
 MACHINES = ("solo-a", "solo-b")  # two caches, so that no answer can come from one machine's memory alone
@@ -12,6 +12,7 @@ class Solo:
     """A new source, and commands for it at any site."""
 
     def __init__(self, run: Run, rng: random.Random, kind: str) -> None:
+        self.began = now()
         self.run, self.rng = run, rng
         self.source = f"{SOLO}{kind}-{rng.getrandbits(32):x}"
         self.top = f"{run.work}/src/{self.source}"

@@ -61,7 +61,7 @@ def empty_twice(f: Fault) -> None:
 
 
 def empty_under_skew(f: Fault) -> None:
-    with f.clocks_wrong(f.site, "-10m"):
+    with f.clocks_wrong(f.site, -600):
         empty_site(f)
         f.wait()
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterator
 
 from checker.rig.cluster import Node
 from checker.rig.record import SITES, now
-from checker.rig.run import Run
+from checker.rig.run import Run, Skew
 from checker.rig.threads import for_each
 
 SPARE = 2  # nodes that a cell can do without
@@ -157,9 +157,12 @@ class Fault:
                 self.wait()
 
     @contextlib.contextmanager
-    def clocks_wrong(self, target: str, offset: str) -> Iterator[None]:
+    def clocks_wrong(self, target: str, seconds: int) -> Iterator[None]:
         with self.stage.locks["clocks"]:
-            self.run.skewed = True
-            self.cluster.dev("skew", target, "--", offset)
+            skew = Skew(seconds, now())
+            self.run.skews.append(skew)
+            self.cluster.dev("skew", target, "--", f"{seconds}s")
             yield
             self.cluster.dev("skew", target, "0s")
+            skew.ended = now()
+            self.run.record.note("skew", t0=skew.began, t1=skew.ended, target=target, seconds=seconds)

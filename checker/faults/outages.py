@@ -168,5 +168,5 @@ def flap(f: Fault) -> None:
 
 def skew(f: Fault) -> None:
     target = f.rng.choice((f.members[0].name, f.site, "all"))
-    with f.clocks_wrong(target, f.rng.choice(("10m", "10m", "-10m", "87600h"))):
+    with f.clocks_wrong(target, f.rng.choice((600, 600, -600, 87600 * 3600))):
         f.wait()

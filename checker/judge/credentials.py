@@ -10,6 +10,8 @@ from checker.rig.record import Event
 
 QUORUM = 4  # sure voters that keep a life going: see docs/cells.md
 
+TOKEN_LASTS = 3600  # seconds, at least
+
 
 def may_begin_life(fault: Event, site: str) -> bool:
     """A new life needs five voters that answer, of which fewer than four are sure.
@@ -29,7 +31,8 @@ def may_have_ended(h: History, e: Event) -> bool:
 
 def expired_by_a_wrong_clock(h: History, e: Event) -> bool:
     """By docs/credentials.md, a token also ends by a node's clock."""
-    return "has expired" in e["err"] and any("skew" in f["name"] for f in h.during(e))
+    fast = [skew for skew in h.by["skew"] if skew["seconds"] > TOKEN_LASTS]
+    return "has expired" in e["err"] and any(skew["t0"] < e["t1"] and e["t0"] < skew["t1"] for skew in fast)
 
 
 def must_have_ended(h: History, e: Event) -> bool:

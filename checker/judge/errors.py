@@ -7,6 +7,11 @@ ONE_SITE_OPS = "restore list parked latest find recover holds use probe recovery
 BACKUP_OPS = ("backup", "save", "twice", "once")
 POLICY_OPS = ("policy-set", "policy-remove", "policy-reg")
 SETTLED = 180  # seconds after which docs/promises.md calls an unknown outcome settled
+# The reasons for which exit 1 is an answer.
+ANSWERS = {
+    "case-close": ("its paths may still be in", "it has just gained paths or a backup", "is closed", "was closed"),
+    "case-open": ("already",),  # a repeat after exit 6
+}
 
 
 def doubted(e: Event) -> str:
@@ -63,8 +68,8 @@ def expected(h: History, e: Event) -> bool:
         return True
     if op in ("must", "heal", "reshape") or "since" in e or e.get("final"):
         return True
-    if e["rc"] == 1 and op in ("case-close", "case-open", "recover", "inspect"):  # an answer, such as "files remain"
-        return True
+    if e["rc"] == 1 and (op == "inspect" or any(reason in err for reason in ANSWERS.get(op, ()))):
+        return True  # answers.py judges each exit 1 of an inspection
     if op == "backup" and "quota" in err and e["source"].startswith(("quota-", "tight-")):
         return True
     if op in BACKUP_OPS and e["rc"] == 5 and "is full" in err:

@@ -1,7 +1,9 @@
 """One run: the commands that clients give, and what they tell each other."""
 import argparse
+import dataclasses
 import io
 import json
+import math
 import os
 import random
 import re
@@ -22,6 +24,7 @@ ANY = (None, *SITES)  # the choices for --site
 ROLES = ("restore", "compliance", "auditor", "admin")  # each has a credential of that name
 SECOND_OFFICER = "deputy"  # another credential with the role compliance
 HUNG = 420  # seconds after which a command is stopped and counts as hung
+APPROVAL_LASTS = 7 * 86400  # seconds
 
 
 class Backup(NamedTuple):
@@ -33,6 +36,15 @@ class Ack(NamedTuple):
     id: str
     began: float
     ended: float
+
+
+@dataclasses.dataclass
+class Skew:
+    """A time in which some clocks were wrong."""
+
+    seconds: float  # by which they were fast
+    began: float
+    ended: float = math.inf
 
 
 class Run:
@@ -50,14 +62,21 @@ class Run:
         self.revoked_at_one_site: list[str] = []
         self.kept_until = 0.0  # when the last --keep of a Source's backup ends
         self.healthy_at = 0.0  # when the cluster last healed
-        self.damage_held_at = 0.0  # when a hold last kept a damaged parked backup, and so the cluster unhealthy
+        self.damage_held_by: set[str] = set()  # holds that keep a damaged parked backup, and so the cluster unhealthy
         self.tidy_up: Callable[[], None] = lambda: None  # what clients have left to do once all have stopped
-        self.skewed = False  # whether any clock has been wrong yet
+        self.skews: list[Skew] = []
         self.cell_added = False
         self.record.note("begin", wall=time.time(), args=vars(args), machine=describe_machine(work))
 
     def age(self) -> int:
         return int(now() - self.began)
+
+    def skews_since(self, since: float) -> list[float]:
+        return [skew.seconds for skew in self.skews if skew.ended > since]
+
+    def may_have_lapsed(self, since: float) -> bool:
+        """Whether a clock has been so fast that it ends a request, an approval or a certificate from that time."""
+        return any(seconds >= APPROVAL_LASTS for seconds in self.skews_since(since))
 
     def call(
         self,
@@ -219,12 +238,12 @@ class Run:
         if not request:
             return first
         grant = self.call("grant", "approval", "grant", request, who=SECOND_OFFICER, site=first["site"])
-        self.demand(grant["rc"] != 4 or self.skewed, "request-forgotten", grant)
+        self.demand(grant["rc"] != 4 or self.may_have_lapsed(first["t0"]), "request-forgotten", grant)
         if grant["rc"] != 0:
             return first
         second = remove()
         if "id" in second:  # a case may have gained backups meanwhile
-            self.demand(second["rc"] != 8 or self.skewed, "approval-forgotten", second)
+            self.demand(second["rc"] != 8 or self.may_have_lapsed(first["t0"]), "approval-forgotten", second)
         return second
 
     def erase(self, id: str, *flags: str, **more: Any) -> Event:
