@@ -46,7 +46,7 @@ def uses_of_approvals(h: History) -> None:
     granted = first_grants(h)
     refusals = [e for e in h.requests if is_over_limit(h, e) and approval_asked(e) in granted]
     room = {approval_asked(e): backups_asked_for(e) for e in refusals}
-    refusals.sort(key=lambda e: e["op"] == "case-redact")  # a request for one backup serves no other
+    refusals.sort(key=lambda e: bool(e["op"] == "case-redact"))  # a request for one backup serves no other
     removals = {e["id"]: e for e in done(h.ops("erase", "redact")) if e["who"] == "compliance"}
     spent = earliest(e["t1"] for e in h.ops("erase", "redact") if is_over_limit(h, e))
     for id, e in removals.items():

@@ -300,7 +300,7 @@ class DailyLimit(unittest.TestCase):
         return kinds({"op": "daily-limit", "t0": -49, "t1": -49, "backups": 2}, *events)
 
     def erase(self, t0, id, rc=0):
-        refusal = f"beyond the limit of 2: approval grant {id}"
+        refusal = f"erase or redact 1 backup, beyond the limit of 2: approval grant {id}"
         return request("erase", t0, rc, id=id, who="compliance", err=refusal if rc else "")
 
     def test_the_third_erasure_needs_its_own_approval(self):
@@ -312,6 +312,14 @@ class DailyLimit(unittest.TestCase):
         self.assertEqual(self.verdict(self.erase(1, "a", 8), self.erase(2, "a")), {"erased-beyond-limit"})
         self.assertEqual(self.verdict(self.erase(1, "a", 8), self.erase(2, "b")), {"erased-beyond-limit"})
         self.assertEqual(self.verdict(self.erase(0, "b", -9), self.erase(1, "a", 8), self.erase(2, "b")), set())
+
+    def test_an_approval_serves_for_no_more_backups_than_it_names(self):
+        spent = self.erase(1, "a"), self.erase(2, "b"), self.erase(3, "x", 8)
+        used = request("grant", 5, argv=["grant", "f"]), self.erase(7, "c"), self.erase(8, "d")
+        for named, found in (2, set()), (1, {"approval-used-twice"}):
+            refusal = f"erase or redact {named} backups, beyond the limit of 2: approval grant f"
+            asked = request("case-redact", 4.5, 8, who="compliance", path="p", err=refusal)
+            self.assertEqual(self.verdict(*spent, asked, *used), found)
 
     def test_without_a_limit_no_erasure_waits(self):
         self.assertEqual(kinds(self.erase(1, "a", 8)), {"wrong-exit-code"})
