@@ -87,8 +87,10 @@ func tagSavesAKeyOnce(t *testing.T, _ *e2e.S3, east, west user) {
 	require.Equal(t, "PreconditionFailed", codeOf(west.CompleteMultipartUpload(ctx, second)))
 	require.Equal(t, "PreconditionFailed", codeOf(west.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: segment.Key, Tagging: segment.Tagging})))
 	require.Empty(t, codeOf(east.put("staged", []byte("clone"))))
-	copied := west.ask("PUT", "/segment", "", "X-Amz-Copy-Source: db-1/staged", "X-Amz-Tagging-Directive: REPLACE", "X-Amz-Tagging: lockvault=once")
-	require.Equal(t, 412, copied.status)
+	for _, directive := range []string{"COPY", "REPLACE"} {
+		copied := west.ask("PUT", "/segment", "", "X-Amz-Copy-Source: db-1/staged", "X-Amz-Tagging-Directive: "+directive, "X-Amz-Tagging: lockvault=once")
+		require.Equal(t, 412, copied.status, directive)
+	}
 	require.Empty(t, codeOf(west.CompleteMultipartUpload(ctx, first)), "a repeat")
 	west.requireHas("segment", []byte("real"))
 }

@@ -10,6 +10,8 @@ Fixed.
 
 **Fix.** A copy obeys the tag if the request sends it, and refuses a checksum's value. A document's hash is checked. Below level 3 the endpoint looks whether the bucket is as it asked.
 
+**What failed.** At first a copy obeyed the tag only with the directive `REPLACE`, as a tester of the fix (a model) showed.
+
 **Cost.** A document with such a hash may have 4 MiB at most. A tag that a copy only inherits sets no condition, since rclone sets an object's time by copying it onto itself.
 
 **Tests.** The steps F51, G6 and G10 of `TestEndpoints`. The 409 needs the program of 0.6.0, so only the tester's script shows it.

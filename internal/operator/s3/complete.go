@@ -105,7 +105,7 @@ func (r *request) join(in *s3.CompleteMultipartUploadInput) (*api.StoredObject, 
 	if err != nil {
 		return nil, err
 	}
-	r.obeyOnceTag(o)
+	r.obeyOnceTag(o.Tags)
 	if o.Condition, err = r.condition(*in.Key); err != nil {
 		return nil, err
 	}

@@ -73,8 +73,8 @@ func (r *request) rangeApplies(o *api.StoredObject) bool {
 
 // obeyOnceTag takes the tag lockvault=once for "If-None-Match: *". It is for clients such as Barman, which can send tags
 // but no conditions.
-func (r *request) obeyOnceTag(o *api.Object) {
-	if o.Tags["lockvault"] == "once" {
+func (r *request) obeyOnceTag(tags map[string]string) {
+	if tags["lockvault"] == "once" {
 		r.ifNoneMatch = entityTags{"*"}
 	}
 }

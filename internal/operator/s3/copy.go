@@ -113,12 +113,13 @@ func (r *request) describeCopy(in *s3response.CopyObjectInput, from *original) (
 	} else if o.Headers != nil { // it always has a Content-Type
 		o.Headers[redirectHeader] = *in.WebsiteRedirectLocation
 	}
+	sent, err := backend.ParseObjectTags(*in.Tagging)
 	if in.TaggingDirective == types.TaggingDirectiveReplace {
-		if o.Tags, err = backend.ParseObjectTags(*in.Tagging); err != nil {
+		if o.Tags = sent; err != nil {
 			return nil, err
 		}
-		r.obeyOnceTag(o)
 	}
+	r.obeyOnceTag(sent)
 	if o.Condition, err = r.condition(*in.Key); err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func (e *endpoint) PutObject(ctx context.Context, in s3response.PutObjectInput) 
 		if err := askProtection(o, in.ObjectLockMode, in.ObjectLockRetainUntilDate, in.ObjectLockLegalHoldStatus); err != nil {
 			return out, err
 		}
-		r.obeyOnceTag(o)
+		r.obeyOnceTag(o.Tags)
 		if o.Condition, err = r.condition(*in.Key); err != nil {
 			return out, err
 		}
