@@ -52,3 +52,20 @@ The difficulty is a cell whose orders a fast clock has pushed ahead of the date,
 | **Map the dates that the cell has passed into the next million orders, as a logarithm does** | Chosen. Both sites get the same rising function. It tells dates apart that differ by a part in 16,384 of the lag: 37 ms after ten minutes. |
 
 If a commit was in doubt at the cut, the sites start from slightly different orders, and may then misorder backups that they commit at the same moment. Policies therefore also plan with each site's parked backups as late as their dates allow, and keep the union.
+
+## What the property test finds
+
+`TestR17_NoPolicyExpiresTheLastGoodBackup` was run on release 0.6.0 (e991509c). Its seed 0 gives all the messages below. To tie each to its cause, it was also run with `-leave-out` set to all else. With everything left out, that release passes.
+
+| Drawn | Message | Bug |
+| --- | --- | --- |
+| outages, sizes | A cut-off is missed, and the last good one expires | E1 |
+| outages, clocks | Listed out of order, and the newest expires | E2 |
+| emptied (seeds 1 to 3) | An emptied folder is saved | E3 |
+| busy | The last good one expires | E4 |
+| twins | A false alarm | E5 |
+| outages, tidying | A copy is not listed as its original was | E6 |
+| old | A whole one is called shrunk | E7 |
+| partial (seeds 0 to 3) | An attack is missed, and the last full one expires | E13, E14, F100 |
+
+At first it missed E4, although it drew two busy nights and an attack. Each source also saved a dump, and that ended the run of unusual backups. One source now saves nothing else.

@@ -31,3 +31,6 @@
 | An exit 6 lacked the backup's ID. | Fixed | [Y13](../bugs/Y13-exit-6-named-no-backup.md) |
 | An exit 6 quoted a clash of policies that had no rival. | Not settled | [Y13](../bugs/Y13-exit-6-named-no-backup.md) |
 | Expiry was put off a little too long on starved nodes. | No loss, but not traced | Each silence of over 4 s adds to the pause, and starved nodes have those. A longer pause only keeps backups. |
+| A parked backup that has lost chunks answers for a repeat. | Fixed | [F114](../bugs/F114-broken-parked-backup-answered.md) |
+| `wal-fetch` may exit 4 if one of a name's two backups expires as it reads. | Cannot happen | `writeOnce` turns that into exit 5. |
+| A parked backup whose shards were deleted was not listed as damaged after 45 s. | Not settled | No check had run, and that is what sets the mark. |

@@ -71,7 +71,7 @@ func (g *Gateway) tryOnce(ctx context.Context, from *vault.Identity, u *upload, 
 		if err := g.checkSameBytes(ctx, manifest, saved, saved.Backups[0].Listing()); err != nil {
 			return verdict, err
 		}
-		if verdict.parked = parkedAlike(state, from, u.Upload, saved); verdict.parked == nil || !u.MayPark {
+		if verdict.parked = g.parkedAlike(ctx, state, from, u.Upload, saved); verdict.parked == nil || !u.MayPark {
 			return onceVerdict{}, errStillParked(saved.Backups[0].ID())
 		}
 	case g.guardsInLog():

@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/names"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
 
@@ -41,7 +42,7 @@ func (g *Gateway) judgeOnceAlone(
 	if err != nil {
 		return verdict, err
 	}
-	if verdict.parked = parkedAlike(state, from, u, saved); verdict.parked == nil && g.guardsInLog() {
+	if verdict.parked = g.parkedAlike(ctx, state, from, u, saved); verdict.parked == nil && g.guardsInLog() {
 		verdict.condition = catalog.OnceWithParked(state, u.Source, *hash, u.Round)
 	}
 	return verdict, nil
@@ -59,17 +60,29 @@ func (g *Gateway) checkSameBytes(ctx context.Context, manifest *api.Manifest, sa
 
 // parkedAlike returns one of a name's backups that is parked, and will be committed with all that the upload asks for, or nil.
 // Another credential may have been revoked at the other site, and what it has parked may then never be committed.
-func parkedAlike(state rsm.Reader, from *vault.Identity, u *catalog.Upload, saved names.Saved) *catalog.Backup {
+func (g *Gateway) parkedAlike(
+	ctx context.Context, state rsm.Reader, from *vault.Identity, u *catalog.Upload, saved names.Saved,
+) *catalog.Backup {
 	for _, b := range saved.Backups {
 		asked := b.Parking
 		if !asked.GetOnce() || b.Stuck() || catalog.GetIntent(state, b.ID()) != nil {
 			continue
 		}
-		if proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) && asked.Caller.GetName() == from.Name {
+		if proto.Equal(asked.Keep, u.Keep) && proto.Equal(asked.Lock, u.Lock) && asked.Caller.GetName() == from.Name && g.isWholeHere(ctx, b) {
 			return b
 		}
 	}
 	return nil
+}
+
+// isWholeHere reports whether this site now says that it can read all of a parked backup's chunks (R19).
+func (g *Gateway) isWholeHere(ctx context.Context, b *catalog.Backup) bool {
+	refs, err := g.Twin.Refs(b.ID())
+	if err != nil {
+		return false
+	}
+	unreadable, err := g.ClaimsAlone.Confirm(refs, site.ElectionPatience)(ctx)
+	return err == nil && len(unreadable) == 0
 }
 
 func errStillParked(id vault.BackupID) error {

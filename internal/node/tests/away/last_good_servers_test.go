@@ -20,7 +20,6 @@ import (
 // server has an archive that some backups lack: its quick job excludes it or, if it has no folder on disk, cannot read it.
 type server struct {
 	life
-	random *rand.Rand
 	folder string
 	// full is its last backup with the archive.
 	full    *night
@@ -31,7 +30,7 @@ const archiveCharts = 120
 
 func (h *hospital) addServers(seed uint64) {
 	for i := range uint64(6) {
-		s := &server{life: life{source: fmt.Sprint("server-", i), files: h.fresh(archiveCharts)}, random: rand.New(rand.NewPCG(seed, 1+i))}
+		s := &server{life: life{source: fmt.Sprint("server-", i), files: h.fresh(archiveCharts), random: rand.New(rand.NewPCG(seed, 1+i))}}
 		if i%3 != 0 {
 			s.folder = h.T.TempDir()
 			h.fresh(1).writeTo(h.T, filepath.Join(s.folder, "etc"))

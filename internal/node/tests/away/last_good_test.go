@@ -38,8 +38,11 @@ type night struct {
 type life struct {
 	source string
 	isDump bool
-	files  charts
-	nights []*night
+	// isAlone says that its source saves nothing else, and that it has its busy nights at once.
+	isAlone bool
+	random  *rand.Rand
+	files   charts
+	nights  []*night
 	// whole is the last backup that had not shrunk, and wholeSize its number of charts.
 	whole     *night
 	wholeSize int
@@ -53,6 +56,7 @@ type hospital struct {
 	random  *rand.Rand
 	clients [vault.Sites]*client.Client
 	lives   []*life
+	loners  []*life
 	servers []*server
 	twins   []*life
 	seeds   uint64
@@ -65,12 +69,12 @@ func (h *hospital) fresh(count int) charts {
 
 // change makes only such attacks as the manual says are noticed: of 25 files or more, on a habit of under 94%.
 func (h *hospital) change(l *life) (event string) {
-	size, draw := len(l.files), h.random.IntN(7)
+	size, draw := len(l.files), l.random.IntN(7)
 	mayReplace := !l.isDump && !l.attacked
 	switch {
 	case len(l.nights) == 0:
 		return "first"
-	case mayReplace && (l.busy == 1 || l.busy == 0 && draw == 0 && drawn("busy")):
+	case mayReplace && (l.busy == 1 || l.busy == 0 && (draw == 0 || l.isAlone) && drawn("busy")):
 		l.busy++
 		l.files = slices.Concat(h.fresh(size*3/4), l.files[size*3/4:])
 		return "busy"
@@ -106,9 +110,9 @@ func (h *hospital) backUp(l *life, at vault.Site, park bool) client.BackupID {
 // pass lets some nights go by. Each backup is made at one of the sites.
 func (h *hospital) pass(nights int, park bool, sites ...vault.Site) {
 	for range nights {
-		for _, l := range h.lives {
+		for _, l := range slices.Concat(h.lives, h.loners) {
 			n := &night{event: h.change(l)}
-			n.id = h.backUp(l, sites[h.random.IntN(len(sites))], park)
+			n.id = h.backUp(l, sites[l.random.IntN(len(sites))], park)
 			if 2*len(l.files) < l.wholeSize {
 				l.whole.precious = true
 			} else {
@@ -183,7 +187,7 @@ func (h *hospital) tidy(round uint64) {
 
 // check holds each series against the marks, and against a policy that keeps next to nothing.
 func (h *hospital) check() {
-	lives := slices.Concat(h.lives, h.twins)
+	lives := slices.Concat(h.lives, h.loners, h.twins)
 	for _, s := range h.servers {
 		lives = append(lives, &s.life)
 		_, expires := h.expiring(east, s.source)[s.full.id]
@@ -221,8 +225,9 @@ func TestR17_NoPolicyExpiresTheLastGoodBackup(t *testing.T) {
 			withSites(t, 1, func(_ *testing.T, c twoSites) {
 				h := &hospital{twoSites: c, random: rand.New(rand.NewPCG(seed, 0)), clients: [...]*client.Client{c.Client("east"), c.Client("west")}}
 				for i := range 16 {
-					h.lives = append(h.lives, &life{source: fmt.Sprint("ward-", i/2), isDump: i%2 == 0, files: h.fresh(40)})
+					h.lives = append(h.lives, &life{source: fmt.Sprint("ward-", i/2), isDump: i%2 == 0, files: h.fresh(40), random: h.random})
 				}
+				h.loners = []*life{{source: "loner", isAlone: true, files: h.fresh(40), random: rand.New(rand.NewPCG(seed, 100))}}
 				h.addServers(seed)
 				if drawn("old") {
 					h.beginUnderOldRelease()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -234,5 +235,26 @@ func TestQ4_ASiteThatGoesInTheMiddleOfItsParkedWALDoesNotEndIt(t *testing.T) {
 		require.ErrorIs(t, fetch(next, true), client.Unavailable)
 		require.ErrorIs(t, fetch(next, false), client.NotFound)
 		require.ErrorIs(t, fetch(parked, true), client.NotFound, "a recovery from one site still ends")
+	})
+}
+
+func TestR19_AParkedBackupThatLacksAChunkAnswersForNoRepeat(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		c.BeforeProposals(func(p *nodetest.Proposal) {
+			var command catalog.Command
+			if p.Machine != rsm.Catalog || command.UnmarshalVT(p.Command[1:]) != nil || command.GetPark() == nil {
+				return
+			}
+			refs, err := refset.Decode(command.GetPark().Refs.Last)
+			assert.NoError(t, err)
+			for pack := range refs {
+				refs.Add(vault.Ref{Pack: pack, Slot: 1000})
+			}
+			command.GetPark().Refs.Last = refs.Encode()
+			p.Command = command.Encode()
+		})
+		once := client.BackupOptions{Source: "wal", Once: true}
+		require.NotEqual(t, c.park("east", nodetest.Text("7"), once).ID, c.park("east", nodetest.Text("7"), once).ID)
 	})
 }
