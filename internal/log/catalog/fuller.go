@@ -17,10 +17,12 @@ const mostPassed, mostFuller = 4096, 3
 func (b *Backup) Omits() policy.Omissions { return slices.Concat(b.Filters, b.Gaps) }
 
 // FullerThan returns the latest backups before last that may hold files which it lacks, and which a backup with some
-// omissions may have. The newest comes first.
-func FullerThan(r rsm.Reader, last *Backup, omits policy.Omissions) (fuller []*Backup) {
+// omissions may have. The newest comes first. pastShrunk says that one which has shrunk may lack files too.
+func FullerThan(r rsm.Reader, last *Backup, omits policy.Omissions, pastShrunk bool) (fuller []*Backup) {
 	// Below level 3 no record says what an incomplete backup lacks.
-	holdsAll := func(b *Backup) bool { return b.Omits().Within(omits) && (b.Tracked || !b.Incomplete) }
+	holdsAll := func(b *Backup) bool {
+		return b.Omits().Within(omits) && (b.Tracked || !b.Incomplete) && (!pastShrunk || b.ShrunkFrom == nil)
+	}
 	for b, passed := last, 0; !holdsAll(b) && passed < mostPassed; passed++ {
 		if !b.Tracked && Since(r, Now(r), b.Made) > policy.AlarmWindow {
 			break

@@ -100,7 +100,8 @@ func ToCompare(r rsm.Reader, id vault.BackupID) (b, last *Backup) {
 func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
 	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1, Suspect: c.suspects(b)}
 	marks.Gaps = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Gaps, []uint32(c.Gaps)))))
-	if b.Churn.GetUnusual() && (c.Last.Incomplete || c.Last.ShrunkFrom != nil) { // it may lack the very files that were replaced
+	// A flawed predecessor alone withdraws no alarm: it may lack the very files that were replaced.
+	if b.Churn.GetUnusual() && len(c.Fuller) == 0 && (c.Last.Incomplete || c.Last.ShrunkFrom != nil || c.Suspect) {
 		marks.Churn = b.Churn
 	}
 	if base := baselineAfter(r, c.Last, b.Series); b.Replaces == nil && b.hasShrunkFrom(base) {

@@ -32,6 +32,8 @@ type newcomer struct {
 	// These are as in a CommitRequest.
 	deserted   [][]byte
 	incomplete bool
+	// wasUnusual says that an earlier comparison raised an alarm, which this one may withdraw.
+	wasUnusual bool
 }
 
 // compare holds a new backup against its predecessor (R30), and refuses it if a folder has been emptied since (R17).
@@ -75,7 +77,7 @@ func (g *Gateway) latest(source string, series uint32) iter.Seq[*catalog.Backup]
 func (g *Gateway) compareWith(ctx context.Context, n newcomer, last *catalog.Backup) (compared catalog.Comparison, emptied int, err error) {
 	unread := g.unreadTags(n)
 	state, release := g.Log.Snapshot()
-	fuller := catalog.FullerThan(state, last, slices.Concat(n.filters, unread))
+	fuller := catalog.FullerThan(state, last, slices.Concat(n.filters, unread), n.wasUnusual)
 	release()
 	compared, emptied, err = g.compareWithAll(ctx, n, unread, last, fuller)
 	if err != nil && len(fuller) > 0 {

@@ -152,7 +152,7 @@ func (g *Gateway) makeDurable(
 	var compared catalog.Comparison
 	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed) (err error) {
 		if !request.Once && manifest.Object == nil {
-			compared, err = g.compare(ctx, newcomer{sound, u.Source, series, manifest, filters, request.Deserted, request.Incomplete})
+			compared, err = g.compare(ctx, newcomer{sound, u.Source, series, manifest, filters, request.Deserted, request.Incomplete, false})
 		}
 		return err
 	})

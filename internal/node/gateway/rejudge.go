@@ -67,7 +67,10 @@ func (g *Gateway) rejudge(ctx context.Context, id vault.BackupID) error {
 	if err := cmp.Or(err, g.openTree(ctx, now)); err != nil {
 		return err
 	}
-	compared, _, err := g.compareWith(ctx, newcomer{now.tree, b.Source, b.Series, now.manifest, b.Filters, nil, b.Incomplete}, last)
+	compared, _, err := g.compareWith(ctx, newcomer{
+		Surveyed: now.tree, source: b.Source, series: b.Series, manifest: now.manifest, filters: b.Filters,
+		incomplete: b.Incomplete, wasUnusual: b.Churn.GetUnusual(),
+	}, last)
 	if err != nil {
 		return err
 	}

@@ -237,3 +237,27 @@ func TestR17_AFileThatIsWipedIntoHolesSparesItsLastBackup(t *testing.T) {
 		require.GreaterOrEqual(t, c.expiring(east, "ward")[good], policy.AlarmWindow)
 	})
 }
+
+func TestR30_AnAlarmBehindAShrunkParkedBackupStandsOnlyIfItIsTrue(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		c.cut()
+		last := map[bool]client.BackupID{}
+		for isTrue, files := range map[bool]charts{false: chartsFrom(1000, 100), true: chartsFrom(2000, 100)} {
+			options := client.BackupOptions{Source: fmt.Sprint("ward-", isTrue), Reread: true}
+			c.park("west", client.FromFS(chartsFrom(0, 40)), options)
+			for _, between := range []charts{slices.Concat(chartsFrom(0, 40), chartsFrom(1000, 100)), chartsFrom(1000, 5)} {
+				time.Sleep(3 * time.Second)
+				c.park("east", client.FromFS(between), options)
+			}
+			time.Sleep(3 * time.Second)
+			parked := c.park("west", client.FromFS(files), options)
+			require.True(t, parked.Unusual)
+			last[isTrue] = parked.ID
+		}
+		c.heal()
+		time.Sleep(time.Minute) // for the leaders to judge again
+		for isTrue, id := range last {
+			require.Equal(t, isTrue, c.describe("east", id).Unusual)
+		}
+	})
+}
