@@ -41,6 +41,9 @@ While the cluster is out of reach, it goes by the jobs that it last had. Logs go
 				}
 				config.StateDir = filepath.Join(cache, "lockvault-agent")
 			}
+			if config.ConfigFile, err = a.configFile(); err != nil {
+				return err
+			}
 			config.Logger = slog.New(slog.NewTextHandler(a.stderr, nil))
 			return agent.Run(command.Context(), config)
 		},

@@ -28,7 +28,9 @@ const (
 	longestSleep = 5 * time.Second
 	// unansweredPause follows a call that the cluster did not answer.
 	unansweredPause = time.Minute
-	keptRequests    = 8
+	// renewalPause follows a renewal that failed. Each try may add to the audit trail.
+	renewalPause = time.Hour
+	keptRequests = 8
 )
 
 // Config is what an agent needs.
@@ -36,6 +38,8 @@ type Config struct {
 	Source string
 	// Connect makes a client for one call or backup, so that an idle agent holds no connection.
 	Connect func() (*client.Client, error)
+	// ConfigFile, if set, is the one that Connect reads. The agent keeps its credential and its list of nodes current.
+	ConfigFile string
 	// StateDir keeps the jobs and how they stand. CommandDir has the programs that a job may name.
 	StateDir, CommandDir string
 	// CoveredFile, if set, exists while jobs save paths of this machine, and all of TimerPaths.
@@ -48,7 +52,8 @@ type Config struct {
 
 type agent struct {
 	Config
-	ordered, ran pace.Bell
+	ordered, ran  pace.Bell
+	renewalFailed time.Time // only checkIn uses it
 
 	mu sync.Mutex // guards the rest
 	*state
@@ -117,7 +122,18 @@ func (a *agent) checkIn(ctx context.Context) time.Duration {
 		return unansweredPause
 	}
 	a.obey(orders)
+	a.renew(ctx, c)
 	return min(max(time.Duration(orders.Pause), time.Second), api.LongestAgentPause)
+}
+
+func (a *agent) renew(ctx context.Context, c *client.Client) {
+	if a.ConfigFile == "" || time.Since(a.renewalFailed) < renewalPause {
+		return
+	}
+	if _, err := c.RenewIfDue(ctx, a.ConfigFile); err != nil && ctx.Err() == nil {
+		a.renewalFailed = time.Now()
+		a.Logger.Warn("the config is due for renewal, which failed", "error", err)
+	}
 }
 
 func (a *agent) report() *api.Machine {
