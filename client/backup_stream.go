@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -39,11 +40,13 @@ func (in Input) openStream(ctx context.Context, job *backup.Job) {
 func (in Input) openCommand(ctx context.Context, job *backup.Job) (done func()) {
 	var held func() bool
 	var running *source.Command
+	var own *os.File
 	job.StreamName, job.Paths = in.name, []string{in.name}
 	job.CheckStream = func() error { return in.checkEnd(held, errStdinChanged) }
 	job.Stream = func() (_ io.Reader, err error) {
 		if file, isFile := in.command.Stdin.(*os.File); isFile {
-			if held, err = disk.WatchForOther(ctx, file); err != nil {
+			own = disk.OpenAgain(file)
+			if held, err = disk.WatchForOther(ctx, cmp.Or(own, file)); err != nil {
 				return nil, err
 			}
 		}
@@ -54,6 +57,7 @@ func (in Input) openCommand(ctx context.Context, job *backup.Job) (done func()) 
 		if running != nil {
 			running.Close()
 		}
+		_ = own.Close() // it was only read, or is nil
 	}
 }
 

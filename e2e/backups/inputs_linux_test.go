@@ -49,3 +49,12 @@ func TestI6a_AFileOnACommandsInputIsNotSavedCutShort(t *testing.T) {
 	require.Equal(t, string(whole), c.OK("cat", "latest", "dump", "--source", "db"))
 	require.Len(t, c.List(), 2)
 }
+
+func TestI6a_AnInputThatNobodyWritesFailsNoCommand(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	c.Shell(`cd ` + t.TempDir() + `; head -c 5001 /dev/urandom >disk; exec 7>>disk
+		lockvault backup --source s --stdin-name word -- echo word 0>>disk
+		dd iflag=direct bs=1M <disk >/dev/null || exit 0 # this file system lacks it
+		lockvault backup --source s --stdin-name disk -- dd iflag=direct bs=1M <disk`)
+}

@@ -14,6 +14,9 @@ The file had left the changed folders before they were searched, so they seemed 
 Now they end early only if a look at every folder finds no change. Each changed folder is also searched at the moment at which the look meets it. A tree in which a further folder changes every 10 ms is not at rest.
 The script then missed none of 75, with 0, 1 and 3 ms between moves. Renames within one tick of the clock left a folder's time alone too, so a folder with a fresh time is now compared by its names as well.
 
+**New folders.** Another tester (a model) renamed the file in a folder that was made during the backup, which got one search, and 16 of 16 backups lacked it.
+Such folders are now searched in each look too. They count as restless only if they lose a name meanwhile, or unpacking an archive would give exit 7. The test is `TestC80_AFolderThatIsMadeDuringTheBackupIsSearchedAgain`.
+
 **Open.** No listing is atomic. A file that goes from ahead of each look to behind it leaves only changed folders, as do new files that come and go. By arithmetic, one that moves at random eludes a look about one time in three, and seven in a row about once in a thousand, if it moves several times in each look and under a hundred times a second.
 
 | Option | Verdict |

@@ -129,3 +129,24 @@ func (d *device) Zero(offset, length int64) error {
 	}
 	return nil
 }
+
+func isWriteOnly(file *os.File) (is bool) {
+	if raw, err := file.SyscallConn(); err == nil { // Fd would make a pipe block
+		_ = raw.Control(func(fd uintptr) { // it is open
+			flags, _ := unix.FcntlInt(fd, unix.F_GETFL, 0)
+			is = flags&unix.O_ACCMODE == unix.O_WRONLY
+		})
+	}
+	return is
+}
+
+// OpenAgain opens a readable regular file or block device anew, or returns nil. Whoever shares the first may set flags on it,
+// as dd does with O_DIRECT, under which other reads fail.
+func OpenAgain(file *os.File) *os.File {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() && info.Mode().Type() != os.ModeDevice || isWriteOnly(file) {
+		return nil
+	}
+	again, _ := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd())) // another user may have opened the first
+	return again
+}

@@ -20,3 +20,8 @@ func watchDevice(ctx context.Context, file *os.File) (_ io.ReaderAt, held func()
 	readings := source.NewReadings(ctx, file)
 	return readings, readings.Hold
 }
+
+func isWriteOnly(*os.File) bool { return false }
+
+// OpenAgain needs Linux, and returns nil.
+func OpenAgain(*os.File) *os.File { return nil }

@@ -35,7 +35,7 @@ func Watch(ctx context.Context, file *os.File) (_ io.Reader, held func() bool, _
 func WatchForOther(ctx context.Context, file *os.File) (held func() bool, _ error) {
 	var content io.ReaderAt
 	switch info, err := file.Stat(); {
-	case err != nil: // such as a service's input, which is not open: the program cannot read it either
+	case err != nil || isWriteOnly(file): // the program cannot read it either
 		return func() bool { return true }, nil //nolint:nilerr // as above
 	case info.Mode().IsRegular():
 		if content, held, err = source.WatchFile(ctx, file); err != nil {

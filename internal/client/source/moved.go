@@ -31,6 +31,8 @@ type walkLog struct {
 	leftBy  map[zone]time.Time
 	lacking bool   // something has vanished from one of those
 	mounts  mounts // after the walk
+	// entered has the folders that only a search has met, with their times as it entered them. That is zero if it was too recent to tell.
+	entered map[string]time.Time
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
 	paths   []byte
 	last    string
@@ -63,7 +65,7 @@ type openFolder struct {
 }
 
 func newWalkLog(anyInode bool) walkLog {
-	return walkLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode}
+	return walkLog{began: time.Now(), seed: maphash.MakeSeed(), anyInode: anyInode, entered: map[string]time.Time{}}
 }
 
 // trait is a way to know a file or folder again.
@@ -243,6 +245,9 @@ func (l *walkLog) wasMissed(ctx context.Context, d *Disk, in handle, n *Node, ta
 	case !l.numbered(n) && (!l.predates(n.ModTime) || l.hasMet(byLikeness, n)): // it cannot be told from those that were met
 	case l.wasThere(d, in, n, taken, l.hasMet(byInode, n)):
 		return true
+	}
+	if taken.IsZero() {
+		l.enter(n)
 	}
 	return d.anyChild(ctx, n, func(in handle, child *Node) bool { return l.wasMissed(ctx, d, in, child, taken) })
 }

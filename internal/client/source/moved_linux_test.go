@@ -64,6 +64,38 @@ func TestI8_AFolderThatChangesDuringEverySearchIsNamed(t *testing.T) {
 	require.Equal(t, []string{filepath.Dir(name)}, missed)
 }
 
+func TestC80_AFolderThatIsMadeDuringTheBackupIsSearchedAgain(t *testing.T) {
+	for _, renames := range []int{0, 4, 200} {
+		dir := t.TempDir()
+		require.NoError(t, os.Mkdir(dir+"/in", 0o755))
+		require.NoError(t, os.WriteFile(dir+"/record", nil, 0o644))
+		var n Node
+		require.NoError(t, statNamed(dir+"/record", &n))
+		time.Sleep(time.Until(Settled(&n.Entry)) + fineTick) // it is older than the backup
+		d, err := OpenDisk([]string{dir + "/in"}, Filter{})
+		require.NoError(t, err)
+		t.Cleanup(d.Close)
+		r := d.Review()
+		require.NoError(t, Walk(t.Context(), d, func(n *Node) error { r.Add(n); return nil }))
+
+		file := func(number int) string { return fmt.Sprint(dir, "/in/new/", number) }
+		require.NoError(t, os.Mkdir(dir+"/in/new", 0o755))
+		if renames > 0 {
+			require.NoError(t, os.Rename(dir+"/record", file(0)))
+		}
+		listings, named := 0, false
+		d.Secrets = afterListing(func() {
+			if listings++; renames == 0 { // the folder is only being filled
+				require.NoError(t, os.WriteFile(file(listings), nil, 0o644))
+			} else if listings <= renames {
+				require.NoError(t, os.Rename(file(listings-1), file(listings)))
+			}
+		})
+		r.Finish(t.Context(), nil, 1000, func(string, error) { named = true })
+		require.Equal(t, renames > 0, named, "with %d renames", renames)
+	}
+}
+
 // stepping is a context that tells of each step of a review, which asks for its error before each folder and each entry.
 type stepping struct {
 	context.Context

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,25 +38,68 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 	restless, rested := s.together(changed), false
 	for range maxLooks - 1 {
 		time.Sleep(time.Until(began.Add(fineTick))) // until then, a change may leave a folder's time as it was
-		earlier, earlierBegan := slices.Sorted(slices.Values(changed)), began
+		earlier, earlierBegan := changed, began
 		began = time.Now()
 		// A file that keeps moving is gone from a folder by the end of the look, so each is searched at once too.
-		if changed = l.findChanged(ctx, d, false, missed, func(path string) { s.folder(path) }); len(changed) == 0 {
+		changed = l.findChanged(ctx, d, false, missed, func(path string) { s.folder(path) })
+		losing, stirred := s.newFolders()
+		if len(changed) == 0 && !stirred {
 			return
 		}
-		further := slices.DeleteFunc(slices.Clone(changed), func(path string) bool {
-			_, found := slices.BinarySearch(earlier, path)
-			return found
-		})
+		further := without(changed, earlier)
 		hectic := time.Duration(len(further))*hecticGap > time.Since(earlierBegan)
 		if restless = s.together(changed); hectic && len(restless) == 0 {
 			restless = further
 		}
+		restless = append(restless, losing...)
 		rested = rested || len(restless) == 0
 	}
 	for i := 0; !rested && i < len(restless); i++ {
 		missed(restless[i], errRestless)
 	}
+}
+
+func (l *walkLog) enter(folder *Node) {
+	l.entered[folder.Path] = folder.ChangeTime
+	if Unsettled(&folder.Entry) > 0 {
+		l.entered[folder.Path] = time.Time{}
+	}
+}
+
+// newFolders searches again those that the walk never met, if they have changed. It returns those that have lost a name meanwhile.
+// One that only gains names is being filled, and hides nothing.
+func (s *search) newFolders() (losing []string, anyChanged bool) {
+	for _, path := range slices.Sorted(maps.Keys(s.entered)) {
+		n := Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}
+		if s.ctx.Err() != nil || s.isTold(path) || s.disk.restat(&n) != nil || n.ChangeTime.Equal(s.entered[path]) {
+			continue
+		}
+		s.enter(&n)
+		anyChanged = true
+		before, whole := s.namesIn(path), s.folder(path)
+		if !whole || len(without(before, s.namesIn(path))) > 0 {
+			losing = append(losing, path)
+		}
+	}
+	return losing, anyChanged
+}
+
+func without(all, some []string) []string {
+	some = slices.Sorted(slices.Values(some))
+	return slices.DeleteFunc(slices.Clone(all), func(one string) bool {
+		_, found := slices.BinarySearch(some, one)
+		return found
+	})
+}
+
+func (s *search) namesIn(path string) []string {
+	folder, err := s.disk.reopen(&Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}})
+	if err != nil {
+		return nil
+	}
+	defer folder.Close()
+	names, _ := folder.names() // the search cannot list it either
+	return names
 }
 
 // together searches some folders, and returns those that have changed meanwhile.
@@ -80,13 +124,21 @@ func (s *search) folder(path string) (whole bool) {
 	whole = true
 	s.disk.anyListed(s.ctx, &Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}, func(in handle, n *Node) bool {
 		whole = whole && !errors.Is(n.Err, ErrVanished)
-		if n.isToSave() && s.disk.places[n.Path] == nil && !s.told[n.Path] && s.wasMissed(s.ctx, s.disk, in, n, time.Time{}) {
+		if n.isToSave() && s.disk.places[n.Path] == nil && !s.isTold(n.Path) && s.wasMissed(s.ctx, s.disk, in, n, time.Time{}) {
 			s.told[n.Path] = true
 			s.missed(n.Path, errMoved)
 		}
 		return false
 	})
 	return whole
+}
+
+// isTold reports whether a path, or a folder above it, has been named.
+func (s *search) isTold(path string) bool {
+	for path != "" && !s.told[path] {
+		path, _ = tree.Split(path)
+	}
+	return s.told[path]
 }
 
 // folderState is zero for a folder that has gone.
@@ -106,12 +158,8 @@ func (s *search) stateOf(path string, withNames bool) (state folderState) {
 	if !state.withNames {
 		return state
 	}
-	if folder, err := s.disk.reopen(&n); err == nil {
-		defer folder.Close()
-		names, _ := folder.names() // the search cannot list it either
-		for _, name := range names {
-			state.names += maphash.String(s.seed, name)
-		}
+	for _, name := range s.namesIn(path) {
+		state.names += maphash.String(s.seed, name)
 	}
 	return state
 }
