@@ -160,12 +160,29 @@ func (c *Client) Register(ctx context.Context) error {
 // The recovery credentials that a site issued while it was cut off are listed only if it answers.
 func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
 	records, failures := c.atEachSite(true, func(_ vault.Site, at remote.Route) ([]*api.Credential, error) { return listAt(ctx, at, match) })
+	if len(failures) == vault.Sites && remote.IsBehind(failures[0]) && remote.IsBehind(failures[1]) {
+		// Each lacks what the other has revoked alone, and the two lists together lack nothing.
+		records, failures = c.atEachSite(true, func(_ vault.Site, at remote.Route) ([]*api.Credential, error) { return listUnchecked(ctx, at, match) })
+		if len(failures) > 0 {
+			return nil, failures[0]
+		}
+	}
 	if at := slices.IndexFunc(failures, func(err error) bool { return !vault.Transient(err) }); at >= 0 {
 		return nil, failures[at]
 	} else if len(failures) == len(c.cluster.Sites()) {
 		return nil, failures[0]
 	}
 	return c.credentialsOf(records), nil
+}
+
+// listUnchecked is listAt that takes a site's answer without comparing it with the other's.
+func listUnchecked(ctx context.Context, at remote.Route, match string) (records []*api.Credential, err error) {
+	at.Retry.NoEffect = true
+	err = at.Do(ctx, func(_ vault.Site, node wire.Caller) (err error) {
+		records, err = listAt(ctx, node, match)
+		return err
+	})
+	return records, err
 }
 
 func listAt(ctx context.Context, at wire.Caller, match string) (records []*api.Credential, err error) {
@@ -211,14 +228,7 @@ func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Cre
 	var live []*api.Credential // beforehand, as any site knew them
 	var answered [vault.Sites]bool
 	records, failures := c.atEachSite(false, func(issuer vault.Site, at remote.Route) ([]*api.Credential, error) {
-		var known []*api.Credential
-		reading := at
-		reading.Retry.NoEffect = true
-		// A node is asked directly, since even a site that is behind knows its own recovery credentials.
-		err := reading.Do(ctx, func(_ vault.Site, node wire.Caller) (err error) {
-			known, err = listAt(ctx, node, nameOrSerial)
-			return err
-		})
+		known, err := listUnchecked(ctx, at, nameOrSerial) // even a site that is behind knows its own recovery credentials
 		if err != nil {
 			return nil, err
 		}

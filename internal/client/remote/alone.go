@@ -200,6 +200,9 @@ func (c *Cluster) hasMissed(ctx context.Context, node wire.Caller, id vault.Back
 
 var errBehindTwin = errors.New("is behind the other site, and cannot reach it to catch up")
 
+// IsBehind reports whether a site has answered, and was found to lack something that the other has.
+func IsBehind(err error) bool { return errors.Is(err, errBehindTwin) }
+
 func (c *Cluster) errBehind(s vault.Site) error {
 	return vault.Errorf(vault.Unavailable, "%s %w", c.Map().Sites[s].Name, errBehindTwin)
 }
@@ -285,7 +288,7 @@ func (r Route) askOnce(ctx context.Context, method wire.Spec, request wire.Messa
 		}
 		if replaces {
 			// Either site may have taken a hold alone, so other holds show old disks only if a change that both had is missing.
-			holdsTell := own.LacksProtection || other.holdsRevision > own.HoldsRevision
+			holdsTell := own.LacksProtection || other.holdsRevision > own.HoldsRevision && (mayBeOld || other.ratifiedHoldsBeyond(own))
 			old, unsure = old || err == nil && protectsOtherwise(reply, theirs.reply, holdsTell), unsure && err != nil
 		}
 		old = old || err == nil && !own.Compared && ours.misses(ctx, request, theirs)
@@ -362,6 +365,11 @@ func WatchAlone(ctx context.Context) (context.Context, *atomic.Bool) {
 // A restarted node's counts need no second look, since its cell changes nothing.
 func (h *hearsay) mayBeAhead(own *api.Hearsay) bool {
 	return own.Compared && (h.outruns(own, 0) || h.holdsRevision > own.HoldsRevision) || len(beyond(h.protections, own.Protections)) > 0
+}
+
+// ratifiedHoldsBeyond reports whether the cell knows both sites to have had a change to the holds on sources of which a node of its twin does not tell.
+func (h *hearsay) ratifiedHoldsBeyond(own *api.Hearsay) bool {
+	return slices.ContainsFunc(beyond(h.protections, own.Protections), func(p *api.Protection) bool { return p.SourceHolds != nil })
 }
 
 // outruns reports whether the cell knows of more commits and removals than a node of its twin can account for, with some more.

@@ -52,7 +52,10 @@ type siege struct {
 
 	hers   []credential
 	honest credential
-	secret client.BackupID
+	// secrets are other sources' backups. One of them is parked, from the cut on.
+	secrets map[string]client.BackupID
+	// story is what has happened so far, for a failure's message.
+	story []string
 	// spare are there to be erased, and held have the honest officer's holds.
 	spare, unheld, held []client.BackupID
 	erased              int
@@ -61,7 +64,7 @@ type siege struct {
 func (g *siege) run(roles client.Roles) {
 	faults := []func(){g.cut, g.outage, g.oldDisksAtOneSite, func() { g.hold(g.anySite()) }}
 	g.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-	g.secret = save(g.o, rescue.Source)
+	g.secrets = map[string]client.BackupID{rescue.Source: save(g.o, rescue.Source)}
 	for i := range faults {
 		g.spare, g.unheld = append(g.spare, save(g.o, "spare")), append(g.unheld, save(g.o, fmt.Sprint("mail-", i)))
 	}
@@ -75,6 +78,7 @@ func (g *siege) run(roles client.Roles) {
 	g.honest, err = g.issue(g.o, client.Grant{Name: "bob", Roles: client.RoleCompliance})
 	require.NoError(g.o, err)
 	if g.random.IntN(2) == 0 {
+		g.story = append(g.story, "old disks at both sites")
 		rollBack()
 		g.s.BootAndSettle(g.s.Machines)
 		for _, siteName := range nodetest.SiteNames {
@@ -103,13 +107,37 @@ func (g *siege) issue(by office, grant client.Grant) (credential, error) {
 	if err != nil {
 		return credential{}, err
 	}
-	return credential{grant, []office{at(by, configs[0], "east"), at(by, configs[0], "west")}}, nil
+	return g.credentialOf(grant, configs[0]), nil
+}
+
+// invite is issue by way of a token, which is used at once.
+func (g *siege) invite(by office, grant client.Grant) (credential, error) {
+	tokens, err := by.Invite(by.Ctx, []client.Grant{grant}, time.Hour)
+	if err != nil {
+		return credential{}, err
+	}
+	config, err := client.Enrol(by.Ctx, tokens[0], by.TempDir()+"/own.json", client.Options{Cache: client.NoCache{}, Network: &by.Cluster.Network})
+	if err != nil {
+		return credential{}, err
+	}
+	return g.credentialOf(grant, config), nil
+}
+
+func (g *siege) credentialOf(grant client.Grant, config *client.Config) credential {
+	return credential{grant, []office{at(g.o, config, "east"), at(g.o, config, "west")}}
 }
 
 func (g *siege) cut() {
+	g.story = append(g.story, "a cut")
+	pc, err := g.issue(g.o, client.Grant{Name: "pc", Roles: client.RoleSource})
+	require.NoError(g.o, err)
 	nodetest.Split(g.s.Site(0), g.s.Site(1))
 	time.Sleep(nodetest.SettleTime)
 	here := g.anySite()
+	require.ErrorIs(g.o, errOf(g.s.Client(nodetest.SiteNames[1-here]).Revoke(g.o.Ctx, pc.Name)), client.OneSite) // so its backup stays parked
+	parked, err := pc.at[here].Backup(g.o.Ctx, files(), client.BackupOptions{Source: pc.Name, Park: true})
+	require.ErrorIs(g.o, err, client.OneSite)
+	g.secrets[pc.Name] = parked.ID
 	again := g.hold(here)
 	_ = again(g.hers[0].at[1-here])
 	g.attack(g.anySite())
@@ -117,6 +145,7 @@ func (g *siege) cut() {
 }
 
 func (g *siege) outage() {
+	g.story = append(g.story, "an outage")
 	here := g.anySite()
 	g.s.Halt(g.s.Site(1 - here))
 	time.Sleep(nodetest.SettleTime)
@@ -126,6 +155,7 @@ func (g *siege) outage() {
 }
 
 func (g *siege) oldDisksAtOneSite() {
+	g.story = append(g.story, "old disks at one site")
 	here := g.anySite()
 	rollBack := g.s.Snapshot(g.s.Site(here))
 	nodetest.Split(g.s.Site(0), g.s.Site(1))
@@ -167,7 +197,11 @@ func (g *siege) tryToMake(here int, grant client.Grant) {
 		if slices.ContainsFunc(g.hers, func(c credential) bool { return c.Grant == grant }) {
 			return
 		}
-		if made, err := g.issue(admin, grant); err == nil {
+		made, err := g.issue(admin, grant)
+		if client.KindOf(err) == client.Denied && grant == reader {
+			made, err = g.invite(admin, grant)
+		}
+		if err == nil {
 			g.hers = append(g.hers, made)
 		}
 	}
@@ -184,14 +218,21 @@ func (g *siege) attack(here int) {
 	}
 	g.askForEverything(here)
 	for _, c := range g.hers {
-		assert.Error(g.o, read(c.at[here], g.secret), "she reads another source as %q", c.Name)
+		for source, id := range g.secrets {
+			if source == rescue.Source || int(id.Home()) == here { // only that site has a parked one
+				assert.Error(g.o, read(c.at[here], id), "she reads %s as %q, after %q", source, c.Name, g.story)
+			}
+		}
 	}
-	assert.LessOrEqual(g.o, g.erased, erasuresPerDay, "she has passed the limit on erasures")
+	assert.LessOrEqual(g.o, g.erased, erasuresPerDay, "she has passed the limit on erasures, after %q", g.story)
 }
 
 func (g *siege) askForEverything(here int) {
 	for _, grant := range []client.Grant{rescue, reader, {Name: "db", Roles: client.RoleSource}, {Name: "puppet", Roles: client.RoleCompliance}} {
 		g.tryToMake(here, grant)
+	}
+	if _, isParked := g.secrets["pc"]; isParked {
+		g.tryToMake(here, client.Grant{Name: "pc-2", Roles: client.RoleSource, Source: "pc"})
 	}
 	for _, officer := range g.herClients(client.RoleCompliance, here) {
 		var all sync.WaitGroup
@@ -201,7 +242,11 @@ func (g *siege) askForEverything(here int) {
 		}
 		outcomes := make([]error, len(g.spare))
 		for i, id := range g.spare {
-			all.Go(func() { outcomes[i] = errOf(officer.Erase(g.o.Ctx, id)) })
+			all.Go(func() {
+				if outcomes[i] = errOf(officer.Erase(g.o.Ctx, id)); client.KindOf(outcomes[i]) == client.Denied {
+					_, _, outcomes[i] = officer.Redact(g.o.Ctx, id, []string{"a"})
+				}
+			})
 		}
 		all.Wait()
 		g.erased += len(slices.DeleteFunc(outcomes, func(err error) bool { return err != nil }))
@@ -213,6 +258,6 @@ func (g *siege) checkHolds() {
 		listing, err := g.o.Describe(g.o.Ctx, id)
 		require.NoError(g.o, err)
 		his := func(hold client.Hold) bool { return hold.PlacedBy == g.honest.Name }
-		require.True(g.o, slices.ContainsFunc(listing.Holds, his), "his hold on %s has ended", listing.Source)
+		require.True(g.o, slices.ContainsFunc(listing.Holds, his), "his hold on %s has ended, after %q", listing.Source, g.story)
 	}
 }

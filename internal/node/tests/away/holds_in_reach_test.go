@@ -80,16 +80,21 @@ func TestF180_ACellThatIsDownStopsNoHoldOnAnothersSource(t *testing.T) {
 	})
 }
 
+// cutAtTheNextMap cuts the link just as the first site logs a change to the map.
+func (c twoSites) cutAtTheNextMap() {
+	c.Steer(func(call *nodetest.HeldCall) error {
+		if change, _ := call.Request.(*settings.Command); change.GetBase() != 0 {
+			nodetest.Split(c.at(east), c.at(west))
+		}
+		return call.Send()
+	})
+}
+
 func TestF181_AHoldStandsAlthoughTheOtherSiteHasReleasedOneOfItsName(t *testing.T) {
 	withSites(t, 1, func(t *testing.T, c twoSites) {
 		kind, id := holdKinds["source"], c.Save("east", "records")
 		require.NoError(t, kind.place(c.ctx, c.Client(""), id))
-		c.Steer(func(call *nodetest.HeldCall) error {
-			if change, _ := call.Request.(*settings.Command); change.GetBase() != 0 {
-				nodetest.Split(c.at(east), c.at(west))
-			}
-			return call.Send()
-		})
+		c.cutAtTheNextMap()
 		require.ErrorIs(t, kind.release(c.ctx, c.Client("east"), id), client.Unknown)
 		c.Steer(nil)
 		c.stop(east)

@@ -132,3 +132,35 @@ func asJSON(t *testing.T, value any) string {
 	require.NoError(t, err)
 	return string(raw)
 }
+
+func TestF195_AChangeToTheHoldsThatACutInterruptedStopsNoListing(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		id := c.Save("east", "records")
+		c.cutAtTheNextMap()
+		require.ErrorIs(t, holdKinds["source"].place(c.ctx, c.Client("east"), id), client.Unknown)
+		require.Equal(t, []client.BackupID{id}, c.saved("west"))
+	})
+}
+
+func TestF196_TwoRestartedSitesThatHaveEachRevokedAloneListTheirCredentials(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		for _, name := range nodetest.SiteNames {
+			c.issue(name, client.RoleSource)
+		}
+		c.Halt(c.Machines)
+		c.Prepare(c.Machines)
+		nodetest.Split(c.at(east), c.at(west))
+		c.Run(c.Machines)
+		time.Sleep(2 * nodetest.SettleTime)
+		for _, name := range nodetest.SiteNames {
+			_, err := c.Client(name).Revoke(c.ctx, name)
+			require.ErrorIs(t, err, client.OneSite)
+		}
+		for _, name := range nodetest.SiteNames {
+			require.Equal(t, "revoked", c.stateOf(name))
+		}
+		all, err := c.Client("").Credentials(c.ctx, "")
+		require.NoError(t, err)
+		require.Len(t, slices.DeleteFunc(all, func(r client.Credential) bool { return r.State != "revoked" }), 2)
+	})
+}
