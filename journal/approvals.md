@@ -57,3 +57,16 @@ Three runs each of the real program, on 16 nodes that shared three cores, with 2
 
 `bench history` had its administrator issue a restore credential alone. It now gets approval first, so those runs also use approvals under faults.
 `TestMonitoring` now issues its restore and scheduler credentials before its officer's.
+
+## What the seeded test finds
+
+`TestR29_OnePersonNeverPassesForTwo` was run on the source of 0.6.0, where its upgrade changes nothing.
+
+| Bug | Seed and roles | Failure |
+| --- | --- | --- |
+| H1 | 8, officer | His hold ends after a cut, with no old disks. One seed in about four shows it. |
+| H3 | 1 and 2, both roles | She makes a `restore` credential, with no old disks. |
+| H4 | 0, administrator | She makes one after old disks at both sites. |
+| H5 | 2, administrator | She reads with a recovery credential in a cut, and reads a parked source afterwards. |
+
+Its first version missed H4. The honest officer placed a hold before she attacked, and any call of his records him again.

@@ -24,7 +24,7 @@
 | Two restarted sites that have each revoked alone both refuse `credential list`. | Shown, and fixed. | [F196](../bugs/F196-both-sites-refused-to-list-credentials.md) |
 | A lone hold on a source that is later than an erasure, and then old disks and `accept-old`, hold that erasure back. | Seen once by a tester, and on the safe side. | The old log cannot tell which came first, and the guard keeps data in doubt. |
 | A lone hold may end on the twin's tombstone before that is adopted. | It cannot after a start, by reading. | A cell calls its twin about holds only once it has compared itself (`rebuild/gate.go`), and has adopted all tombstones by then. |
-| A revocation that was made alone may never count as shared, so old images that lack only that would pass. | Not settled. | By reading it is so: the record keeps `made_alone`. |
+| A revocation that was made alone may never count as shared, so old images that lack only that would pass. | True by reading, and it gives no wrong answer. | Only a list of credentials shows it, and that is checked against all records. A thief's client would skip any check. |
 | A node of 0.6.0 that grants a job's request may put its paths into the audit trail. | Not settled. | By reading it is so, until every node of cell 0 is upgraded. |
 | A first officer's `issue` that exits 6 may leave an officer who has no credential. | Not settled. | It would err towards refusing. An officer from the secrets file can approve the next. |
 | `status` is healthy before the other site's marks cover a lone hold. | Not settled. | The site that took the hold still has it, and each removal needs both. |

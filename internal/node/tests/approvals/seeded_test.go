@@ -85,6 +85,7 @@ func (g *siege) run(roles client.Roles) {
 			_, _ = g.o.AcceptOld(g.o.Ctx, siteName, "the disks are lost") // the first may open both
 		}
 		g.s.Healthy()
+		g.attack(0) // before any call of the officer's reminds the cluster of him
 	}
 	if roles&client.RoleAdmin != 0 {
 		if refusal := issue(first.at[0], kiosks); refusal != nil {
