@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -18,6 +19,8 @@ type Unshared struct {
 	Holds map[BackupID][]Hold
 	// Unheard says, for each site that could not be asked, what is therefore not known.
 	Unheard []string
+
+	onSources []Hold
 }
 
 // Unshared asks both sites, even one that the client may not read from, about a source or with no source about all.
@@ -37,6 +40,13 @@ func (c *Client) Unshared(ctx context.Context, source string) (*Unshared, error)
 			all.Unheard = append(all.Unheard, fmt.Sprintf("What %s has parked or held alone is not known: %v", name, err))
 		}
 	}
+	for _, l := range all.Parked { // the site that lists it may not know of the other's hold on its source
+		for _, hold := range all.onSources {
+			if policy.Matches([]string{hold.Sources}, l.Source) && !slices.Contains(l.Holds, hold) {
+				l.Holds = append(l.Holds, hold)
+			}
+		}
+	}
 	slices.SortStableFunc(all.Parked, func(a, b *Listing) int { return a.Created.Compare(b.Created) })
 	return all, nil
 }
@@ -53,6 +63,11 @@ func (u *Unshared) ask(ctx context.Context, there *Client, source string, hasRiv
 	if !alone.Load() || !hasRival {
 		return nil
 	}
+	onSources, err := there.SourceHolds(ctx)
+	if err != nil {
+		return err
+	}
+	u.onSources = append(u.onSources, onSources...)
 	for l, err := range there.List(ctx, source) {
 		if err != nil {
 			return err

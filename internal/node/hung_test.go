@@ -41,12 +41,14 @@ func TestANodeEndsWhenADiskHangsAndNotWhenItIsSlow(t *testing.T) {
 				var err error
 				n.mark, err = highwater.Open(disk, n.stateDir())
 				require.NoError(t, err)
+				marksFiles, err := disk.List(n.stateDir())
+				require.NoError(t, err)
 				ctx, stop := context.WithCancel(t.Context())
 				var watching sync.WaitGroup
 				require.NoError(t, n.watchDisks(ctx, &watching))
 				files, err := disk.List(n.stateDir())
 				require.NoError(t, err)
-				require.Len(t, files, 1, "a full state disk has room for the mark alone")
+				require.ElementsMatch(t, marksFiles, files, "a full state disk has room for the mark alone")
 
 				syncTakes.Store(int64(35 * time.Second))
 				time.Sleep(5 * time.Minute)

@@ -13,3 +13,6 @@ Fixed. It needs format level 3.
 **Cost.** Such a backup's keep and lock count from its date, since it has no commit in this history.
 
 **Tests.** `TestF193_ABackupThatAnotherHistoryErasedComesBackWithItsLoneHold`.
+
+**A bug of the fix.** A tester of the fix (a model) released a hold from a parked backup below level 3, and erased it. After the upgrade, old disks held that erasure back, since no such tombstone names the release.
+A lone hold from below level 3 on a parked backup therefore holds nothing back, as before. The test of [F192](F192-released-lone-hold-kept-an-erased-backup.md) has that case.

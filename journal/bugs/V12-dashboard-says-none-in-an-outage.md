@@ -23,3 +23,5 @@ A `restore` credential no longer makes a source expected: see [F26](F26-restore-
 **Cost.** Each report, export and page of a source lists the parked backups at both sites, and waits up to 2 s for a silent one. While the link is cut and both answer, it lists the saved backups three times in place of once.
 
 **Tests.** The four named `TestV12_`. One runs in Chromium, and also has a window that crosses midnight and a login that expires.
+
+**What the first fix missed.** A tester of the fix (a model) found that in a cut a parked backup lacked the other site's hold on its source, and that with `--site` the page of approvals said "None". The first now has that hold. The pages of approvals and of holds count as partial while the sites are apart.

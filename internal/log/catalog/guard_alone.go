@@ -17,7 +17,8 @@ func (m *machine) takeInLoneHolds(id vault.BackupID, mine *Backup, removal *Inte
 	}
 	for _, raw := range values(m, append(loneHoldTable.key(), inForce).id(id)) {
 		h := decode[LoneHold](raw)
-		if !b.hasHad(h.Hold) {
+		// No tombstone names a hold from below level 3 that was released from a parked backup.
+		if !b.hasHad(h.Hold) && (mine != nil || h.Hold.Distinct) {
 			b.Holds = append(b.Holds, h.Hold)
 		}
 		h.State = LoneState_ENDED

@@ -28,6 +28,8 @@ type Catalogue struct {
 	// Unread says which of those could not be read, and why.
 	Unread []string
 	Lacks  struct{ Holds, Approvals, Jobs, Machines bool }
+
+	apart bool // some listing came from a site that was out of touch with the other
 }
 
 // Summary is one source with its standing.
@@ -52,6 +54,7 @@ type Protected struct {
 
 // add takes listings oldest first. source is l.Source, in memory that all its backups share.
 func (c *Catalogue) add(l Backup, source string) {
+	c.apart = c.apart || l.Alone
 	keep := func(list []Protected) []Protected {
 		return append(list[max(len(list)+1-MaxProtected, 0):], Protected{l.ID, source, l.Created, l.LockEnds, l.LogicalBytes, l.Holds})
 	}

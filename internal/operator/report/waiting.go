@@ -50,14 +50,15 @@ func (c *Catalogue) countHolds(holds []client.Hold) {
 }
 
 // readWaiting adds what no listing of saved backups shows. A site that is alone may refuse these, and the rest is then needed most.
+// While the sites are apart, either may have some that the other lacks.
 func (c *Catalogue) readWaiting(ctx context.Context, cluster Cluster) {
 	holds, err := cluster.SourceHolds(ctx)
-	c.Lacks.Holds = c.noteUnread("The holds on sources", err)
+	c.Lacks.Holds = c.noteUnread("The holds on sources", err) || c.apart
 	for _, hold := range holds {
 		c.holdNamed(hold)
 	}
 	c.Approvals, err = cluster.Approvals(ctx)
-	c.Lacks.Approvals = c.noteUnread("The approvals", err)
+	c.Lacks.Approvals = c.noteUnread("The approvals", err) || c.apart
 }
 
 // addParked counts only a parked backup's holds. It also notes its source, so that one which has no other is missed too.

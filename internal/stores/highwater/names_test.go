@@ -1,6 +1,7 @@
 package highwater
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
@@ -62,4 +63,16 @@ func TestF185_AFullFolderStillTakesAName(t *testing.T) {
 	m, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "/state")
 	require.NoError(t, err)
 	require.Equal(t, named, m.Names())
+}
+
+func TestF185_AMarkOpensWithNoRoomForItsNames(t *testing.T) {
+	m, err := Open(errorfs.Wrap(disktest.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, namesAnnex) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/state")
+	require.NoError(t, err)
+	require.NoError(t, m.Raise(Level{Protected: [2]uint64{7}}))
+	require.ErrorIs(t, m.Rename(func(vault.Site, uint64) Name { return Name{Number: 7} }), syscall.ENOSPC)
 }

@@ -8,26 +8,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
 func TestF192_OldDisksWithAReleasedLoneHoldTakeUpTheErasure(t *testing.T) {
-	for name, backUp := range map[string]func(twoSites) client.BackupID{
-		"saved": func(c twoSites) client.BackupID {
-			defer c.cut()
-			return c.Save("west", "records")
-		},
-		"parked": func(c twoSites) client.BackupID {
-			laptop := c.issue("laptop", client.RoleSource)[east]
-			c.cut()
-			require.ErrorIs(c.T, c.revoke("west"), client.OneSite)
-			return c.parkAs(laptop, 1)
-		},
-	} {
+	save := func(c twoSites) client.BackupID {
+		defer c.cut()
+		return c.Save("west", "records")
+	}
+	park := func(c twoSites) client.BackupID {
+		laptop := c.issue("laptop", client.RoleSource)[east]
+		c.cut()
+		require.ErrorIs(c.T, c.revoke("west"), client.OneSite)
+		return c.parkAs(laptop, 1)
+	}
+	for name, test := range map[string]struct {
+		backUp func(twoSites) client.BackupID
+		level  vault.Level
+	}{"saved": {save, vault.GuardLevel}, "parked": {park, vault.GuardLevel}, "parked before the upgrade": {park, vault.WideLevel}} {
 		t.Run(name, func(t *testing.T) {
-			withSites(t, 1, func(t *testing.T, c twoSites) {
-				kind, id := holdKinds["backup"], backUp(c)
+			t.Parallel()
+			nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.FormatLevel = uint32(test.level) }, func(t *testing.T, s *nodetest.Steered) {
+				c := twoSites{s, t.Context()}
+				kind, id := holdKinds["backup"], test.backUp(c)
 				require.ErrorIs(t, kind.place(c.ctx, c.Client("east"), id), client.OneSite)
 				c.stop(west)
 				c.Halt(c.at(east))
@@ -36,6 +42,7 @@ func TestF192_OldDisksWithAReleasedLoneHoldTakeUpTheErasure(t *testing.T) {
 				c.heal()
 				require.NoError(t, kind.release(c.ctx, c.Client(""), id))
 				require.NoError(t, c.erase(id))
+				c.must(c.Client("").FinishUpgrade(c.ctx))
 				c.Halt(c.at(east))
 				c.SwapData(c.at(east), held)
 				c.start(east)

@@ -16,7 +16,7 @@ import (
 
 func TestV12_TheReportHasWhatEitherSiteTookAloneOrSaysThatItIsPartial(t *testing.T) {
 	withSites(t, 1, func(t *testing.T, c twoSites) {
-		requireReport := func(siteName string, held, parked, unheard int) {
+		requireReport := func(siteName string, held, parked, unheard int) *report.Catalogue {
 			t.Helper()
 			made, err := report.MakeWithCatalogue(c.ctx, c.Client(siteName), report.LastDay, time.UTC)
 			require.NoError(t, err)
@@ -27,6 +27,7 @@ func TestV12_TheReportHasWhatEitherSiteTookAloneOrSaysThatItIsPartial(t *testing
 			var rows strings.Builder
 			require.NoError(t, report.ExportHolds(c.ctx, &rows, c.Client(siteName), time.Now()))
 			require.Equal(t, []int{held, unheard}, []int{strings.Count(rows.String(), "court"), strings.Count(rows.String(), "partial")})
+			return made.Catalogue
 		}
 		saved := []client.BackupID{c.Save("east", "mail"), c.Save("east", "records")}
 		c.cut()
@@ -35,8 +36,9 @@ func TestV12_TheReportHasWhatEitherSiteTookAloneOrSaysThatItIsPartial(t *testing
 			require.ErrorIs(t, holdKinds[kind].place(c.ctx, c.Client(siteName), saved[at]), client.OneSite)
 			require.ErrorIs(t, holdKinds["backup"].place(c.ctx, c.Client(siteName), c.parkNoise(siteName, "web", 1)), client.OneSite)
 		}
+		c.parkNoise("east", "records", 2) // under west's hold on its source
 		for _, siteName := range []string{"east", "west", ""} {
-			requireReport(siteName, 4, 2, 0)
+			require.True(t, requireReport(siteName, 5, 3, 0).Lacks.Approvals)
 		}
 		c.stop(east)
 		requireReport("", 2, 1, 1)
@@ -44,6 +46,7 @@ func TestV12_TheReportHasWhatEitherSiteTookAloneOrSaysThatItIsPartial(t *testing
 		require.ErrorContains(t, c.Client("west").RunJobs(c.ctx, "web"), "needs both sites")
 		c.Boot(c.at(east))
 		c.heal()
-		requireReport("", 4, 0, 0)
+		time.Sleep(nodetest.SettleTime) // until every node has called its twin again
+		require.Zero(t, requireReport("", 5, 0, 0).Lacks)
 	})
 }
