@@ -18,3 +18,5 @@ The other comparisons of dates for equality were looked at. One tells a bucket f
 **Cost.** A lookup for each redaction that a ruled backup has been through. After the upgrade, an officer repeats the rulings on objects in open cases. A node of 0.6.0 still goes by the date.
 
 **Tests.** `TestJ1_ARulingLeavesOtherBackupsOfTheSameDateAlone`, and `TestACaseErasesAllOfThePatientAndNothingElse`.
+
+**The property test on 0.6.0.** `TestACaseErasesAllOfThePatientAndNothingElse` fails there on 26 of 32 seeds. Among the ten that always run, seeds 2, 4 and 5 lose other people's objects (J1), and 6 and 8 lose files that were ruled out (J2). Seeds 1, 3 and 9 leave the patient's files (J5), and seed 0 changes an ACL (J6).

@@ -84,7 +84,7 @@ func (r Route) withdraw(ctx context.Context, ticket *api.Ticket, doubt bool, cau
 	reply, err := api.Withdraw.Call(ctx, r.With(policy), ticket)
 	switch {
 	case reply.GetFinal() && (kind == vault.Unknown || kind == vault.Stale):
-		return vault.Errorf(vault.Unavailable, "the request was withdrawn in time, so nothing has changed: %v", cause.Error())
+		return vault.Errorf(vault.Unavailable, "the request was withdrawn in time, so it has changed nothing: %v", cause.Error())
 	case reply.GetFinal() || !doubt && (err != nil || !reply.Used) || kind == vault.Unknown:
 		return cause
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/objects"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -177,16 +178,20 @@ func TestJ5_AClosingWaitsForASlowSmallPut(t *testing.T) {
 
 func TestJ1_ARulingWithoutAnIDCountsOnlyIfItsDateIsOneBackups(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
-		c := newClinic(o, "snap/4471/scan")
-		c.backUp("s", "snap")
-		c.backUp("s", "snap")
+		c := newClinic(o)
+		// Unlike a walk of a disk, this takes no simulated time.
+		save := func() {
+			saveAs(o, nil, []string{c.at("snap")}, tree.Entry{Path: "4471", Kind: tree.Dir}, nodetest.FileOf("4471/scan", 0))
+		}
+		save()
+		save()
 		time.Sleep(time.Second)
-		c.backUp("s", "snap")
-		all := nodetest.Collect(o.T, o.List(o.Ctx, "s"))
+		save()
+		all := nodetest.Collect(o.T, o.List(o.Ctx, "web"))
 		require.Equal(o, all[0].Created, all[1].Created)
-		request := &api.SearchRequest{Paths: [][]byte{[]byte(c.at("srv/patients/4471"))}, Sources: []string{"s"}}
+		request := &api.SearchRequest{Paths: [][]byte{[]byte(c.at("srv/patients/4471"))}, Sources: []string{"web"}}
 		for _, b := range all[1:] {
-			request.Links = append(request.Links, &api.Link{Path: []byte(c.at("snap/4471")), Source: "s", BackupCreated: b.Created.UnixMilli()})
+			request.Links = append(request.Links, &api.Link{Path: []byte(c.at("snap/4471")), Source: "web", BackupCreated: b.Created.UnixMilli()})
 		}
 		hand, done := o.ByHand(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
 		defer done()
