@@ -1,8 +1,11 @@
 # N37: A disk's bitmap was applied to its clone's backup
 
-Partly fixed. Outside the manual's recipe, a clone that is copied over the disk's file in place is still taken for the disk. [I3](I3-disk-no-longer-in-use.md) and [I3a](I3a-clone-behind-a-forwarder.md) closed the other ways.
+Partly fixed. Outside the manual's recipe, a clone that is copied over the disk's file in place is still taken for the disk. [I3](I3-disk-no-longer-in-use.md) and [I3a](I3a-clone-behind-a-forwarder.md) closed other ways.
 
-| Tried for that case | Result |
+A tester (a model) also attached a raw clone in the disk's place, in the same process. Raw files now have an identity too, and one file of the disk's size must be known (`TestAnExportIsKnownByTheFilesThatStoreItsBitmaps`).
+If the disk or an old scratch file stays open beside such a clone, nothing tells the clone from a new scratch file, so that is open too.
+
+| Tried for a copy in place | Result |
 | --- | --- |
 | Trust no bitmap without the parent's ID in its name, or `--trust-bitmap` | It fixes the bug, and was built and tested. It was undone, since the command line's contract says that a bitmap of any name spares the reading. It is one condition in `mayUseBitmap`. |
 | Look for a trace in the qcow2 file | A disk and its clone, each written once and with its bitmap cleared, differed in that one byte of data alone. |

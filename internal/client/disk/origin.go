@@ -27,8 +27,8 @@ type Origin struct {
 	address, process uint64   // of the server; 0 if not known
 	images           []uint64 // of the qcow2 files that it has open
 	keepers          []uint64 // of those among them that store bitmaps, and are of the export's size
-	// hasDisk says that it has a file or device of the export's size open, which a forwarder such as ssh has not.
-	hasDisk bool
+	// disks are of its files and devices that have the export's size, raw ones too. A forwarder such as ssh has none.
+	disks []uint64
 }
 
 // Digests returns what a backup records of its origin.
@@ -36,7 +36,8 @@ func (o Origin) Digests() []uint64 {
 	if o.address == 0 {
 		return nil
 	}
-	return append([]uint64{o.address, o.process}, o.images[:min(len(o.images), maxServerImages)]...)
+	files := slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.images, o.disks))))
+	return append([]uint64{o.address, o.process}, files[:min(len(files), maxServerImages)]...)
 }
 
 // Matches reports whether the bitmap comes from where a backup with these digests was read.
@@ -45,6 +46,8 @@ func (o Origin) Matches(earlier []uint64) bool {
 		return !slices.ContainsFunc(digests, func(digest uint64) bool { return digest == 0 || !slices.Contains(earlier, digest) })
 	}
 	switch {
+	case len(o.disks) > 0 && !slices.ContainsFunc(o.disks, func(disk uint64) bool { return allKnown(disk) }): // the others may be scratch files
+		return false
 	case allKnown(o.process): // it may have opened a scratch file since
 		return allKnown(o.keepers...)
 	case len(o.images) > 0: // a new bitmap is not yet stored, and may belong to any of them
@@ -56,13 +59,14 @@ func (o Origin) Matches(earlier []uint64) bool {
 // IsSeen reports whether the server has the disk open in sight, and at most one of its files can store the bitmap.
 // Otherwise another disk could be offered in this one's place, and would match too.
 func (o Origin) IsSeen() bool {
-	return o.hasDisk && len(slices.Compact(slices.Sorted(slices.Values(o.keepers)))) <= 1
+	return len(o.disks) > 0 && len(slices.Compact(slices.Sorted(slices.Values(o.keepers)))) <= 1
 }
 
 // serverImage is a file or device that a server has open.
 type serverImage struct {
-	identity      string // "" unless it is a qcow2 file
-	size          int64  // of the disk in it
+	identity      string
+	isQcow2       bool
+	size          int64 // of the disk in it
 	storesBitmaps bool
 }
 
@@ -86,8 +90,10 @@ func (e export) Origin() (o Origin) {
 	}
 	for _, image := range images {
 		const sectorBytes = 512 // QEMU rounds a raw file's size up
-		o.hasDisk = o.hasDisk || image.size <= e.Size() && e.Size() < image.size+sectorBytes
-		if image.identity == "" {
+		if image.size <= e.Size() && e.Size() < image.size+sectorBytes {
+			o.disks = append(o.disks, digest(image.identity))
+		}
+		if !image.isQcow2 {
 			continue
 		}
 		o.images = append(o.images, digest(image.identity))

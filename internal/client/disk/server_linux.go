@@ -94,13 +94,13 @@ func imageAt(link string) (image serverImage, found bool) {
 		_                 [56]byte
 		AutoclearFeatures uint64
 	}
-	if binary.Read(file, binary.BigEndian, &header) != nil || header.Magic != qcow2Magic {
-		size, err := file.Seek(0, io.SeekEnd)
-		return serverImage{size: size}, err == nil && size > 0
-	}
 	var stat unix.Statx_t
 	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat) // the path still tells
 	path, _ := os.Readlink(link)
 	identity := fmt.Sprintf("%d %d.%d %s", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec, path)
-	return serverImage{identity, header.Size, header.Version >= 3 && header.AutoclearFeatures&bitmapsFeature != 0}, true
+	if binary.Read(file, binary.BigEndian, &header) != nil || header.Magic != qcow2Magic {
+		size, err := file.Seek(0, io.SeekEnd)
+		return serverImage{identity: identity, size: size}, err == nil && size > 0
+	}
+	return serverImage{identity, true, header.Size, header.Version >= 3 && header.AutoclearFeatures&bitmapsFeature != 0}, true
 }
