@@ -8,8 +8,12 @@ Fixed. It needs level 3.
 
 **Cause.** While a cell's orders are ahead of the date, parked backups get orders up to a million above the cell's. The first commit after the cut got the very next one.
 
-**Fix.** That commit leaves the million free. It is known by a pause of 4 s since the last, or by following a parked one. An S3 object that comes first leaves no such room.
+**Fix.** That commit leaves the million free. It is known by a date 2 s from the last one's, or by following a parked one. An S3 object that comes first leaves no such room.
 
-**Cost.** The date may take a third longer to catch up with the orders.
+**What failed.** The first fix went by run time, which stands still at a site that is down, and the recorded check showed the bug again.
 
-**Tests.** `TestR24_AParkedBackupIsListedBeforeAnotherSourcesNewerOneAfterFastClocks`.
+**A tie.** One run in over a hundred of the property test had one source's own backups out of order (seed 28), and it did not repeat. Reading found a way: a parked backup whose order tied with the next one's was moved far back, before those that the other site was placing at that moment. It now stays beside the next one. That this was that run's cause is not proved.
+
+**Cost.** The date may take twice as long to catch up with the orders.
+
+**Tests.** `TestR24_AParkedBackupIsListedBeforeAnotherSourcesNewerOneAfterFastClocks`, `TestR24_ASiteThatHasRestartedLeavesRoomForWhatTheOtherParked` and `TestR24_AParkedBackupThatTiesWithTheNextStaysAtItsDate`.

@@ -25,8 +25,10 @@ const (
 	// While the orders are ahead, a commit leaves leastRoom of them free after its source's last backup, and one more
 	// for each roomEvery since that. The other site may have parked backups that belong in between.
 	leastRoom, roomEvery = 1000, 100 * time.Millisecond
-	// Nothing is parked unless the sites have been apart for leastCut.
-	leastCut = 4 * time.Second
+	// An outage in which anything is parked stops commits for leastCut. A site that was down has only dates to tell that by.
+	leastCut = 2 * time.Second
+	// A parked backup that is within tieMillis of the next may get the same order. It then takes one that is tieRoom lower.
+	tieMillis, tieRoom = 100, 8
 	// mostLeeway keeps a leeway within a time.Duration, in milliseconds.
 	mostLeeway = int64(100 * wildJump / time.Millisecond)
 )
@@ -50,7 +52,7 @@ func (m *machine) nextOrder(b *Backup) uint64 {
 			return max(order, totals.LastOrder+1)
 		}
 	case b.Tracked && b.Object == nil && order > orderAt(b.Created)+aheadSpan:
-		if m.mayFollowACut() {
+		if m.mayFollowACut(b) {
 			order += aheadSpan
 		}
 		if last := Newest(m, b.Source); last != nil {
@@ -60,12 +62,12 @@ func (m *machine) nextOrder(b *Backup) uint64 {
 	return order
 }
 
-// mayFollowACut reports whether the next commit may be the cell's first since backups were parked, so that it must leave
+// mayFollowACut reports whether a commit may be the cell's first since backups were parked, so that it must leave
 // them their orders. That holds at most once in leastCut, so the date still catches up.
-func (m *machine) mayFollowACut() bool {
+func (m *machine) mayFollowACut(b *Backup) bool {
 	for id := range Listed(m, "", number(m.meta.order)) {
 		last := liveBackup(m, id)
-		return last.Placing != nil || time.Duration(m.meta.now().RunTime-last.Made.GetRunTime()) >= leastCut
+		return last.Placing != nil || max(b.Created-last.Created, last.Created-b.Created) >= leastCut.Milliseconds()
 	}
 	return true
 }
@@ -143,7 +145,12 @@ func (m *machine) place(b *Backup, today int64, clocks *Clocks) {
 	// If it is dated before a backup that it followed, one of the two had wrong clocks.
 	p.Leeway = min(p.Leeway+max(before.GetCreated()-b.Created, 0), mostLeeway)
 	if after != nil && wanted >= after.Order {
+		isTie := after.Placing != nil && after.Placing.Date-p.Date < tieMillis
 		wanted = before.GetOrder() + (after.Order-before.GetOrder())/64 // most that are still to come belong after it
+		// The other site may be placing earlier ones just now.
+		if isTie {
+			wanted = max(wanted, after.Order-tieRoom)
+		}
 	}
 	b.Placing, b.Order = p, max(wanted, before.GetOrder()+1)
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,4 +17,25 @@ func TestOrdersRiseWithDatesThatTheCellHasPassed(t *testing.T) {
 		last = order
 	}
 	require.Equal(t, orderAt(dawn+2000), orderAfter(cell, dawn+2000))
+}
+
+// The other site may be placing one of the time between, which this site has yet to see.
+func TestR24_AParkedBackupThatTiesWithTheNextStaysAtItsDate(t *testing.T) {
+	w := newWorld(t)
+	w.date += 10 * time.Minute.Milliseconds()
+	w.backup(east, laptop(), refsOf(1))
+	w.date -= 10 * time.Minute.Milliseconds()
+	for _, ago := range []int64{3000, 0, 0} {
+		command := w.groupOfOne(true)
+		commit := command.GetCommitGroup().Members[0].Commit
+		commit.Backup.Created, commit.Backup.Tracked, commit.Waived = w.date-ago, true, uint32(AnyName|NoQuota)
+		w.do(east, command)
+	}
+	ids := slices.Collect(ParkedIDs(w.at(east), nil))
+	require.Len(t, ids, 3)
+	wanted := orderAfter(GetParked(w.at(east), ids[0]).Parking.CellOrder, w.date-3000)
+	for _, id := range slices.Backward(ids[1:]) {
+		w.do(east, ToUnpark(id, &Unpark{Date: w.date, TwinsWrap: new(Wrap), Clocks: new(Clocks)}))
+	}
+	require.IsIncreasing(t, []uint64{wanted, GetBackup(w.at(east), ids[1]).Order, GetBackup(w.at(east), ids[2]).Order})
 }

@@ -127,3 +127,19 @@ func TestR24_AParkedBackupIsListedBeforeAnotherSourcesNewerOneAfterFastClocks(t 
 		require.Equal(t, want, c.saved("east"))
 	})
 }
+
+func TestR24_ASiteThatHasRestartedLeavesRoomForWhatTheOtherParked(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		var want []client.BackupID
+		c.withClocks(c.Machines, 10*time.Minute, func() { want = append(want, c.Save("east", "a")) })
+		want = append(want, c.Save("east", "a"))
+		c.stop(east)
+		want = append(want, c.parkNoise("west", "b", 1))
+		allow := c.refuseCalls("rebuild.take")
+		c.Boot(c.at(east))
+		want = append(want, c.Save("east", "c"))
+		allow()
+		c.Healthy()
+		require.Equal(t, want, c.saved("east"))
+	})
+}
