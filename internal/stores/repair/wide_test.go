@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
 
@@ -196,4 +197,27 @@ func TestAWidePackThatBothLogsHaveForgottenIsFoundOnTheDisks(t *testing.T) {
 		time.Sleep(time.Hour)
 		c.MustBeWhole(0, forgotten)
 	})
+}
+
+// Copies now leave the headroom alone while there are narrowed packs. Those of 0.6.0 did not.
+func TestKnownBug_F171_ARefillThatHasUsedItsHeadroomWidensNothing(t *testing.T) {
+	var narrowed uint64
+	inWideCells(t, func(t *testing.T, c *packstest.Cluster) {
+		halt(c, 9, 10, 11)
+		for range 8 {
+			storeAs(c, wide, packstest.RandomChunks(32, 32<<10), 0, wideWest)
+		}
+		require.EqualValues(t, 8, totalsAt(c, 0).NarrowedPacks)
+		for i, n := range c.Nodes[:wideWest] {
+			n.Capacity = 1 // the three that came late have filled up too
+			if n.Copying.Store(true); i < 9 {
+				n.Capacity += n.Disk().Space().Used
+				n.Halt()
+			}
+			c.Start(i)
+		}
+		time.Sleep(20 * time.Minute)
+		narrowed = totalsAt(c, 0).NarrowedPacks
+	})
+	knowntest.Expect(t, narrowed == 0, "a refill makes room by widening its packs")
 }

@@ -61,9 +61,9 @@ func TestKnownBug_N78_ANodeThatFreezesAgainAndAgainStallsBackups(t *testing.T) {
 		s.Ail(&nodetest.Ailment{Delay: time.Millisecond}) // so that a backup takes more than one gap between freezes
 		defer s.Ail(nil)
 		load := startLoad(s.Cluster, 1)
-		for _, tenths := range []time.Duration{3, 3, 3, 5, 8, 8, 15, 19, 19, 19, 19, 19} {
+		for _, tenths := range []int{3, 3, 3, 5, 8, 8, 15, 19, 19, 19, 19, 19} {
 			resume := s.Site(0)[3].Process.Mute()
-			time.Sleep(tenths * time.Second / 10)
+			time.Sleep(time.Duration(tenths) * time.Second / 10)
 			resume()
 			time.Sleep(time.Millisecond)
 		}
@@ -99,7 +99,7 @@ func slowestSmallBackup(s *nodetest.Steered) time.Duration {
 	return slices.Max(took)
 }
 
-// The first node to take a backup gets so little processor time that each call of its own takes 15 ms to make. Probes excuse such waits.
+// The first node to take a backup gets so little processor time that each call of its own takes 30 ms to make. Probes excuse such waits.
 func TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver(t *testing.T) {
 	t.Parallel()
 	var slowest time.Duration
@@ -111,7 +111,7 @@ func TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver(t *testing.T) {
 				starved.CompareAndSwap(nil, h.From)
 			}
 			if h.From == starved.Load() && !strings.HasPrefix(h.Method, "cell.") {
-				host.work(15 * time.Millisecond)
+				host.work(30 * time.Millisecond)
 			}
 			return h.Send()
 		})

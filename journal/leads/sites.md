@@ -1,0 +1,32 @@
+# Leads on sites, disks, repair and status
+
+| Lead | Verdict | Test, bug or reason |
+| --- | --- | --- |
+| With disks from before a `node replace`, a key was called lost. | Shown, and fixed. | [F160](../bugs/F160-old-disks-could-not-open-a-rewrapped-key.md) |
+| `accept-old --afresh` of cell 0 drops cases, S3 keys and jobs, and speaks only of backups. | At level 3, S3 keys and revocations stay. The cases were on the lost disks alone, and it now says so. | `TestR16_ACellZeroThatStartsAfreshKeepsS3KeysAndRevocations`, [F164](../bugs/F164-status-gave-wrong-advice.md) |
+| With four disks emptied at both sites, `status` advises waiting. | Shown, and fixed. | F164 |
+| `CleanupStalled` may never fire at a site that restarted alone. | Shown, and fixed. | F164 |
+| `status` says both that restores go on and that some cannot. | Fixed. | F164 |
+| `--force-from-survivors` is not audited, and `noteLostAlone` settles for any answers. | Shown, and fixed. | [F163](../bugs/F163-forced-start-and-late-loss-were-not-audited.md) |
+| `takeUpKeptHolds` settles for three answers. | Shown, and fixed. | [F182](../bugs/F182-lost-hold-on-silent-nodes.md) |
+| `accept-mounts` or a new `data_dir` leaves key shards behind. | True. It is the known limit on copies of key folders, and is now said. | [F167](../bugs/F167-moved-data-folder-keeps-key-shards.md) |
+| A cell that 0.6.0 filled with narrowed packs may not finish its refill. | Shown, and open. | [F171](../bugs/F171-refill-that-filled-up-before-the-upgrade.md) |
+| `cell replace` of cell 0 was accepted both ways in a cut. | Shown, and fixed. | [F24](../bugs/F24-working-site-replaced-in-a-cut.md) |
+| The nodes that take a mark need not be asked, and a missing mark counts as a witness. | Fixed. | V4, [F162](../bugs/F162-blank-twin-vouched-for-too-few-marks.md) |
+| `CellSilent` does not fire when a whole site is silent. | No harm. | `OtherSiteUnreachable` does, and is as critical. |
+| Y4: a stopped node left a store open. | Not settled. | `keys+park` 19679 passed once, but a seed does not replay exactly. |
+| Y12: a client that knew only replaced nodes got an error. | A limit. | It has no address that leads to the cluster. The runbook says to use idle configs after a replacement. |
+| Y15: `cell replace` exited 1 while the twin was cut in two. | As documented. | The survivor cannot tell nodes that are cut off from dead ones, so it cannot promise that a repeat will pass. Nothing is changed. |
+| Y19: `gc` exited 5 with no leader. | Not settled. | That build's demotion of starved nodes is gone. The run needs separate machines. |
+| N71: a running site was called behind. | Not settled. | The interleaving was not forced. It refuses, and gives no wrong answer. |
+| D74: after a start, a mark may not cover the last commit. | Not settled. | By reading it takes two commits from before the node's start in one round, of which only the first is named, and disks from between them. |
+| N9: five emptied disks forget a held-back backup. | A limit. | The other site had destroyed its key, so that was the only copy. The runbook says so. |
+| N1: a node with neither data nor state folder starts as new. | A limit. | Neither it nor its cell can tell that from a host that was installed anew, which must rejoin by itself. |
+| `failures_tolerated` may be inexact with three or four of twelve down. | Not settled. | 0 with three down and -1 with four is what seven voters allow at worst. Wide packs were not checked. |
+| A site at 73% had recoded no pack 70 s after its nodes returned. | Not settled. | The week's wait after swapped disks would explain it. Only space is at stake. |
+| One node reported 600 MB of memory. | Not settled. | It was not profiled. |
+| `site replace` takes a node that is silent for 500 ms to lack no key. | Not settled. | `keys/report.go:askLacks` |
+| Old disks that were copied while an `accept-old` stood need no marks from silent nodes. | Not settled. | `rebuild/witnesses.go:weighAnswers` |
+| `ConfirmLost` ignores revocations that the old site took alone. | Not settled. | |
+| On a slow network, the reading before a replacement timed out, and advised `--accept-loss`. | Not settled. | Seen once. |
+| With five of twelve nodes down, a repeat of `--once` exits 5 while `status` is writable. | Not settled. | Seen once. |
