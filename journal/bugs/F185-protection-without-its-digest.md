@@ -12,6 +12,8 @@ Fixed.
 
 **The option that was dropped.** Only returning the error would have made every lock exit 6 on full state folders.
 
+**A bug of the fix.** The failing write was also how `status` learnt that the folder was full. A trial file now follows each new digest.
+
 **Cost.** A node whose log lags is waited for, up to the same five seconds, if too few others have answered.
 
 **Tests.** `TestF185_AFullFolderStillTakesAName`.

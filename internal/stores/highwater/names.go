@@ -69,6 +69,7 @@ func (m *Mark) Rename(find func(origin vault.Site, number uint64) Name) error {
 	if m.file == nil {
 		return errClosed
 	}
+	m.annexes.Doubt() // a write in place does not show that the folder has filled up, which other annexes will meet
 	return m.writeNames(names)
 }
 

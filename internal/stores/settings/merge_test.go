@@ -213,7 +213,7 @@ func TestALineageIsBoundedAndStillCoversItsAncestors(t *testing.T) {
 
 // A field that merge does not know would be dropped when histories meet.
 func TestMergeKnowsEveryFieldOfTheMap(t *testing.T) {
-	for count, m := range map[int]proto.Message{15: new(site.Map), 2: new(site.Credentials), 5: new(site.Revocation)} {
+	for count, m := range map[int]proto.Message{15: new(site.Map), 2: new(site.Credentials), 6: new(site.Revocation)} {
 		require.Equal(t, count, m.ProtoReflect().Descriptor().Fields().Len(), "give the new field of %T a rule in merge.go", m)
 	}
 }
@@ -222,6 +222,14 @@ func TestR26_MergedRevocationsKeepEachSitesFirstDate(t *testing.T) {
 	a, b := &site.Revocation{MadeAlone: map[uint32]int64{0: 7}}, &site.Revocation{MadeAlone: map[uint32]int64{0: 9, 1: 8}}
 	require.Equal(t, map[uint32]int64{0: 7, 1: 8}, a.With(b).MadeAlone)
 	require.Equal(t, map[uint32]int64{0: 7, 1: 8}, b.With(a).MadeAlone)
+}
+
+func TestF183_TheHalvesOfOneRevocationSpareWhatEitherDoes(t *testing.T) {
+	a, b := &site.Revocation{Command: 7, Spares: [][]byte{{2}}}, &site.Revocation{Command: 7, Spares: [][]byte{{1}}}
+	require.Equal(t, [][]byte{{1}, {2}}, a.With(b).Spares)
+	require.Equal(t, [][]byte{{1}, {2}}, b.With(a).Spares)
+	b.Command++
+	require.Empty(t, a.With(b).With(a).Spares)
 }
 
 func TestR24_MergedRevocationsSpareOnlyWhatBothDo(t *testing.T) {

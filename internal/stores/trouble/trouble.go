@@ -24,6 +24,9 @@ func (t *Folder) Note(err error) {
 	}
 }
 
+// Doubt has the next Check try the folder, although no write has failed.
+func (t *Folder) Doubt() { t.suspect.Store(true) }
+
 // Check returns why the folder cannot be written to. It touches the disk only from a failure until that has passed.
 func (t *Folder) Check(fs vfs.FS, dir string) error {
 	if !t.suspect.Load() {
