@@ -9,7 +9,7 @@ POLICY_OPS = ("policy-set", "policy-remove", "policy-reg")
 SETTLED = 180  # seconds after which docs/promises.md calls an unknown outcome settled
 # The reasons for which exit 1 is an answer.
 ANSWERS = {
-    "case-close": ("its paths may still be in", "it has just gained paths or a backup", "is closed", "was closed"),
+    "case-close": ("its paths may still be in", "it has just gained paths or a backup", '" is closed'),
     "case-open": ("already",),  # a repeat after exit 6
 }
 

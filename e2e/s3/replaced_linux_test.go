@@ -14,8 +14,13 @@ import (
 )
 
 func TestF56_EndpointsFailOverToASiteThatWasReplaced(t *testing.T) {
+	t.Run("at either site", func(t *testing.T) { failsOver(t) })
+	t.Run("tied to that site", func(t *testing.T) { failsOver(t, "--site", "east") })
+}
+
+func failsOver(t *testing.T, flags ...string) {
 	s := startCluster(t)
-	running := userOf(t, s.Start(), s.Key)
+	running := userOf(t, s.Start(flags...), s.Key)
 	require.Empty(t, codeOf(running.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})))
 	require.Empty(t, codeOf(running.put("scan", []byte("bytes"))))
 	s.Dev("kill", "east")
@@ -24,7 +29,7 @@ func TestF56_EndpointsFailOverToASiteThatWasReplaced(t *testing.T) {
 	e2e.Eventually(t, "the idle endpoint to note the new nodes", func() bool { return knowsNewEast(t, s) })
 
 	s.Dev("kill", "west")
-	for _, u := range []user{running, userOf(t, s.Start(), s.Key)} {
+	for _, u := range []user{running, userOf(t, s.Start(flags...), s.Key)} {
 		u.requireHas("scan", []byte("bytes"))
 	}
 }

@@ -10,6 +10,8 @@ Fixed.
 
 **Fix.** Endpoints, mounts and NBD servers follow the nodes for as long as they run. An endpoint keeps the map in its cache folder, since its service cannot write its config.
 
+**What failed.** At first an idle endpoint with `--site` asked only that site, whose nodes were gone. The agent was left out too: see F151. A tester of the fix (a model) showed both.
+
 **Cost.** Each makes a small call every five seconds, and the endpoint's service gets a folder.
 
 **Test.** `TestF56_EndpointsFailOverToASiteThatWasReplaced`.

@@ -31,6 +31,7 @@ func (r Route) askForNodes(ctx context.Context) {
 	c, known := r.cluster, r.cluster.Map()
 	node, err := c.connect(ctx, r.candidates(known), true)
 	if err != nil {
+		_ = c.askAround(ctx, r.candidates(known)) // they may all have been replaced
 		return
 	}
 	reply, err := api.GetMap.Call(ctx, c.pool.At(node.Address, node.NodeID()), &api.GetMapRequest{NextNode: uint32(known.NextNode())})

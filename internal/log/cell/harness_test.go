@@ -134,8 +134,9 @@ func (c *cluster) run(h *host) {
 }
 
 func (c *cluster) restart(p *process) {
-	if c.restarts.Load()%200 == 199 {
-		time.Sleep(time.Second) // or a node that restarts without pause would stop simulated time
+	if c.restarts.Load()%500 == 499 {
+		c.t.Error("a node restarts without end")
+		time.Sleep(time.Second) // or simulated time would stand still
 	}
 	c.power.Lock()
 	defer c.power.Unlock()
