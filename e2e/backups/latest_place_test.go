@@ -161,7 +161,8 @@ func TestF6_APatternThatMatchesSeveralThingsHidesNone(t *testing.T) {
 	for _, b := range monday {
 		c.OK("erase", b.ID, "--yes")
 	}
-	_, result = recoverStep(t, c, "db", "db-*.sql") // TestKnownBug_F6a judges its exit code
+	_, result = recoverStep(t, c, "db", "db-*.sql")
+	require.Equal(t, 2, result.Code, "the last night's backups remember the first's")
 	require.Contains(t, result.Stderr, "db-records.sql")
 	require.Contains(t, result.Stderr, "db-pacs.sql")
 	_, result = recoverStep(t, c, "db", "db-p*.sql")

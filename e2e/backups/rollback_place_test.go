@@ -51,6 +51,14 @@ func TestF1a_AFolderOfARescuedDiskIsWipedOnlyWithYes(t *testing.T) {
 	require.FileExists(t, dest+"/ana.txt")
 	c.OK("restore", id, dest, "--delete", "--yes")
 	require.NoFileExists(t, dest+"/ana.txt")
+
+	// A folder under the top that is not laid out like it is not wiped even then.
+	root := folders(t, "etc", "lib", "home", "var/lib/db", "var/www", "var/log")
+	saveUnder(c, "web", root, "var home")
+	saveUnder(c, "web", root, "etc lib")
+	c.Fails(1, "restore", "latest", root+"/var", "--source", "web", "--delete")
+	requireNoFit(t, c, "web", root+"/var")
+	require.FileExists(t, root+"/var/lib/db/db.txt")
 }
 
 func TestARedactedCopyIsReadAsItsOriginalWas(t *testing.T) {

@@ -65,3 +65,14 @@ func TestF1a_ACopyThatWouldLoseFarMoreThanItSharesNeedsTheUsersWord(t *testing.T
 	require.NoError(t, err)
 	require.NoFileExists(t, dest+"/home/a")
 }
+
+func TestDeleteSparesInAnotherFolderWhatItWouldInTheTop(t *testing.T) {
+	g, dest := newGateways(t), t.TempDir()
+	coverage := g.madeOf("/srv", "app", "www")
+	coverage.Exclude, coverage.LeftOut = raw("/srv/app/db", "./www/cache", "*.tmp"), raw("app/unreadable")
+	id := g.save(folder("app", 0o755), folder("www", 0o755))
+	write(t, dest, map[string]string{"app/db/rows": "", "app/unreadable": "", "www/cache/page": "", "www/a.tmp": "", "www/new": "", "beside": ""})
+	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true, AnyFolder: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"delete www/new", "spare app/db", "spare app/unreadable", "spare beside", "spare www/a.tmp", "spare www/cache"}, told)
+}
