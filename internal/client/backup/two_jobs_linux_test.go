@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestR17_AnotherJobAcceptsNoMissingMountThatItDoesNotSave(t *testing.T) {
@@ -58,4 +59,17 @@ func TestR17_AMountIsMissedThatOnlyItsOwnSeriesKnows(t *testing.T) {
 		require.NotEqual(t, dir+"/data", string(m.Point), "it may have been accepted since")
 	}
 	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
+}
+
+func TestKnownBug_F117_AJobThatExcludesEachFileOfAMountForgetsIt(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	unmount := mountMemory(t, dir+"/data")
+	writeFiles(t, dir, map[string]string{"data/disk.iso": "1", "f": "2"})
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+	require.Empty(t, g.paths(source.Filter{Exclude: []string{"*.iso"}}, nil, dir))
+	unmount()
+	knowntest.Expect(t, len(g.paths(source.Filter{}, nil, dir)) > 0, "the full job misses the mount")
 }

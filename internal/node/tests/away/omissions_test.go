@@ -21,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -259,5 +260,15 @@ func TestR30_AnAlarmBehindAShrunkParkedBackupStandsOnlyIfItIsTrue(t *testing.T) 
 		for isTrue, id := range last {
 			require.Equal(t, isTrue, c.describe("east", id).Unusual)
 		}
+	})
+}
+
+func TestKnownBug_F116_FilesThatVanishAndComeBackEncryptedRaiseNoAlarm(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		good := c.save("east", client.FromFS(serverWithShare{chartsFrom(0, 200)}))
+		require.NotZero(t, c.save("east", client.FromFS(serverWithShare{charts{}})).ShrunkFrom)
+		attack := c.save("east", client.FromFS(serverWithShare{chartsFrom(1000, 200)}))
+		require.GreaterOrEqual(t, c.expiring(east, "ward")[good.ID], policy.ShrinkWindow)
+		knowntest.Expect(t, attack.Unusual, "a backup whose files were nearly all replaced is marked as unusual")
 	})
 }
