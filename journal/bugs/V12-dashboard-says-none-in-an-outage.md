@@ -20,7 +20,7 @@ A `restore` credential no longer makes a source expected: see [F26](F26-restore-
 
 **What no report can show.** A dump that cron runs under a shared credential, and that fails the first time, has told the cluster nothing that may be kept: a failed backup leaves no trace. The manual now asks for a credential of its own.
 
-**Cost.** Each report, export and page of a source lists the parked backups at both sites, and waits up to 2 s for a silent one. While the link is cut and both answer, it lists the saved backups three times in place of once.
+**Cost.** Each report, export and page of a source lists the parked backups at both sites, and waits up to 2 s for a silent one. For one that answers and has no leader it waits 10 s: a tester (a model) measured 10.2 and 10.4 s, against 0.05 and 0.2 s before. While the link is cut and both answer, it lists the saved backups three times in place of once.
 
 **Tests.** The four named `TestV12_`. One runs in Chromium, and also has a window that crosses midnight and a login that expires.
 
