@@ -44,6 +44,7 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
+| [Where a rollback may delete](rollback-places.md) | Only in the folder that was saved, or in a copy of it. | |
 | [Staging](restore-staging.md) | Files are built inside the destination, and a resume hashes them. There is no journal. | How it overwrites, by [outage day](outage-day.md) |
 | [A stopped restore only rolls forward](restore-rolls-forward.md) | What is in place stays unless the backup is gone, and exit 0 means all of it. | |
 | [Restore speed](restore-speed.md) | One writer at a time in each file. | For large files, by [direct writes](large-file-limits.md#the-restore-missed-narrowly) |
@@ -57,6 +58,7 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
+| [What a backup leaves out](what-a-backup-leaves-out.md) | No backup stands in for one that holds more. | |
 | [One admission](admission.md) | Every way to become a backup passes each guard that does not spare it by name. | |
 | [Keeping the last good backup](last-good-backup.md) | Each backup is judged against one predecessor, by content, and again if its place changes. | |
 | [One S3 request, one commit](one-request-one-commit.md) | The log refuses a commit whose bucket has changed, or whose multipart upload has ended. | |
@@ -154,4 +156,4 @@ the design moves on, so it may describe code that has gone. The last column says
 
 Each bug has a page of its own, listed in [bugs/](bugs/README.md).
 
-[Leads](leads.md) lists what has been suspected, and is neither shown nor ruled out.
+[leads/](leads/) has what was suspected, each with its verdict.

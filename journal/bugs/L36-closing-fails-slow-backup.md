@@ -1,6 +1,6 @@
 # L36: Closing a case fails a slow small backup of its sources
 
-Fixed, as far as is possible. A closing waits for a slow small backup, unless that cannot open an upload within the closing's 2 seconds.
+Partly fixed. A closing waits for a slow small backup, unless that cannot open an upload within the closing's 2 seconds.
 
 **Who found it.** A developer who attacked fixes that others had written.
 
@@ -15,14 +15,14 @@ Fixed, as far as is possible. A closing waits for a slow small backup, unless th
 **Cost.** One field in `BeginReply`. A slow small backup takes one more connection, and an upload's opening and end. A node's Hello allows that to 30 tries a second, and 100 at once, so a flood does not feed itself: three saturated nights took 9, 21 and 13 s with it and 13, 16 and 19 s without, on a noisy machine.
 A small backup whose source hangs now holds a closing up, as a large one does, and one that is killed does so until its upload times out.
 
-**The limit.** A client that is frozen or cut off, or whose cell has no leader, or that is allowed no stand-in in a flood, still exits 5: `TestKnownBug_L36_AClosingFailsASmallBackupThatNoNodeHearsFromMeanwhile`. 
+**Still open.** A client that is frozen or cut off, or whose cell has no leader, or that is allowed no stand-in in a flood, still exits 5: `TestKnownBug_L36_AClosingFailsASmallBackupThatNoNodeHearsFromMeanwhile`. 
 
-**Why there is no fix.**
+**Why that very backup cannot be committed.**
 1. A closing cannot tell a silent client from none, and must end. So it may miss a backup that is running.
 2. A closed case promises that no backup which was running holds its paths. So such a backup must be searched, or refused.
 3. A closed case has forgotten its paths, so it cannot be searched.
 
-To commit it and reopen the case, as for a parked backup that returns, would break step 2 to save one retry. A parked backup may be the only copy, and this one's source is still there. To read the source again by itself would hide that the command began before the closing, and a stream cannot be read twice.
+To commit it and reopen the case, as for a parked backup that returns, would break step 2 to save one retry. A parked backup may be the only copy, and this one's source is still there. To read the source again by itself would hide that the command began before the closing, and a stream cannot be read twice. For folders that is a choice and no proof, so the bug stays listed.
 
 **Rejected.** Refusing stand-ins only as they arrive: their connections alone made a saturated night take half as long again (17 and 19 s, against 10 and 13).
 Keeping the paths, or hashes of them, for a while after the closing, to search the late backup. Its success or failure would let any machine of those sources test a guess at the paths.

@@ -18,21 +18,21 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | E10 | [A site that returned with slow clocks backdated parked backups](E10-slow-site-backdated-parked-backups.md) | Fixed |
 | E11 | [A plain backup in a bucket's source let a policy lock its objects](E11-policy-locked-objects.md) | Fixed |
 | E12 | [A policy was late to lock a parked backup](E12-late-lock-on-a-parked-backup.md) | Fixed |
-| E13 | [An incomplete backup hides the next one's attack](E13-incomplete-backup-hides-an-attack.md) | Open |
-| E14 | [A backup with an exclude hides an attack on what it left out](E14-exclude-hides-an-attack.md) | Open |
-| E15 | [Another job's --allow-empty accepts a missing mount](E15-another-job-accepts-a-missing-mount.md) | Open |
-| E16 | [An accepted empty folder is refused again after another job's backup](E16-accepted-empty-folder-is-refused-again.md) | Open |
-| F1 | [`restore latest DEST --delete` replaced a folder by another job's](F1-latest-wipes-another-jobs-folder.md) | Partly fixed |
-| F1a | [A rollback wipes a folder beside the named paths](F1a-rollback-wipes-a-folder-beside-the-named-paths.md) | Open |
-| F2 | [A rollback wiped a folder above or below a top that was named through a link](F2-top-behind-a-link.md) | Partly fixed |
-| F2a | [Three more ways lead past the guards of a rollback](F2a-three-ways-past-the-rollback-guards.md) | Open |
-| F3 | [A rollback to a redacted copy deleted an excluded database](F3-redaction-broke-a-pattern.md) | Partly fixed |
-| F3a | [A rollback to a copy that 0.6.0 redacted deletes excluded files](F3a-old-redacted-copy-deletes-excluded-files.md) | Open |
+| E13 | [An incomplete backup hid the next one's attack](E13-incomplete-backup-hides-an-attack.md) | Fixed |
+| E14 | [A backup with an exclude hid an attack on what it left out](E14-exclude-hides-an-attack.md) | Fixed |
+| E15 | [Another job's --allow-empty accepted a missing mount](E15-another-job-accepts-a-missing-mount.md) | Fixed |
+| E16 | [An accepted empty folder was refused again after another job's backup](E16-accepted-empty-folder-is-refused-again.md) | Fixed |
+| F1 | [`restore latest DEST --delete` replaced a folder by another job's](F1-latest-wipes-another-jobs-folder.md) | Fixed |
+| F1a | [A rollback wipes a folder beside the named paths](F1a-rollback-wipes-a-folder-beside-the-named-paths.md) | Fixed |
+| F2 | [A rollback wiped a folder above or below a top that was named through a link](F2-top-behind-a-link.md) | Fixed |
+| F2a | [Three more ways lead past the guards of a rollback](F2a-three-ways-past-the-rollback-guards.md) | Fixed |
+| F3 | [A rollback to a redacted copy deleted an excluded database](F3-redaction-broke-a-pattern.md) | Fixed |
+| F3a | [A rollback to a copy that 0.6.0 redacted deletes excluded files](F3a-old-redacted-copy-deletes-excluded-files.md) | Fixed |
 | F4 | [After a redaction a rollback took the top's parent for the top](F4-redaction-moved-the-top.md) | Fixed |
-| F5 | [A redacted copy rolled back wrongly in three more ways](F5-redaction-spoilt-the-record.md) | Partly fixed |
-| F6 | [A `saved` pattern recovered one of three databases in silence](F6-pattern-recovers-one-of-several.md) | Partly fixed |
-| F6a | [With one night's backups left, a recovery restores one of several dumps and exits 0](F6a-one-night-left-of-several-dumps.md) | Open |
-| F7 | [`saved: /srv` took the redacted copy of another job](F7-recovery-took-a-redacted-copy.md) | Partly fixed |
+| F5 | [A redacted copy rolled back wrongly in three more ways](F5-redaction-spoilt-the-record.md) | Fixed |
+| F6 | [A `saved` pattern recovered one of three databases in silence](F6-pattern-recovers-one-of-several.md) | Fixed |
+| F6a | [With one night's backups left, a recovery restores one of several dumps and exits 0](F6a-one-night-left-of-several-dumps.md) | Fixed |
+| F7 | [`saved: /srv` took the redacted copy of another job](F7-recovery-took-a-redacted-copy.md) | Fixed |
 | F8 | [A restore to a disk that was not there made a folder](F8-absent-disk-became-a-folder.md) | Fixed |
 | F9 | [The check for a blank disk read a stale cache](F9-blank-check-read-a-stale-cache.md) | Fixed |
 | F10 | [`cat latest --by-name` said nothing of a newer parked dump](F10-cat-hid-a-parked-dump.md) | Fixed |
@@ -43,22 +43,105 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F15 | [A backup by `client.FromFS` without times could not be restored cleanly](F15-entry-without-a-time.md) | Fixed |
 | F16 | [Errors of a restore's destination had no kind in the Go client](F16-destination-errors-had-no-kind.md) | Fixed |
 | F20 | [After a damaged backup, an emptied folder was saved](F20-emptied-folder-after-damage.md) | Fixed |
-| F20a | [A source's mounts are forgotten if no earlier backup can be opened just then](F20a-mounts-forgotten-while-keys-are-out-of-reach.md) | Open |
+| F20a | [A source's mounts were forgotten if no earlier backup could be opened just then](F20a-mounts-forgotten-while-keys-are-out-of-reach.md) | Fixed |
 | F21 | [A policy's delay ran out while it could not be undone](F21-delay-ran-while-undo-was-refused.md) | Fixed |
 | F22 | [`site accept-old` revived revoked S3 keys, and took Object Lock off buckets](F22-accept-old-revives-s3-keys.md) | Fixed |
 | F23 | [A case closed while its redactions were unfinished](F23-case-closed-over-unfinished-redactions.md) | Fixed |
-| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Partly fixed |
+| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Fixed |
 | F25 | [Key shards of replaced nodes stayed on hosts in service](F25-replaced-nodes-keys-stayed.md) | Fixed |
 | F26 | [Revoking a helper's restore credential silenced a source's missed backups](F26-restore-credential-retired-a-source.md) | Fixed |
 | F27 | [`audit verify --since` took an export of the trail, and checked nothing](F27-export-passed-for-a-check.md) | Fixed |
 | F40 | [`--once` took other bytes under a name that its source had in another cell](F40-name-saved-in-two-cells.md) | Fixed |
 | F41 | [A site destroyed a backup that its own record kept for a year](F41-extended-keep-lost-when-histories-met.md) | Fixed |
 | F42 | [A backup that was held back was said not to exist](F42-held-back-name-was-given-away.md) | Fixed |
-| F43 | [`--once` calls an image's bytes other bytes](F43-image-and-stream-count-as-other-bytes.md) | Open |
+| F43 | [`--once` called an image's bytes other bytes](F43-image-and-stream-count-as-other-bytes.md) | Fixed |
 | F44 | [The simulation's judge misread what old disks had reclaimed](F44-judge-misread-a-sweep.md) | Fixed |
 | F45 | [Backups that took snapshots at once removed each other's folder](F45-snapshots-removed-each-others-folder.md) | Fixed |
 | F46 | [The pause in expiry ran at a fifth of its speed](F46-expiry-pause-ran-slowly.md) | Fixed |
-| F47 | [A change of a quota that the twin had decided and lost took effect, once](F47-lost-quota-change-acted.md) | Open |
+| F47 | [A test of quotas let a lost decision cross the cut](F47-lost-quota-change-acted.md) | Fixed |
+| F50 | [Copies took the room that widening had freed, and a refill stopped](F50-copies-took-the-room-that-widening-freed.md) | Fixed |
+| F51 | [Copies and presigned documents passed over what they were asked](F51-copies-and-documents-passed-over-their-terms.md) | Fixed |
+| F52 | [A multipart upload outlived its bucket](F52-upload-outlived-its-bucket.md) | Fixed |
+| F53 | [A case brought a patient's locked S3 version back into view](F53-case-uncovered-a-locked-version.md) | Fixed |
+| F54 | [An endpoint at a site on old images served a revoked key](F54-old-site-served-a-revoked-s3-key.md) | Fixed |
+| F55 | [An erased object could be read from its hidden parts](F55-erased-object-stayed-in-hidden-parts.md) | Fixed |
+| F56 | [Endpoints and mounts never learnt of a replaced site](F56-endpoints-never-learnt-of-a-new-site.md) | Fixed |
+| F57 | [A node began and ended lives of its cell without pause](F57-node-began-and-ended-lives-without-pause.md) | Fixed |
+| F58 | [A small backup hung in its commit, once](F58-small-backup-hung.md) | Open |
+| F100 | [A policy kept a quick backup in place of the full one](F100-quick-backup-displaced-the-full-one.md) | Fixed |
+| F101 | [An incomplete backup gave way to one that lacked more](F101-incomplete-backup-gave-way-to-a-worse-one.md) | Fixed |
+| F102 | [Jobs that ran at the same time forgot mounts](F102-overlapping-jobs-forgot-mounts.md) | Fixed |
+| F103 | [The backup before a wiped disk could expire at once](F103-wiped-disk-spared-nothing.md) | Fixed |
+| F104 | [With one site's clocks fast in a cut, `latest` was not the newest](F104-latest-after-one-fast-site.md) | Fixed |
+| F105 | [A removal in doubt blocked another stream's name](F105-removal-in-doubt-blocked-a-stream.md) | Fixed |
+| F106 | [A parked name got no clash mark if its rival was in another cell](F106-clash-in-another-cell.md) | Fixed |
+| F107 | [A repeat of `--once` passed over revocations](F107-repeat-passed-over-revocations.md) | Fixed |
+| F108 | [Quotas counted parked bytes twice, or not at all](F108-parked-bytes-miscounted.md) | Fixed |
+| F109 | [Beside a lock that fast clocks had dated, a policy's shortest tier won](F109-shortest-tier-won.md) | Fixed |
+| F110 | [`wal-fetch --parked` gave either of two parked contents](F110-either-of-two-parked-contents.md) | Fixed |
+| F111 | [The search for earlier backups stuck at a parked one](F111-search-stuck-at-a-parked-backup.md) | Fixed |
+| F112 | [A restart of the parking site was taken for the end of the WAL](F112-wal-ended-when-its-site-restarted.md) | Fixed |
+| F113 | [Old disks held back an expiry that fast clocks had made](F113-lawful-expiry-held-back.md) | Fixed |
+| F114 | [A parked backup that had lost chunks answered for a repeat](F114-broken-parked-backup-answered.md) | Fixed |
+| F115 | [A false alarm stayed behind a flawed parked backup](F115-false-alarm-behind-a-flawed-backup.md) | Fixed |
+| F116 | [Files that vanish for a night and come back encrypted raise no alarm](F116-files-vanish-and-come-back-encrypted.md) | Open |
+| F117 | [A job that excludes each file of a mount forgets it](F117-excluded-files-hide-a-mount.md) | Open |
+| F120 | [A blurred pattern let a reader guess the redacted name](F120-blurred-pattern-showed-the-name.md) | Fixed |
+| F121 | [A recovery said that a source had no backup of a path, after its newest was redacted](F121-redacted-copy-hid-its-series.md) | Fixed |
+| F122 | [A redacted copy outlived another history's erasure](F122-copy-outlived-another-historys-erasure.md) | Fixed |
+| F122a | [A file returns if one history redacted it and then erased the copy](F122a-other-historys-copy-has-gone.md) | Open |
+| F123 | [A restore did not sync all the folders that it made for its destination](F123-parent-folders-were-not-synced.md) | Fixed |
+| F124 | [A restore of deep folders failed under a low limit on open files](F124-restore-ran-out-of-open-files.md) | Fixed |
+| F125 | [A case closed over a PUT that waited for its turn](F125-case-closed-over-a-waiting-put.md) | Fixed |
+| F126 | [An account whose name had no room in the record gave its rights to another](F126-acl-without-a-name-went-by-number.md) | Fixed |
+| F127 | [A backup copied other sources through an overlay, or a file that was bound late](F127-backup-read-a-mount-through-an-overlay.md) | Fixed |
+| F128 | [A parked backup was called erased while its site restarted](F128-parked-backup-was-called-erased.md) | Fixed |
+| F129 | [A mount said that a parked backup did not exist](F129-mount-denied-a-parked-backup.md) | Fixed |
+| F130 | [A backup that was parked under fast clocks reopened no case](F130-fast-clocks-kept-a-case-closed.md) | Fixed |
+| F131 | [An S3 delete marker was restored as an empty file](F131-delete-marker-restored-as-an-empty-file.md) | Fixed |
+| F132 | [A mount's `latest` moved on to a newer backup in the middle of a copy](F132-latest-moved-after-a-redaction.md) | Fixed |
+| F133 | [A whole system that was restored through `--tar` got other owners](F133-archive-of-a-system-changed-owners.md) | Fixed |
+| F134 | [An outage closed an NBD connection in the middle of a reply](F134-outage-closed-nbd-connections.md) | Fixed |
+| F141 | [A job that had never ended was hidden by the machine's other backups](F141-job-that-never-ended-was-hidden.md) | Fixed |
+| F142 | [A recovery went live early once a failover's history file had expired](F142-recovery-goes-live-once-history-expires.md) | Fixed |
+| F143 | [A file without checksums on btrfs was trusted across a restart](F143-btrfs-file-without-checksums.md) | Fixed |
+| F144 | [The timer stood down for files that a job excluded by a pattern](F144-timer-stops-for-excluded-files.md) | Fixed |
+| F145 | [A credential past the first 4 KiB of a short text was saved](F145-credential-deep-in-a-script.md) | Fixed |
+| F146 | [The packaged timer would repeat a parked backup every 15 minutes](F146-timer-repeats-a-parked-backup.md) | Fixed |
+| F147 | [A large device's second reading passed for a stall](F147-second-reading-passed-for-a-stall.md) | Fixed |
+| F148 | [A job ran before its window when summer time began](F148-window-opened-early-in-spring.md) | Fixed |
+| F149 | [A recovery went live at once if its source held another server's WAL](F149-recovery-ends-on-another-servers-wal.md) | Fixed |
+| F150 | [`Input.Checked` was ignored for paths and images](F150-check-was-never-called.md) | Fixed |
+| F151 | [An agent never renewed its credential, or learned of a replaced site](F151-agent-never-renewed-its-config.md) | Fixed |
+| F160 | [Old disks could not open a key that had been wrapped anew](F160-old-disks-could-not-open-a-rewrapped-key.md) | Fixed |
+| F161 | [A site without a leader was replaced over its parked backups and holds](F161-leaderless-site-was-replaced-over-its-holds.md) | Fixed |
+| F162 | [A blank twin vouched for a cell with too few marks](F162-blank-twin-vouched-for-too-few-marks.md) | Fixed |
+| F163 | [The trail lacked a forced start, and some losses of parked backups](F163-forced-start-and-late-loss-were-not-audited.md) | Fixed |
+| F164 | [Status and the alerts were wrong about cells in trouble](F164-status-gave-wrong-advice.md) | Fixed |
+| F165 | [Status was healthy for an hour after the volume of the keys had failed](F165-healthy-with-a-dead-key-volume.md) | Fixed |
+| F166 | [A replaced site's disks gave back nothing that cleanup had merged](F166-old-disks-gave-no-merged-pack.md) | Fixed |
+| F167 | [A data folder that was copied elsewhere kept its key shards, and nothing said so](F167-moved-data-folder-keeps-key-shards.md) | Partly fixed |
+| F168 | [A site that was to be replaced got one second to answer](F168-old-site-got-one-second-to-answer.md) | Fixed |
+| F169 | [A narrowed refill stuck for a week after three disks had been swapped](F169-refill-stuck-after-three-disk-swaps.md) | Fixed |
+| F170 | [A dump failed beside unreadable chunks if its parent was a folder or an image](F170-dump-after-a-folder-failed.md) | Fixed |
+| F171 | [A refill that filled up under 0.6.0 stays stuck after the upgrade](F171-refill-that-filled-up-before-the-upgrade.md) | Open |
+| F180 | [A backup expired while no hold on its source could be made](F180-expiry-while-no-hold-can-be-made.md) | Fixed |
+| F181 | [One site refused a hold as standing already, and the other had released it](F181-standing-hold-was-released-elsewhere.md) | Fixed |
+| F182 | [A backup was erased while only silent nodes had its hold](F182-lost-hold-on-silent-nodes.md) | Fixed |
+| F183 | [A revocation on both sides of a cut sent all of a machine's parked backups to an officer](F183-plain-revocation-spared-nothing.md) | Fixed |
+| F184 | [A repeat went ahead without the marks that its first try had failed to raise](F184-repeat-skipped-the-marks.md) | Fixed |
+| F185 | [A lock was confirmed although no node had stored its digest](F185-protection-without-its-digest.md) | Fixed |
+| F186 | [Two histories' erasures both dropped out of the day's count](F186-erasures-of-two-histories-were-free.md) | Fixed |
+| F187 | [The approval of an invitation for an hour served for one of a year](F187-approval-of-any-tokens-life.md) | Fixed |
+| F188 | [An administrator could act under an officer's name](F188-officers-name-taken.md) | Fixed |
+| F189 | [A site that woke from a pause issued a recovery credential for a suspended administrator](F189-woken-site-issued-for-a-suspended-administrator.md) | Fixed |
+| F190 | [A replaced site that still ran gave old answers to ten kinds of query](F190-replaced-site-answered-queries.md) | Fixed |
+| F191 | [A removed node's memory let a thief pose as a node for a week](F191-ticket-keys-outlived-a-node.md) | Fixed |
+| F192 | [A lone hold that had been released held a lawful erasure back](F192-released-lone-hold-kept-an-erased-backup.md) | Fixed |
+| F193 | [The last guard lost a lone hold, or the parked backup under it](F193-last-guard-missed-lone-holds.md) | Fixed |
+| F194 | [The pause in expiry was lost with the disks of the site that had counted it](F194-pause-lost-with-a-sites-disks.md) | Fixed |
+| F195 | [A cut during a hold on a source made the second site refuse listings](F195-cut-in-a-change-stopped-listings.md) | Fixed |
+| F196 | [Two restarted sites that had each revoked alone both refused to list credentials](F196-both-sites-refused-to-list-credentials.md) | Fixed |
 | G1 | [A put was judged by its bucket as that was at the start](G1-put-judged-by-old-bucket.md) | Fixed |
 | G2 | [A multipart upload did not end with its commit](G2-upload-ends-twice.md) | Fixed |
 | G3 | [A legal hold was placed after the commit](G3-hold-after-the-commit.md) | Fixed |
@@ -84,30 +167,30 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | I1 | [A PostgreSQL recovery went live before a failover](I1-recovery-goes-live-before-a-failover.md) | Fixed |
 | I2 | [The QEMU recipe saved zeros for data, and could kill the machine](I2-qemu-recipe-saves-zeros.md) | Fixed |
 | I3 | [The QEMU recipe saved a disk that the machine had left](I3-disk-no-longer-in-use.md) | Partly fixed |
-| I3a | [A clone behind a local forwarder gets the other disk's bytes](I3a-clone-behind-a-forwarder.md) | Open |
+| I3a | [A clone behind a local forwarder gets the other disk's bytes](I3a-clone-behind-a-forwarder.md) | Fixed |
 | I4 | [A nested subvolume was saved as empty](I4-subvolume-saved-as-empty.md) | Fixed |
-| I4a | [A received btrfs snapshot is saved without a nested subvolume, and nothing is said](I4a-received-snapshot-hides-a-subvolume.md) | Open |
+| I4a | [A received btrfs snapshot is saved without a nested subvolume, and nothing is said](I4a-received-snapshot-hides-a-subvolume.md) | Fixed |
 | I5 | [The agent stopped the timer for paths that no job saved](I5-timer-stops-for-unsaved-paths.md) | Fixed |
 | I6 | [An image or a stream was saved torn, with exit 0](I6-image-or-stream-saved-torn.md) | Fixed |
-| I6a | [A file on a command's standard input is saved cut short](I6a-file-on-a-commands-input-is-saved-cut.md) | Open |
+| I6a | [A file on a command's standard input is saved cut short](I6a-file-on-a-commands-input-is-saved-cut.md) | Fixed |
 | I7 | [A recovery overwrote a source that was back in use](I7-recovery-overwrites-a-source-in-use.md) | Fixed |
 | I8 | [Files counted as unchanged, or as found, without proof](I8-unchanged-without-proof.md) | Partly fixed |
-| I9 | [The flag on wrong images was dropped or hidden](I9-flags-on-images-dropped.md) | Partly fixed |
-| I9a | [The flag on wrong images is lost if the next night is parked at the other site](I9a-parked-flag-is-lost.md) | Open |
+| I9 | [The flag on wrong images was dropped or hidden](I9-flags-on-images-dropped.md) | Fixed |
+| I9a | [The flag on wrong images is lost if the next night is parked at the other site](I9a-parked-flag-is-lost.md) | Fixed |
 | I10 | [A preallocated file lost its hard link, and `diff` called it changed](I10-preallocated-file-cut-differently.md) | Fixed |
 | I11 | [A job saved the machine's private key through a link](I11-job-saves-the-key-through-a-link.md) | Fixed |
-| I12 | [A job that had stopped was hidden, and a copy of `latest` mixed two backups](I12-silent-jobs-and-a-moving-latest.md) | Partly fixed |
+| I12 | [A job that had stopped was hidden, and a copy of `latest` mixed two backups](I12-silent-jobs-and-a-moving-latest.md) | Fixed |
 | I13 | [`job set` took mistakes, and a hang-up failed a dump under `nohup`](I13-bad-jobs-and-nohup.md) | Partly fixed |
 | I14 | [One early run moved a machine's start for good](I14-early-run-moves-the-start.md) | Fixed |
 | J1 | [A ruling on one backup counted for all of the same millisecond](J1-ruling-knew-a-backup-by-date.md) | Fixed |
 | J2 | [Files that the officer had ruled out were destroyed](J2-ruled-out-files-were-redacted.md) | Fixed |
 | J3 | [A restore sent bytes after the erasure, and a rollback stopped halfway](J3-bytes-left-after-an-erasure.md) | Fixed |
-| J3a | [A delete that is pipelined behind a download of its key loses both answers](J3a-pipelined-delete-loses-a-download.md) | Open |
+| J3a | [A delete that is pipelined behind a download of its key loses both answers](J3a-pipelined-delete-loses-a-download.md) | Fixed |
 | J4 | [A backup copied other sources through a mount of backups](J4-backup-walked-into-a-mount.md) | Fixed |
 | J5 | [A case closed over the patient's data](J5-case-closed-without-proof.md) | Fixed |
 | J6 | [A redaction gave another file's ACL to somebody else](J6-redaction-dropped-an-account.md) | Fixed |
 | J7 | [Cases missed a backup that had been parked](J7-cases-missed-parked-backups.md) | Fixed |
-| J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Partly fixed |
+| J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Fixed |
 | J9 | [Erasing a delete marker brought the deleted object back](J9-erasure-uncovered-a-deleted-object.md) | Fixed |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
 | Q1 | [A repeat of `--once` exited 0 and extended no lock](Q1-repeat-extended-nothing.md) | Fixed |
@@ -129,8 +212,13 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | V7 | [Status said that backups work while none could, or while dumps and images failed](V7-writable-while-backups-fail.md) | Fixed |
 | V9 | [The manual promised backups with any six of twelve nodes down](V9-manual-promised-six-of-twelve.md) | Fixed |
 | V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Open |
-| V12 | [In an outage the dashboard and the report leave out holds and parked backups](V12-dashboard-says-none-in-an-outage.md) | Open |
+| V12 | [In an outage the dashboard and the report left out holds and parked backups](V12-dashboard-says-none-in-an-outage.md) | Fixed |
+| Y2 | [Whoever has copied the secrets file keeps their access for ever](Y2-master-secret-cannot-be-changed.md) | Open |
+| Y3 | [Without a quota, one machine can fill the cluster with locked data](Y3-no-default-quota.md) | Open |
 | Y9 | [A wide pack that both logs had forgotten was recorded as 4+2](Y9-forgotten-wide-pack-recorded-narrow.md) | Fixed |
+| Y11 | [A parked backup was listed after another source's newer one](Y11-parked-row-after-a-newer-one.md) | Fixed |
+| Y13 | [An exit 6 did not name its backup](Y13-exit-6-named-no-backup.md) | Partly fixed |
+| Y18 | [A backup of many large attributes took over 400 MB](Y18-attributes-outran-the-collector.md) | Fixed |
 
 ## Found in 0.5.0
 
@@ -669,7 +757,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N14 | [Revoked recovery credentials and spent tokens worked again on old images](N14-credentials-end-with-a-life.md) | Fixed |
 | N51 | [A listing of versions started again](N51-listing-of-versions-starts-again.md) | Fixed |
 | N74 | [Two runs of an approved command withdrew each other](N74-two-runs-withdraw-each-other.md) | Fixed |
-| N63 | [A job that saved hid one that failed](N63-one-job-hides-another.md) | Partly fixed: see I12 |
+| N63 | [A job that saved hid one that failed](N63-one-job-hides-another.md) | Fixed |
 | N65 | [An administrator read everything, one name at a time](N65-one-name-at-a-time.md) | Partly fixed: see H5 |
 | N89 | [An unknown S3 call overwrote its object](N89-unknown-call-overwrites-object.md) | Fixed |
 | N52 | [A redaction uncovered a deleted object](N52-redaction-uncovers-a-deleted-object.md) | Fixed |
@@ -681,7 +769,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N77 | [A one-site hold was lost with the other site's disks](N77-hold-ended-on-the-twins-word.md) | Fixed |
 | N77a | [A parked backup that had been erased was called saved](N77a-erased-parked-backup-called-saved.md) | Fixed |
 | N28b | [The last large packs found no room](N28b-last-packs-find-no-room.md) | Fixed |
-| N28c | [A cell that has restarted without its twin makes no room for them](N28b-last-packs-find-no-room.md#n28c) | Open |
+| N28c | [A cell that has restarted without its twin makes no room for them](N28b-last-packs-find-no-room.md#n28c) | Fixed |
 | N72 | [One `credential issue` was in the audit trail twice](N72-issue-audited-twice.md) | Fixed |
 | N76 | [The commit of a parked backup let a closed secret open again](N76-closed-secret-opens-again.md) | Fixed |
 | N62 | [`recover` restored one of several things](N62-recover-brought-back-one-of-several.md) | Fixed |
