@@ -172,7 +172,11 @@ func TestF143_AnEditOfAnUnmountedBtrfsWithoutChecksumsIsSavedAtOnce(t *testing.T
 		return max(m.night("m/srv", "m/srv"), m.night("m/srv", "m/srv", "--snapshot", "--source", "snapshots"))
 	}
 	nights()
-	m.sh(stopClean + `for at in $(grep -abo as-it-was disk | cut -d: -f1); do printf edited | dd of=disk bs=1 seek=$at conv=notrunc; done
+	// Another test's mount namespace may hold the old disk, and btrfs would then give the copy another UUID.
+	// Removing the mount point ends its mounts everywhere.
+	unload := `export loaded=/sys/fs/btrfs/$(blkid -p -o value -s UUID disk); test -d $loaded; ` + stopClean +
+		`rmdir m; mkdir m; ` + patiently(`! test -d $loaded`)
+	m.sh(unload + `for at in $(grep -abo as-it-was disk | cut -d: -f1); do printf edited | dd of=disk bs=1 seek=$at conv=notrunc; done
 		` + patiently(`mount -o loop disk m`) + `grep -q edited m/srv/vm/disk1; grep -q edited m/srv/plain1`)
 	require.LessOrEqual(t, nights(), 6+mostInTurn)
 }
