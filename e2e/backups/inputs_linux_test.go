@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestI4a_TheSubvolumesThatAReceivedSnapshotLacksAreNamed(t *testing.T) {
@@ -22,6 +23,16 @@ func TestI4a_TheSubvolumesThatAReceivedSnapshotLacksAreNamed(t *testing.T) {
 	require.Contains(t, received.Stderr, "/srv/deep/mail")
 	m.OK(append(backup, "--exclude", "db", "--exclude", "mail/")...)
 	m.OK(append(backup, "--one-file-system")...)
+	require.Contains(t, m.names(7, append(m.backup("m/snap"), m.asSrv())...), "/srv/db")
+}
+
+func TestKnownBug_I4a_AFolderAboveTheSubvolumeHasBeenRenamed(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t, e2e.StartCluster(t), newBtrfs+`cd m; echo 1 >srv/file; mkdir srv/deep; btrfs subvolume create srv/deep/mail
+		btrfs subvolume snapshot -r srv snap; mkdir copies; btrfs send -f sent snap; btrfs receive -f sent copies; mv srv/deep srv/renamed`)
+	received := m.Run(append(m.backup("m/copies/snap"), m.asSrv())...)
+	require.Contains(t, []int{0, 7}, received.Code, received.Stderr)
+	knowntest.Expect(t, received.Code == 7, "a backup names the subvolumes that its snapshot lacks, and exits 7")
 }
 
 func TestI6a_AFileOnACommandsInputIsNotSavedCutShort(t *testing.T) {

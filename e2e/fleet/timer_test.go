@@ -20,6 +20,7 @@ func TestI5_TheTimerStandsDownOnlyForPathsThatAJobHasSaved(t *testing.T) {
 	for _, file := range []string{"/etc/settings", "/home/ana/thesis", "/home/ana/draft.tmp", "/home/bo/notes"} {
 		e2e.WriteFile(t, root+file, []byte(file))
 	}
+	e2e.WriteFile(t, root+"/home/bo/cache/CACHEDIR.TAG", []byte("Signature: 8a477f597d28d172789f06886806bc55"))
 	require.NoError(t, os.Mkdir(root+"/empty", 0o755))
 	require.NoError(t, os.Symlink(e2e.MakeTree(t, 1, 2, 10), root+"/link"))
 	under := strings.NewReplacer("@", root).Replace
@@ -35,6 +36,7 @@ func TestI5_TheTimerStandsDownOnlyForPathsThatAJobHasSaved(t *testing.T) {
 	}{
 		{"paths: [@, @/link]\nexclude: '*.iso'", true},
 		{"paths: [@, @/link]\nexclude: '*.tmp'", false},
+		{"paths: [@, @/link]\nexclude-caches: true", false},
 		{"paths: [@]", false},
 		{"paths: [@, @/link]\nexclude: @/home", false},
 		{"paths: [@, @/link]\nexclude: @/home/*", false},

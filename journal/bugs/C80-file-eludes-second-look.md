@@ -27,3 +27,4 @@ Such folders are now searched in each look too. They count as restless only if t
 **Tests.** `TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed`, `TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed` and `TestKnownBug_C80_AFileMovesInStepWithEveryLook`.
 
 **Cost.** If any folder has changed, a backup ends with two to eight looks at every folder's time, at least 20 ms apart. Those that change are listed up to four times in each.
+A very busy tree gives exit 7 though nothing has moved. A tester made 300 new files a second over 4,096 folders, and 3 of 5 backups did. At 150 a second none did.

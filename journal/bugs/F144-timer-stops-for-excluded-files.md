@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** Only excluded folders counted. Patterns for files were taken to be as harmless as `*.tmp`.
 
-**Fix.** The walk tells the agent of each entry that it excludes, and a path with any such entry is not covered. No rule can tell which files matter.
+**Fix.** The walk tells the agent of each entry that it excludes, tagged caches too, and a path with any such entry is not covered. No rule can tell which files matter.
 
 **Cost.** A machine whose job leaves out any file under the timer's paths makes both backups, until someone disables its timer.
 

@@ -23,7 +23,7 @@ const (
 	SkippedMount   = "it is another file system"
 	skippedKernel  = "the kernel makes up its contents"
 	skippedBackups = "it is a mount of Lockvault's own backups, or lies over one"
-	skippedCache   = "it is tagged as a cache"
+	SkippedCache   = "it is tagged as a cache"
 	skippedSecret  = "it holds a credential, a token, key shards or the master secret of this cluster"
 	skippedRestore = "it belongs to a restore that has not finished"
 	skippedLink    = "it is a link on the way to a named path, so it is saved as a folder that holds only that"

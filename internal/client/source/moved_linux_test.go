@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,6 +96,50 @@ func TestC80_AFolderThatIsMadeDuringTheBackupIsSearchedAgain(t *testing.T) {
 		r.Finish(t.Context(), nil, 1000, func(string, error) { named = true })
 		require.Equal(t, renames > 0, named, "with %d renames", renames)
 	}
+}
+
+// On a starved machine the file can still elude every look by chance, in about one walk of a thousand. Two misses of ten are a fault.
+func TestKnownBug_C80_AFileKeepsMovingAmongManyFolders(t *testing.T) {
+	const folders = 3000
+	dir := t.TempDir()
+	folder := func(move int) string { return dir + "/" + strconv.Itoa(move*1237%folders) }
+	for i := range folders {
+		require.NoError(t, os.Mkdir(folder(i), 0o755))
+	}
+	require.NoError(t, os.WriteFile(folder(0)+"/record", nil, 0o644))
+	var n Node
+	require.NoError(t, statNamed(folder(0)+"/record", &n))
+	time.Sleep(time.Until(Settled(&n.Entry)) + fineTick) // it is older than the backup
+	var stop atomic.Bool
+	stopped := make(chan error)
+	go func() {
+		var err error
+		for i := 0; err == nil && !stop.Load(); i++ {
+			err = os.Rename(folder(i)+"/record", folder(i+1)+"/record")
+			time.Sleep(time.Millisecond)
+		}
+		stopped <- err
+	}()
+	defer func() { stop.Store(true); require.NoError(t, <-stopped) }()
+	misses := 0
+	for range 10 {
+		d, err := OpenDisk([]string{dir}, Filter{})
+		require.NoError(t, err)
+		kept := false
+		r := d.Review()
+		require.NoError(t, Walk(t.Context(), d, func(n *Node) error {
+			kept = kept || n.Err == nil && strings.HasSuffix(n.Path, "/record")
+			r.Add(n)
+			return nil
+		}))
+		r.Finish(t.Context(), nil, 1000, func(string, error) { kept = true })
+		d.Close()
+		if !kept {
+			misses++
+		}
+	}
+	require.LessOrEqual(t, misses, 1)
+	knowntest.Expect(t, misses == 0, "a file that moves during a backup is saved or named")
 }
 
 // stepping is a context that tells of each step of a review, which asks for its error before each folder and each entry.

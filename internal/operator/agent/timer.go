@@ -64,7 +64,7 @@ func (e *evidence) fileSaved(file string) {
 
 // note rules out the paths of which the backup lacks a part that the timer might get, such as a mount that a snapshot does not hold.
 func (e *evidence) note(n client.Note) {
-	if n.Kind == client.NoteUnreadable || n.Reason == source.SkippedMount {
+	if n.Kind == client.NoteUnreadable || n.Reason == source.SkippedMount || n.Reason == source.SkippedCache {
 		e.lack(n.Path)
 	}
 }
