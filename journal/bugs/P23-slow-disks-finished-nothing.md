@@ -1,6 +1,6 @@
 # P23: On slow disks, many backups at once finished nothing
 
-Partly fixed. Backups finish on disks of 0.55 MB/s. At 0.1 MB/s, many of a crowd still exit 5.
+Partly fixed. Backups finish on disks of 0.55 MB/s. On slower ones the cell's log itself can be held up for too long.
 
 **Who found it.** A tester, on throttled disks. A developer reproduced it on real processes.
 
@@ -24,14 +24,14 @@ Small packs, groups of small backups and redactions do not wait. Nothing changes
 
 Each is one run. An emptied site copies from its twin on such disks, by the first rule, at about a third of their speed.
 
-**The log's turn.** At 0.3 MB/s, one group of 8 MB of shards held the log's sync up for over 20 seconds. The cell lost its leader, and backups exited 5.
+**Still open.** At 0.3 MB/s, one group of 8 MB of shards held the log's sync up for over 20 seconds. The cell lost its leader, and backups exited 5.
 
 **Tried.** A random rest after each slow pack did not help there. A cure must bound a group by the time that it takes, from the first one on, or keep the log on another disk.
 
 A simulated disk on which the log's syncs wait behind the shards did not show the fault. At 0.3 MB/s, 24 backups of 4 MiB finished in 89 s, and 30 of 12 MiB in 398 s. At 0.1 MB/s, 24 of 2 MiB took 232 s.
 None failed, so there was nothing to judge a cure by.
 
-Shards are now synced in steps of about a second, which begin at 256 KiB and double while the disk keeps up (`shard/paced.go`). That was judged on real processes, each with ext4 on a loop device that `qemu-storage-daemon` throttled. Each row is one run on busy cores.
+Shards were then synced in steps of about a second, which began at 256 KiB and doubled while the disk kept up. That was judged on real processes, each with ext4 on a loop device that `qemu-storage-daemon` throttled. Each row is one run on busy cores.
 
 | Disks | Backups | Build | Outcome |
 | --- | --- | --- | --- |
@@ -39,9 +39,11 @@ Shards are now synced in steps of about a second, which begin at 256 KiB and dou
 | 0.1 MB/s | 30 of 4 MiB | Before | All exited 5 within 190 s, for want of a leader or the twin. |
 | 0.1 MB/s | 30 of 4 MiB | With steps | 11 were saved, 13 exited 5, and 6 still ran after 600 s. |
 
-**Still open.** In that last run packs timed out in the disks' queues, and some nodes were demoted.
+In that last run packs timed out in the disks' queues, and some nodes were demoted.
+
+**The steps were undone.** A tester (a model) found that they never grew on disks whose every sync takes over a second, however small. A backup of 48 MiB then took 171 to 198 s, against 27 s under 0.6.0. A cure must tell a disk's delay from its speed.
 
 **Tests.** `TestBackupsFinishOnDisksThatCannotTakeThemAllAtOnce`, `TestTheWindowNarrowsOnlyAfterATimeoutAndWidensAgain` and `TestAPutThatWasGivenUpInTheQueueIsNotWrittenUnlessItIsARepair`.
-`TestShardsKeepASlowDiskFromTheLogOnlyBriefly` has the steps. `TestKnownBug_P23_NoBackupFinishesIfEachSyncOfTheLogTakesHalfAMinute` shows that slowness alone can still fail a backup.
+`TestKnownBug_P23_NoBackupFinishesIfEachSyncOfTheLogTakesHalfAMinute` shows that slowness alone can still fail a backup.
 
-**Cost.** About five more syncs after a node's start, and more on a disk that needs over a second for a group. One field between nodes, which earlier versions ignore. After a stall, a node's large packs take a few rounds to reach full speed again. Where most disks of a cell hang, a backup may give up three minutes later than before.
+**Cost.** One field between nodes, which earlier versions ignore. After a stall, a node's large packs take a few rounds to reach full speed again. Where most disks of a cell hang, a backup may give up three minutes later than before.
