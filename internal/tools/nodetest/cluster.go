@@ -324,6 +324,7 @@ func (c *Cluster) ReplaceEast(change *client.Reshaping) {
 
 // Main runs a package's tests.
 func Main(m *testing.M) {
-	debug.SetGCPercent(300) // sixteen nodes in one heap keep little and allocate much
+	debug.SetGCPercent(300)       // sixteen nodes in one heap keep little and allocate much
+	debug.SetMemoryLimit(8 << 30) // but tests of full disks keep gigabytes
 	m.Run()
 }
