@@ -83,6 +83,7 @@ func (w *world) stored(record *Backup) vault.BackupID {
 	u := w.begin(east, &Upload{Source: cmp.Or(record.Source, "db")})
 	commit := w.commitCommands(u, 1, refsOf(1))[0]
 	proto.Merge(commit.GetCommit().Backup, record)
+	commit.GetCommit().Waived = uint32(AnyName | NoQuota)
 	w.do(east, commit)
 	w.carry(u.ID())
 	return u.ID()

@@ -113,7 +113,7 @@ func commitUnheard(t *testing.T, g *Gateway, request *api.CommitRequest, root va
 	require.NoError(t, err)
 	wraps, err := g.Keys.Write(u.id, new(keys.NewKey())).Wait(t.Context())
 	require.NoError(t, err)
-	_, err = g.Twin.Commit(t.Context(), u.Upload, twin.Commit{Refs: refset.Of(root), Wraps: wraps, Files: 1})
+	_, err = g.Twin.Commit(t.Context(), u.Upload, twin.Commit{Refs: refset.Of(root), Wraps: wraps, Files: 1, Waived: catalog.AnyName | catalog.NoQuota})
 	require.NoError(t, err)
 }
 
