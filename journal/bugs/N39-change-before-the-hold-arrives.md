@@ -31,4 +31,4 @@ The first test of that had the thief revoke someone, and failed: a site that sti
 
 **What is left.** A request to open, change or close a case is judged only as it arrives, so one that began before its site had heard may still be carried out. [H10](H10-revoked-credential-changes-a-case.md) mended that.
 
-**Tests.** Those in `away/reunite_test.go` refuse the calls by which a site could hand anything over, so they depend on no timing.
+**Tests.** Those in `revocations/reunite_test.go` refuse the calls by which a site could hand anything over, so they depend on no timing.

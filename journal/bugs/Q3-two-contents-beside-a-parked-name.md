@@ -14,4 +14,4 @@ Fixed. A parked name is taken, at both sites. [F40](F40-name-saved-in-two-cells.
 
 **Cost.** A `--once` commit crosses the link once more. The same bytes exit 5 while their name is parked, where they used to be saved a second time.
 
-**Tests.** `TestQ3_*` in `internal/node/tests/away`. The race's test first passed without the fix, since a delay of 200 ms did not bring the two commits together. They now wait for each other.
+**Tests.** `TestQ3_*` in `internal/node/tests/parkednames`. The race's test first passed without the fix, since a delay of 200 ms did not bring the two commits together. They now wait for each other.

@@ -14,4 +14,4 @@ Fixed. Wherever chunks are asked about again, the holders of the key are too.
 
 **Cost.** A commit that takes under two seconds asks nothing more. Slower ones share one call to each holder, in their own pair of cells only, so the cost does not grow with the cluster. Each redaction crosses the link once more. A commit that outlasts three holders of its key exits 6 unless a repair comes in time. No format changed.
 
-**Tests.** The three seeds of the simulation that showed it passed three runs each, though a seed does not replay exactly. `TestV1_*` in `internal/node/tests/away`. The redaction's test first passed without the fix: it held the request up for three seconds, and the leader cancelled it as abandoned. It now loses the shards with no delay.
+**Tests.** The three seeds of the simulation that showed it passed three runs each, though a seed does not replay exactly. `TestV1_*` in `internal/node/tests/lostkeys`. The redaction's test first passed without the fix: it held the request up for three seconds, and the leader cancelled it as abandoned. It now loses the shards with no delay.

@@ -14,4 +14,4 @@ Fixed.
 
 **Cost.** `holds` makes two more calls during an outage.
 
-**Tests.** `tests/away/restarted_test.go`.
+**Tests.** `tests/keptholds/restarted_test.go`.

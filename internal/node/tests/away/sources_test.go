@@ -16,19 +16,19 @@ import (
 )
 
 func TestQ7_ASourceThatIsOnlyParkedIsNamedByARecoveryAndTheReport(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		c.Save("east", "web-1")
-		c.stop(west)
-		id := c.parkNoise("east", "web-2", 1)
+		c.StopSite(nodetest.West)
+		id := c.ParkNoise("east", "web-2", 1)
 
 		plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{{Sources: []string{"web-*"}, To: t.TempDir() + "/{source}"}}}
-		result, err := c.Client("").Recover(c.ctx, plan, client.RecoverOptions{Journal: t.TempDir() + "/journal"})
+		result, err := c.Client("").Recover(c.Ctx, plan, client.RecoverOptions{Journal: t.TempDir() + "/journal"})
 		require.ErrorIs(t, err, client.NotFound)
 		require.Len(t, result.Sources, 2)
 		require.Equal(t, client.Recovered, result.Sources[0].State)
 		require.ErrorContains(t, result.Sources[1].Err, id.String())
 
-		made, err := report.Make(c.ctx, c.Client(""), report.LastDay, time.UTC)
+		made, err := report.Make(c.Ctx, c.Client(""), report.LastDay, time.UTC)
 		require.NoError(t, err)
 		require.Len(t, made.Missed, 1)
 		require.Equal(t, "web-2", made.Missed[0].Name)
@@ -58,10 +58,10 @@ func (c committing) Unshared(ctx context.Context, source string) (*client.Unshar
 }
 
 func TestQ7_TheReportMissesNoBackupThatIsCommittedWhileItIsMade(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
-		c.parkNoise("east", "web", 1)
-		made, err := report.Make(c.ctx, committing{c.Client(""), c.heal}, report.LastDay, time.UTC)
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
+		c.ParkNoise("east", "web", 1)
+		made, err := report.Make(c.Ctx, committing{c.Client(""), c.Heal}, report.LastDay, time.UTC)
 		require.NoError(t, err)
 		require.Equal(t, 1, made.Sources)
 	})
@@ -71,19 +71,19 @@ func TestQ9_GivingUpSecondCopiesTakesNoSourceOverItsQuota(t *testing.T) {
 	const parked = 4 << 20
 	for name, size := range map[string]int{"unchanged": parked, "grown": 5 * parked} {
 		t.Run(name, func(t *testing.T) {
-			withSites(t, 1, func(t *testing.T, c twoSites) {
-				require.NoError(t, c.Client("").SetQuota(c.ctx, client.Quota{Sources: "*", Bytes: uint64(size + parked/4)}))
-				c.cut()
+			nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+				require.NoError(t, c.Client("").SetQuota(c.Ctx, client.Quota{Sources: "*", Bytes: uint64(size + parked/4)}))
+				c.Cut()
 				for _, name := range nodetest.SiteNames {
-					c.park(name, nodetest.Noise(1, parked), client.BackupOptions{Source: name})
+					c.Park(name, nodetest.Noise(1, parked), client.BackupOptions{Source: name})
 				}
-				c.heal()
+				c.Heal()
 				for range 2 {
-					c.collectGarbage()
+					c.CollectGarbage()
 					time.Sleep(10 * time.Second)
-					c.collectGarbage()
+					c.CollectGarbage()
 					for _, name := range nodetest.SiteNames {
-						_, err := c.Client(name).Backup(c.ctx, nodetest.Noise(1, size), client.BackupOptions{Source: name})
+						_, err := c.Client(name).Backup(c.Ctx, nodetest.Noise(1, size), client.BackupOptions{Source: name})
 						require.NoError(t, err)
 					}
 				}
@@ -93,12 +93,12 @@ func TestQ9_GivingUpSecondCopiesTakesNoSourceOverItsQuota(t *testing.T) {
 }
 
 func TestQ10_TheQuotaCountsWhatTheOtherSiteHasParked(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		require.NoError(t, c.Client("").SetQuota(c.ctx, client.Quota{Sources: "db", Bytes: 3 * noiseBytes / 2}))
-		c.cut()
-		c.parkNoise("east", "db", 1)
-		c.joinWithoutCommits()
-		_, err := c.Client("west").Backup(c.ctx, nodetest.Noise(2, noiseBytes), client.BackupOptions{Source: "db"})
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		require.NoError(t, c.Client("").SetQuota(c.Ctx, client.Quota{Sources: "db", Bytes: 3 * nodetest.ParkedBytes / 2}))
+		c.Cut()
+		c.ParkNoise("east", "db", 1)
+		c.JoinWithoutCommits()
+		_, err := c.Client("west").Backup(c.Ctx, nodetest.Noise(2, nodetest.ParkedBytes), client.BackupOptions{Source: "db"})
 		require.ErrorIs(t, err, client.Full)
 	})
 }

@@ -1,4 +1,4 @@
-package away_test
+package lastgood_test
 
 import (
 	"bytes"
@@ -58,25 +58,18 @@ func (c charts) writeTo(t *testing.T, folder string) {
 
 var ofWard = client.BackupOptions{Source: "ward", Reread: true}
 
-func (c twoSites) save(siteName string, input client.Input) *client.BackupResult {
+func save(c nodetest.TwoSites, siteName string, input client.Input) *client.BackupResult {
 	c.T.Helper()
-	result, err := c.Client(siteName).Backup(c.ctx, input, ofWard)
+	result, err := c.Client(siteName).Backup(c.Ctx, input, ofWard)
 	require.NoError(c.T, err)
 	return result
 }
 
-func (c twoSites) describe(siteName string, id client.BackupID) *client.Listing {
-	c.T.Helper()
-	listing, err := c.Client(siteName).Describe(c.ctx, id)
-	require.NoError(c.T, err)
-	return listing
-}
-
 func TestR30_AParkedBackupIsComparedWithTheLastParkedOne(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.save("east", client.FromFS(chartsFrom(0, 10)))
-		c.cut()
-		park := func(files charts) *client.BackupResult { return c.park("east", client.FromFS(files), ofWard) }
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		save(c, "east", client.FromFS(chartsFrom(0, 10)))
+		c.Cut()
+		park := func(files charts) *client.BackupResult { return c.Park("east", client.FromFS(files), ofWard) }
 		files := chartsFrom(0, 200)
 		require.False(t, park(files).Unusual)
 		require.True(t, park(chartsFrom(1000, 200)).Unusual)
@@ -85,23 +78,23 @@ func TestR30_AParkedBackupIsComparedWithTheLastParkedOne(t *testing.T) {
 }
 
 func TestR30_ABackupIsJudgedAgainWhenTheOtherSitesParkedOneComesBeforeIt(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.save("east", client.FromFS(chartsFrom(0, 10)))
-		c.cut()
-		good := c.park("east", client.FromFS(chartsFrom(0, 200)), ofWard).ID
-		allow := c.joinWithoutCommits()
-		attack := c.save("west", client.FromFS(chartsFrom(1000, 200)))
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		save(c, "east", client.FromFS(chartsFrom(0, 10)))
+		c.Cut()
+		good := c.Park("east", client.FromFS(chartsFrom(0, 200)), ofWard).ID
+		allow := c.JoinWithoutCommits()
+		attack := save(c, "west", client.FromFS(chartsFrom(1000, 200)))
 		require.False(t, attack.Unusual, "west knows only of ten files")
-		after := c.save("west", client.FromFS(chartsFrom(1000, 200))).ID
+		after := save(c, "west", client.FromFS(chartsFrom(1000, 200))).ID
 		allow()
 		for _, at := range nodetest.SiteNames {
 			reader := c.Client(at)
 			c.Await("the next backup carries the alarm on", func() bool {
-				listing, err := reader.Describe(c.ctx, after)
+				listing, err := reader.Describe(c.Ctx, after)
 				return err == nil && !listing.Alarmed.IsZero()
 			})
-			require.True(t, c.describe(at, attack.ID).Unusual)
-			normal, err := c.Client(at).Resolve(c.ctx, client.LastNormal, "ward")
+			require.True(t, c.Describe(at, attack.ID).Unusual)
+			normal, err := c.Client(at).Resolve(c.Ctx, client.LastNormal, "ward")
 			require.NoError(t, err)
 			require.Equal(t, good, normal)
 		}
@@ -111,15 +104,15 @@ func TestR30_ABackupIsJudgedAgainWhenTheOtherSitesParkedOneComesBeforeIt(t *test
 func TestR30_ABackupOfOtherPathsInBetweenHidesNoAttack(t *testing.T) {
 	top := t.TempDir()
 	etc, home := filepath.Join(top, "etc"), filepath.Join(top, "home")
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		const files = 5000 // a tree so large is surveyed only where it differs from its parent
 		chartsFrom(0, 1).writeTo(t, etc)
 		chartsFrom(1, files).writeTo(t, home)
-		c.save("east", client.Paths(etc, home))
+		save(c, "east", client.Paths(etc, home))
 		chartsFrom(1+files, files).writeTo(t, home)
-		c.save("east", client.Paths(top))
-		attack := c.save("east", client.Paths(etc, home))
-		require.EqualValues(t, files, c.describe("east", attack.ID).Churn.ChangedFiles)
+		save(c, "east", client.Paths(top))
+		attack := save(c, "east", client.Paths(etc, home))
+		require.EqualValues(t, files, c.Describe("east", attack.ID).Churn.ChangedFiles)
 		require.True(t, attack.Unusual)
 	})
 }
@@ -127,56 +120,56 @@ func TestR30_ABackupOfOtherPathsInBetweenHidesNoAttack(t *testing.T) {
 func TestR17_ABackupOfOtherPathsInBetweenHidesNoEmptiedFolder(t *testing.T) {
 	top := t.TempDir()
 	etc, home := filepath.Join(top, "etc"), filepath.Join(top, "home")
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(0, 9).writeTo(t, etc)
 		chartsFrom(9, 1).writeTo(t, home)
-		c.save("east", client.Paths(etc, home))
-		c.save("east", nodetest.Text("dump"))
+		save(c, "east", client.Paths(etc, home))
+		save(c, "east", nodetest.Text("dump"))
 		require.NoError(t, os.Remove(filepath.Join(home, "0")))
 		for _, options := range []client.BackupOptions{ofWard, {Source: "ward", BytesPerSecond: 1 << 30}} { // without an upload, and with one
-			_, err := c.Client("east").Backup(c.ctx, client.Paths(etc, home), options)
+			_, err := c.Client("east").Backup(c.Ctx, client.Paths(etc, home), options)
 			require.ErrorContains(t, err, home+" is empty")
 		}
-		_, err := c.Client("east").Backup(c.ctx, client.Paths(etc, home), client.BackupOptions{Source: "ward", AllowEmpty: true})
+		_, err := c.Client("east").Backup(c.Ctx, client.Paths(etc, home), client.BackupOptions{Source: "ward", AllowEmpty: true})
 		require.NoError(t, err)
-		c.save("east", nodetest.Text("dump"))
-		c.save("east", client.Paths(etc, home))
+		save(c, "east", nodetest.Text("dump"))
+		save(c, "east", client.Paths(etc, home))
 	})
 }
 
 func TestR30_ASecondCopyOfTheSameFilesRaisesNoAlarm(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		files := client.FromFS(chartsFrom(0, 200))
-		c.cut()
+		c.Cut()
 		for _, at := range nodetest.SiteNames {
-			c.park(at, files, client.BackupOptions{Source: at})
+			c.Park(at, files, client.BackupOptions{Source: at})
 		}
-		c.heal()
+		c.Heal()
 		for range 3 { // one of the two gives its copies up
-			c.collectGarbage()
+			c.CollectGarbage()
 			time.Sleep(nodetest.SettleTime)
 			for _, at := range nodetest.SiteNames {
-				made, err := c.Client(at).Backup(c.ctx, files, client.BackupOptions{Source: at})
+				made, err := c.Client(at).Backup(c.Ctx, files, client.BackupOptions{Source: at})
 				require.NoError(t, err)
-				require.Equal(t, new(client.Churn), c.describe(at, made.ID).Churn)
+				require.Equal(t, new(client.Churn), c.Describe(at, made.ID).Churn)
 			}
 		}
 	})
 }
 
 func TestR17_APolicyLocksAParkedBackupThatIsCommittedAfterANewerOne(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		isLocked := func(id client.BackupID) func() bool { // a listing would set the lock itself
 			return func() (locked bool) {
-				c.View(c.at(east)[0], func(r rsm.Reader) { locked = catalog.GetBackup(r, id).GetLock() != nil })
+				c.View(c.At(nodetest.East)[0], func(r rsm.Reader) { locked = catalog.GetBackup(r, id).GetLock() != nil })
 				return locked
 			}
 		}
 		c.SetPolicy(time.Hour, 7)
-		c.cut()
-		first := c.parkNoise("east", "ward", 1)
-		allow := c.joinWithoutCommits()
-		c.Await("the newer one is locked", isLocked(c.save("east", nodetest.Noise(2, noiseBytes)).ID))
+		c.Cut()
+		first := c.ParkNoise("east", "ward", 1)
+		allow := c.JoinWithoutCommits()
+		c.Await("the newer one is locked", isLocked(save(c, "east", nodetest.Noise(2, nodetest.ParkedBytes)).ID))
 		time.Sleep(time.Minute) // for the policies to come to rest
 		allow()
 		c.Await("the day's first is locked", isLocked(first))
@@ -184,7 +177,7 @@ func TestR17_APolicyLocksAParkedBackupThatIsCommittedAfterANewerOne(t *testing.T
 }
 
 // editingRecords changes the record of each backup that is committed while something runs.
-func (c twoSites) editingRecords(edit func(*catalog.Commit), run func()) {
+func editingRecords(c nodetest.TwoSites, edit func(*catalog.Commit), run func()) {
 	c.BeforeProposals(func(p *nodetest.Proposal) {
 		command := new(catalog.Command)
 		if p.Machine != rsm.Catalog || command.UnmarshalVTUnsafe(p.Command[1:]) != nil {
@@ -203,28 +196,28 @@ func (c twoSites) editingRecords(edit func(*catalog.Commit), run func()) {
 }
 
 // spoilManifests makes backups that cannot be opened, as if their keys were lost.
-func (c twoSites) spoilManifests(run func()) {
-	c.editingRecords(func(commit *catalog.Commit) { commit.Backup.SealedManifest = make([]byte, 100) }, run)
+func spoilManifests(c nodetest.TwoSites, run func()) {
+	editingRecords(c, func(commit *catalog.Commit) { commit.Backup.SealedManifest = make([]byte, 100) }, run)
 }
 
 func TestR17_ADamagedBackupHidesNoEmptiedFolder(t *testing.T) {
 	top := t.TempDir()
 	etc, home := filepath.Join(top, "etc"), filepath.Join(top, "home")
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(0, 9).writeTo(t, etc)
 		chartsFrom(9, 1).writeTo(t, home)
-		c.save("east", client.Paths(etc, home))
-		c.spoilManifests(func() { c.save("east", client.Paths(etc, home)) })
+		save(c, "east", client.Paths(etc, home))
+		spoilManifests(c, func() { save(c, "east", client.Paths(etc, home)) })
 		require.NoError(t, os.Remove(filepath.Join(home, "0")))
-		_, err := c.Client("east").Backup(c.ctx, client.Paths(etc, home), ofWard)
+		_, err := c.Client("east").Backup(c.Ctx, client.Paths(etc, home), ofWard)
 		require.ErrorContains(t, err, home+" is empty")
 	})
 }
 
 // withMounts runs a test on a source that has one backup with a mount. save makes another.
-func withMounts(t *testing.T, test func(c twoSites, h *nodetest.ByHand, save func())) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.ctx}.ByHand(nodetest.MachineNamed("ward"))
+func withMounts(t *testing.T, test func(c nodetest.TwoSites, h *nodetest.ByHand, save func())) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.Ctx}.ByHand(nodetest.MachineNamed("ward"))
 		defer done()
 		save := func() {
 			h.Begin()
@@ -238,8 +231,8 @@ func withMounts(t *testing.T, test func(c twoSites, h *nodetest.ByHand, save fun
 }
 
 func TestR17_ASourcesMountsOutlastABackupThatCannotBeOpened(t *testing.T) {
-	withMounts(t, func(c twoSites, h *nodetest.ByHand, save func()) {
-		c.spoilManifests(save)
+	withMounts(t, func(c nodetest.TwoSites, h *nodetest.ByHand, save func()) {
+		spoilManifests(c, save)
 		h.Begin()
 		require.Len(c.T, h.Begun.ParentManifest.GetCoverage().GetMounts(), 1)
 	})
@@ -252,7 +245,7 @@ func ownMounts(h *nodetest.ByHand) ([]*api.Mount, error) {
 }
 
 func TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach(t *testing.T) {
-	withMounts(t, func(c twoSites, h *nodetest.ByHand, _ func()) {
+	withMounts(t, func(c nodetest.TwoSites, h *nodetest.ByHand, _ func()) {
 		var twinAsked atomic.Bool
 		c.Steer(func(call *nodetest.HeldCall) error {
 			if call.Method == "keys.reveal" {
@@ -266,7 +259,7 @@ func TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach(t *testing.T) {
 		h.Begin()
 		require.Len(c.T, h.Begun.ParentManifest.GetCoverage().GetMounts(), 1, "the other site's key serves")
 
-		allow := c.refuseCalls("keys.fetch")
+		allow := c.RefuseCalls("keys.fetch")
 		_, err := ownMounts(h)
 		require.ErrorIs(c.T, err, vault.Unavailable, "a backup of those paths waits")
 		require.ErrorContains(c.T, err, "a missing mount")
@@ -283,19 +276,19 @@ func TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach(t *testing.T) {
 func TestR17_APolicyCanBeUndoneAfterTheSitesWereApartForAllOfItsDelay(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.PolicyDelay = int64(20 * time.Second) }, func(t *testing.T, s *nodetest.Steered) {
-		c := twoSites{s, t.Context()}
+		c := nodetest.TwoSites{Steered: s, Ctx: t.Context()}
 		admin, id := c.Client(""), c.Save("east", "ward")
-		seen, err := admin.Policies(c.ctx)
+		seen, err := admin.Policies(c.Ctx)
 		require.NoError(t, err)
 		mistake := &client.PolicyRules{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*client.PolicyTier{{LockYears: 7}, {}, {}, {}}}
-		seen, err = admin.SetPolicy(c.ctx, seen, "p", mistake)
+		seen, err = admin.SetPolicy(c.Ctx, seen, "p", mistake)
 		require.NoError(t, err)
-		c.cut()
+		c.Cut()
 		time.Sleep(time.Minute)
-		c.heal()
+		c.Heal()
 		time.Sleep(30 * time.Second)
-		_, err = admin.UndoPolicy(c.ctx, seen, "p")
+		_, err = admin.UndoPolicy(c.Ctx, seen, "p")
 		require.NoError(t, err)
-		require.Zero(t, c.describe("east", id).LockedUntil)
+		require.Zero(t, c.Describe("east", id).LockedUntil)
 	})
 }

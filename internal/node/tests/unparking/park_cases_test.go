@@ -1,6 +1,6 @@
 //go:build unix
 
-package away_test
+package unparking_test
 
 import (
 	"os"
@@ -14,20 +14,20 @@ import (
 )
 
 func TestJ7_ACaseIsNotRetainedOverABackupThatWasParked(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		admin := c.Client("east")
-		_, err := admin.Backup(c.ctx, nodetest.Text("chart"), client.BackupOptions{Source: "records", Lock: client.Span{Duration: time.Hour}})
+		_, err := admin.Backup(c.Ctx, nodetest.Text("chart"), client.BackupOptions{Source: "records", Lock: client.Span{Duration: time.Hour}})
 		require.NoError(t, err)
-		_, err = admin.OpenCase(c.ctx, "DSR", []string{"chart"}, []string{"*"}, time.Now().AddDate(0, -2, 0))
+		_, err = admin.OpenCase(c.Ctx, "DSR", []string{"chart"}, []string{"*"}, time.Now().AddDate(0, -2, 0))
 		require.NoError(t, err)
 		state := func() string {
-			open, err := admin.Case(c.ctx, "DSR")
+			open, err := admin.Case(c.Ctx, "DSR")
 			require.NoError(t, err)
 			return open.State()
 		}
-		c.cut()
-		c.park("east", nodetest.Text("chart"), client.BackupOptions{Source: "records"})
-		allow := c.joinWithoutCommits()
+		c.Cut()
+		c.Park("east", nodetest.Text("chart"), client.BackupOptions{Source: "records"})
+		allow := c.JoinWithoutCommits()
 		c.Save("east", "other")
 		for range 30 { // whichever node answers has now searched past the parked backup's place
 			require.Equal(t, "retained", state())
@@ -49,33 +49,33 @@ func TestF130_ABackupThatFastClocksDatedAfterTheClosingReopensTheCase(t *testing
 }
 
 func parkOutOfAClosingsSight(t *testing.T, fast time.Duration) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		admin := c.Client("")
 		closeCase := func(reference, source string) {
-			open, err := admin.OpenCase(c.ctx, reference, []string{"chart"}, []string{source}, time.Time{})
+			open, err := admin.OpenCase(c.Ctx, reference, []string{"chart"}, []string{source}, time.Time{})
 			require.NoError(t, err)
-			require.NoError(t, admin.CloseCase(c.ctx, open))
+			require.NoError(t, admin.CloseCase(c.Ctx, open))
 		}
 		c.Save("east", "records")
 		c.Save("east", "payroll")
 		closeCase("earlier", "records")
-		rollBack := c.Snapshot(c.at(east))
-		c.cut()
-		c.Skew(c.at(east), fast)
-		id := c.park("east", nodetest.Text("chart"), client.BackupOptions{Source: "records"}).ID
-		c.Skew(c.at(east), 0)
-		right := nodetest.Images(c.Cluster, c.at(east))
+		rollBack := c.Snapshot(c.At(nodetest.East))
+		c.Cut()
+		c.Skew(c.At(nodetest.East), fast)
+		id := c.Park("east", nodetest.Text("chart"), client.BackupOptions{Source: "records"}).ID
+		c.Skew(c.At(nodetest.East), 0)
+		right := nodetest.Images(c.Cluster, c.At(nodetest.East))
 		rollBack()
-		c.Boot(c.at(east))
-		c.heal()
+		c.Boot(c.At(nodetest.East))
+		c.Heal()
 		closeCase("DSR", "records")
 		closeCase("elsewhere", "payroll")
 
-		c.PutBack(c.at(east), right)
-		c.start(east)
-		require.Contains(t, c.saved("west"), id)
+		c.PutBack(c.At(nodetest.East), right)
+		c.StartSite(nodetest.East)
+		require.Contains(t, c.Saved("west"), id)
 		for _, site := range nodetest.SiteNames {
-			for _, one := range nodetest.Collect(t, c.Client(site).Cases(c.ctx)) {
+			for _, one := range nodetest.Collect(t, c.Client(site).Cases(c.Ctx)) {
 				require.Equal(t, one.Reference == "DSR", one.NeedsPaths, "%s at %s", one.Reference, site)
 			}
 		}
@@ -83,34 +83,34 @@ func parkOutOfAClosingsSight(t *testing.T, fast time.Duration) {
 }
 
 func TestJ8_ABackupThatWaitsForAnOfficerKeepsNothingOfItsErasedParent(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		laptop, options := c.issue("laptop", client.RoleSource)[east], client.BackupOptions{Source: "laptop", Park: true}
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		laptop, options := c.Issue("laptop", client.RoleSource)[nodetest.East], client.BackupOptions{Source: "laptop", Park: true}
 		const erasedBytes, parkedBytes = 12 << 20, 8 << 20
 		folder := t.TempDir()
 		require.NoError(t, os.WriteFile(folder+"/data", nodetest.NoiseBytes(1, erasedBytes), 0o600))
-		parent, err := laptop.Backup(c.ctx, client.Paths(folder), options)
+		parent, err := laptop.Backup(c.Ctx, client.Paths(folder), options)
 		require.NoError(t, err)
 
 		require.NoError(t, os.WriteFile(folder+"/data", nodetest.NoiseBytes(2, parkedBytes), 0o600))
 		options.BytesPerSecond = parkedBytes / 120
 		revoked := make(chan error, 1)
 		time.AfterFunc(30*time.Second, func() {
-			c.cut()
-			_, err := c.Client("west").Revoke(c.ctx, "laptop")
+			c.Cut()
+			_, err := c.Client("west").Revoke(c.Ctx, "laptop")
 			revoked <- err
 		})
-		waiting, err := laptop.Backup(c.ctx, client.Paths(folder), options)
+		waiting, err := laptop.Backup(c.Ctx, client.Paths(folder), options)
 		require.ErrorIs(t, err, client.OneSite)
 		require.ErrorIs(t, <-revoked, client.OneSite)
-		c.heal()
-		require.EqualValues(t, 1, c.status().Sites[east].AwaitingOfficer)
+		c.Heal()
+		require.EqualValues(t, 1, c.Status().Sites[nodetest.East].AwaitingOfficer)
 
-		require.NoError(t, c.erase(parent.ID))
-		c.collectGarbage()
-		for _, site := range c.status().Sites {
+		require.NoError(t, c.Erase(parent.ID))
+		c.CollectGarbage()
+		for _, site := range c.Status().Sites {
 			require.Less(t, int(site.ChunkBytes), parkedBytes+erasedBytes/4, site.Name)
 		}
-		require.NoError(t, c.Client("").Admit(c.ctx, waiting.ID))
+		require.NoError(t, c.Client("").Admit(c.Ctx, waiting.ID))
 		c.Healthy()
 		nodetest.Restores(t, c.Client("west"), waiting.ID, nodetest.NoiseBytes(2, parkedBytes))
 	})

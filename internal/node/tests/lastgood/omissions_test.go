@@ -1,4 +1,4 @@
-package away_test
+package lastgood_test
 
 import (
 	"errors"
@@ -48,12 +48,12 @@ func (s serverWithShare) Open(file string) (io.ReaderAt, error) {
 	return ownCharts.Open(file)
 }
 
-// expiring returns the age at which each of a source's backups would expire, under a policy that keeps next to nothing.
-func (c twoSites) expiring(at vault.Site, source string) map[client.BackupID]time.Duration {
+// expiringAt returns the age at which each of a source's backups would expire, under a policy that keeps next to nothing.
+func expiringAt(c nodetest.TwoSites, at vault.Site, source string) map[client.BackupID]time.Duration {
 	planner, err := policy.NewPlanner([]*policy.Rules{{Sources: []string{"*"}, Zone: "UTC", Within: 1, Tiers: []*policy.Tier{{}, {}, {}, {}}}})
 	require.NoError(c.T, err)
 	ages := map[client.BackupID]time.Duration{}
-	c.ViewCurrent(c.at(at)[0], func(r rsm.Reader) {
+	c.ViewCurrent(c.At(at)[0], func(r rsm.Reader) {
 		orders, _ := catalog.Orders(r, planner, source)
 		for _, o := range orders {
 			ages[o.Backup.ID()] = time.Duration(o.Age.Length)
@@ -62,46 +62,46 @@ func (c twoSites) expiring(at vault.Site, source string) map[client.BackupID]tim
 	return ages
 }
 
-func (c twoSites) requireLastNormal(good client.BackupID) {
+func requireLastNormal(c nodetest.TwoSites, good client.BackupID) {
 	c.T.Helper()
-	normal, err := c.Client("east").Resolve(c.ctx, client.LastNormal, "ward")
+	normal, err := c.Client("east").Resolve(c.Ctx, client.LastNormal, "ward")
 	require.NoError(c.T, err)
 	require.Equal(c.T, good, normal)
-	require.GreaterOrEqual(c.T, c.expiring(east, "ward")[good], policy.AlarmWindow)
+	require.GreaterOrEqual(c.T, expiringAt(c, nodetest.East, "ward")[good], policy.AlarmWindow)
 }
 
 // saveWithout saves a folder but for what a filter leaves out.
-func (c twoSites) saveWithout(folder string, filter client.Filter) *client.BackupResult {
+func saveWithout(c nodetest.TwoSites, folder string, filter client.Filter) *client.BackupResult {
 	c.T.Helper()
 	options := ofWard
 	options.Filter = filter
-	result, err := c.Client("east").Backup(c.ctx, client.Paths(folder), options)
+	result, err := c.Client("east").Backup(c.Ctx, client.Paths(folder), options)
 	require.NoError(c.T, err)
 	return result
 }
 
 var noArchive = client.Filter{Exclude: []string{"archive"}}
 
-func (c twoSites) saveIncomplete(server serverWithShare) *client.BackupResult {
+func saveIncomplete(c nodetest.TwoSites, server serverWithShare) *client.BackupResult {
 	c.T.Helper()
-	result, err := c.Client("east").Backup(c.ctx, client.FromFS(server), ofWard)
+	result, err := c.Client("east").Backup(c.Ctx, client.FromFS(server), ofWard)
 	require.ErrorIs(c.T, err, client.Incomplete)
 	return result
 }
 
 func TestR30_AnIncompleteBackupInBetweenHidesNoAttack(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		good := c.save("east", client.FromFS(serverWithShare{share: chartsFrom(0, 200)}))
-		c.saveIncomplete(serverWithShare{})
-		c.saveIncomplete(serverWithShare{})
-		require.True(t, c.save("east", client.FromFS(serverWithShare{share: chartsFrom(1000, 200)})).Unusual)
-		c.requireLastNormal(good.ID)
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		good := save(c, "east", client.FromFS(serverWithShare{share: chartsFrom(0, 200)}))
+		saveIncomplete(c, serverWithShare{})
+		saveIncomplete(c, serverWithShare{})
+		require.True(t, save(c, "east", client.FromFS(serverWithShare{share: chartsFrom(1000, 200)})).Unusual)
+		requireLastNormal(c, good.ID)
 	})
 }
 
 func TestR17_AnIncompleteBackupIsNotDisplacedByOneThatLacksMore(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.ctx}.ByHand(nodetest.MachineNamed("ward"))
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.Ctx}.ByHand(nodetest.MachineNamed("ward"))
 		defer done()
 		h.Incomplete = true
 		var names []string
@@ -130,67 +130,67 @@ func TestR17_AnIncompleteBackupIsNotDisplacedByOneThatLacksMore(t *testing.T) {
 			first, good := save(names[90]), save(names[91])
 			lacking := save(gap...)
 			save(gap...)
-			expiring := c.expiring(west, "ward")
+			expiring := expiringAt(c, nodetest.West, "ward")
 			require.NotContains(t, expiring, good)
 			require.Contains(t, expiring, first, "one small file is no gap")
 			require.Contains(t, expiring, lacking)
 			save()
-			require.Contains(t, c.expiring(west, "ward"), good)
+			require.Contains(t, expiringAt(c, nodetest.West, "ward"), good)
 		}
 	})
 }
 
 func TestR30_ABackupWithAnExcludeHidesNoAttackOnWhatItLeftOut(t *testing.T) {
 	srv := t.TempDir()
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(9000, 1).writeTo(t, srv)
 		require.NoError(t, os.WriteFile(filepath.Join(srv, "program"), nodetest.NoiseBytes(1, 50_000), 0o644)) // so that no backup shrinks
 		chartsFrom(0, 200).writeTo(t, filepath.Join(srv, "archive"))
-		c.save("east", client.Paths(srv))
-		c.saveWithout(srv, noArchive)
-		good := c.save("east", client.Paths(srv))
+		save(c, "east", client.Paths(srv))
+		saveWithout(c, srv, noArchive)
+		good := save(c, "east", client.Paths(srv))
 		require.False(t, good.Unusual)
-		c.saveWithout(srv, noArchive)
-		c.saveWithout(srv, client.Filter{Exclude: []string{"arch*"}})
+		saveWithout(c, srv, noArchive)
+		saveWithout(c, srv, client.Filter{Exclude: []string{"arch*"}})
 		chartsFrom(1000, 200).writeTo(t, filepath.Join(srv, "archive"))
-		require.True(t, c.save("east", client.Paths(srv)).Unusual)
-		c.requireLastNormal(good.ID)
+		require.True(t, save(c, "east", client.Paths(srv)).Unusual)
+		requireLastNormal(c, good.ID)
 	})
 }
 
 func TestR17_AQuickJobNeitherDisplacesTheFullOneNorHidesThatItShrank(t *testing.T) {
 	srv := t.TempDir()
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(0, 4).writeTo(t, srv)
 		chartsFrom(10, 2).writeTo(t, filepath.Join(srv, "home"))
 		chartsFrom(20, 4).writeTo(t, filepath.Join(srv, "archive"))
-		full := c.save("east", client.Paths(srv))
+		full := save(c, "east", client.Paths(srv))
 		for _, quick := range []client.Filter{{OneFileSystem: true}, {ExcludeCaches: true}, noArchive} {
-			earlier := c.saveWithout(srv, quick).ID
-			require.Zero(t, c.saveWithout(srv, quick).ShrunkFrom)
-			require.Contains(t, c.expiring(east, "ward"), earlier)
-			require.NotContains(t, c.expiring(east, "ward"), full.ID)
+			earlier := saveWithout(c, srv, quick).ID
+			require.Zero(t, saveWithout(c, srv, quick).ShrunkFrom)
+			require.Contains(t, expiringAt(c, nodetest.East, "ward"), earlier)
+			require.NotContains(t, expiringAt(c, nodetest.East, "ward"), full.ID)
 		}
 		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(srv, "home")), os.RemoveAll(filepath.Join(srv, "archive"))))
-		require.Equal(t, full.LogicalBytes, c.save("east", client.Paths(srv)).ShrunkFrom)
+		require.Equal(t, full.LogicalBytes, save(c, "east", client.Paths(srv)).ShrunkFrom)
 	})
 }
 
 func TestR30_AFullBackupThatTheOtherSiteParkedIsFoundBehindAQuickOne(t *testing.T) {
 	srv := t.TempDir()
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(9000, 1).writeTo(t, srv)
-		c.cut()
+		c.Cut()
 		chartsFrom(0, 200).writeTo(t, filepath.Join(srv, "archive"))
-		c.park("west", client.Paths(srv), ofWard)
-		allow := c.joinWithoutCommits()
-		c.saveWithout(srv, noArchive)
+		c.Park("west", client.Paths(srv), ofWard)
+		allow := c.JoinWithoutCommits()
+		saveWithout(c, srv, noArchive)
 		chartsFrom(1000, 200).writeTo(t, filepath.Join(srv, "archive"))
-		attack, reader := c.save("east", client.Paths(srv)), c.Client("east")
+		attack, reader := save(c, "east", client.Paths(srv)), c.Client("east")
 		require.False(t, attack.Unusual, "east knows of no archive")
 		allow()
 		c.Await("the attack is marked", func() bool {
-			listing, err := reader.Describe(c.ctx, attack.ID)
+			listing, err := reader.Describe(c.Ctx, attack.ID)
 			return err == nil && listing.Unusual
 		})
 	})
@@ -198,25 +198,25 @@ func TestR30_AFullBackupThatTheOtherSiteParkedIsFoundBehindAQuickOne(t *testing.
 
 func TestR17_AnEmptyFolderStaysAcceptedAfterAnotherJob(t *testing.T) {
 	spool, etc := t.TempDir(), t.TempDir()
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(0, 1).writeTo(t, spool)
 		chartsFrom(1, 1).writeTo(t, etc)
-		c.save("east", client.Paths(spool))
+		save(c, "east", client.Paths(spool))
 		require.NoError(t, os.Remove(filepath.Join(spool, "0")))
-		_, err := c.Client("east").Backup(c.ctx, client.Paths(spool), client.BackupOptions{Source: "ward", AllowEmpty: true})
+		_, err := c.Client("east").Backup(c.Ctx, client.Paths(spool), client.BackupOptions{Source: "ward", AllowEmpty: true})
 		require.NoError(t, err)
 		for _, other := range []client.Input{client.Paths(etc), nodetest.Text("dump")} {
-			c.save("east", other)
-			_, err = c.Client("east").Backup(c.ctx, client.Paths(t.TempDir()), ofWard)
+			save(c, "east", other)
+			_, err = c.Client("east").Backup(c.Ctx, client.Paths(t.TempDir()), ofWard)
 			require.ErrorContains(t, err, "empty", "a new name is held against the source's last backup")
-			c.save("east", client.Paths(spool))
+			save(c, "east", client.Paths(spool))
 		}
 	})
 }
 
 func TestR17_AFileThatIsWipedIntoHolesSparesItsLastBackup(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.ctx}.ByHand(nodetest.MachineNamed("ward"))
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: c.Ctx}.ByHand(nodetest.MachineNamed("ward"))
 		defer done()
 		save := func(chunks uint64) client.BackupID {
 			h.Begin()
@@ -233,42 +233,42 @@ func TestR17_AFileThatIsWipedIntoHolesSparesItsLastBackup(t *testing.T) {
 			return id
 		}
 		first, good := save(60), save(50)
-		require.Zero(t, c.describe("east", save(0)).ShrunkFrom)
-		require.Less(t, c.expiring(east, "ward")[first], time.Second)
-		require.GreaterOrEqual(t, c.expiring(east, "ward")[good], policy.AlarmWindow)
+		require.Zero(t, c.Describe("east", save(0)).ShrunkFrom)
+		require.Less(t, expiringAt(c, nodetest.East, "ward")[first], time.Second)
+		require.GreaterOrEqual(t, expiringAt(c, nodetest.East, "ward")[good], policy.AlarmWindow)
 	})
 }
 
 func TestR30_AnAlarmBehindAShrunkParkedBackupStandsOnlyIfItIsTrue(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
 		last := map[bool]client.BackupID{}
 		for isTrue, files := range map[bool]charts{false: chartsFrom(1000, 100), true: chartsFrom(2000, 100)} {
 			options := client.BackupOptions{Source: fmt.Sprint("ward-", isTrue), Reread: true}
-			c.park("west", client.FromFS(chartsFrom(0, 40)), options)
+			c.Park("west", client.FromFS(chartsFrom(0, 40)), options)
 			for _, between := range []charts{slices.Concat(chartsFrom(0, 40), chartsFrom(1000, 100)), chartsFrom(1000, 5)} {
 				time.Sleep(3 * time.Second)
-				c.park("east", client.FromFS(between), options)
+				c.Park("east", client.FromFS(between), options)
 			}
 			time.Sleep(3 * time.Second)
-			parked := c.park("west", client.FromFS(files), options)
+			parked := c.Park("west", client.FromFS(files), options)
 			require.True(t, parked.Unusual)
 			last[isTrue] = parked.ID
 		}
-		c.heal()
+		c.Heal()
 		time.Sleep(time.Minute) // for the leaders to judge again
 		for isTrue, id := range last {
-			require.Equal(t, isTrue, c.describe("east", id).Unusual)
+			require.Equal(t, isTrue, c.Describe("east", id).Unusual)
 		}
 	})
 }
 
 func TestKnownBug_F116_FilesThatVanishAndComeBackEncryptedRaiseNoAlarm(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		good := c.save("east", client.FromFS(serverWithShare{chartsFrom(0, 200)}))
-		require.NotZero(t, c.save("east", client.FromFS(serverWithShare{charts{}})).ShrunkFrom)
-		attack := c.save("east", client.FromFS(serverWithShare{chartsFrom(1000, 200)}))
-		require.GreaterOrEqual(t, c.expiring(east, "ward")[good.ID], policy.ShrinkWindow)
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		good := save(c, "east", client.FromFS(serverWithShare{chartsFrom(0, 200)}))
+		require.NotZero(t, save(c, "east", client.FromFS(serverWithShare{charts{}})).ShrunkFrom)
+		attack := save(c, "east", client.FromFS(serverWithShare{chartsFrom(1000, 200)}))
+		require.GreaterOrEqual(t, expiringAt(c, nodetest.East, "ward")[good.ID], policy.ShrinkWindow)
 		knowntest.Expect(t, attack.Unusual, "a backup whose files were nearly all replaced is marked as unusual")
 	})
 }

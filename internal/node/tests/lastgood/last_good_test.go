@@ -1,4 +1,4 @@
-package away_test
+package lastgood_test
 
 import (
 	"flag"
@@ -52,7 +52,7 @@ type life struct {
 
 // hospital makes the histories.
 type hospital struct {
-	twoSites
+	nodetest.TwoSites
 	random  *rand.Rand
 	clients [vault.Sites]*client.Client
 	lives   []*life
@@ -98,7 +98,7 @@ func (h *hospital) backUp(l *life, at vault.Site, park bool) client.BackupID {
 	if l.isDump {
 		input = nodetest.Noise(l.files[0], len(l.files)*chartBytes/10)
 	}
-	made, err := h.clients[at].Backup(h.ctx, input, client.BackupOptions{Source: l.source, Park: park})
+	made, err := h.clients[at].Backup(h.Ctx, input, client.BackupOptions{Source: l.source, Park: park})
 	if park {
 		require.ErrorIs(h.T, err, client.OneSite)
 	} else {
@@ -135,10 +135,10 @@ func (h *hospital) beginUnderOldRelease() {
 			Source: b.Source, Created: b.Created, LogicalBytes: b.LogicalBytes, Files: b.Files, SealedManifest: b.SealedManifest, Wraps: b.Wraps,
 		}
 	}
-	h.editingRecords(asOfOld, func() {
+	editingRecords(h.TwoSites, asOfOld, func() {
 		for _, l := range h.lives {
 			if !l.isDump {
-				require.Zero(h.T, h.describe("east", h.backUp(l, east, false)).Series)
+				require.Zero(h.T, h.Describe("east", h.backUp(l, nodetest.East, false)).Series)
 			}
 		}
 	})
@@ -147,22 +147,22 @@ func (h *hospital) beginUnderOldRelease() {
 // outage parks some nights, and may save one more before those are committed.
 func (h *hospital) outage(fastWhileParking bool) {
 	odd := vault.Site(h.random.IntN(vault.Sites))
-	h.cut()
+	h.Cut()
 	if drawn("twins") {
 		defer h.giveUpSecondCopies(h.parkTwice())
 	}
 	switch {
 	case !drawn("outages"):
 	case !drawn("clocks"):
-		h.pass(3, true, east, west)
+		h.pass(3, true, nodetest.East, nodetest.West)
 	case fastWhileParking: // no server's date can then order two sites' backups, so one site makes all
-		h.withClocks(h.at(odd), 10*time.Minute, func() { h.pass(2, true, odd) })
+		withClocks(h.TwoSites, h.At(odd), 10*time.Minute, func() { h.pass(2, true, odd) })
 	default:
-		h.withClocks(h.at(odd), 10*time.Minute, func() { h.parkNoise(nodetest.SiteNames[odd], "other", h.random.Uint64()) })
-		h.pass(3, true, east, west)
+		withClocks(h.TwoSites, h.At(odd), 10*time.Minute, func() { h.ParkNoise(nodetest.SiteNames[odd], "other", h.random.Uint64()) })
+		h.pass(3, true, nodetest.East, nodetest.West)
 	}
-	allow := h.joinWithoutCommits()
-	h.pass(h.random.IntN(2), false, east, west)
+	allow := h.JoinWithoutCommits()
+	h.pass(h.random.IntN(2), false, nodetest.East, nodetest.West)
 	allow()
 	h.Healthy()
 	time.Sleep(time.Minute) // for the leaders to judge again
@@ -173,11 +173,11 @@ func (h *hospital) tidy(round uint64) {
 	for _, l := range h.lives {
 		at := h.random.IntN(len(l.nights) - 1)
 		if n := l.nights[at]; n.event == "unchanged" && !n.precious && n != l.whole {
-			require.NoError(h.T, h.erase(n.id))
+			require.NoError(h.T, h.Erase(n.id))
 			l.nights = slices.Delete(l.nights, at, at+1)
 		} else if !l.isDump {
-			original := h.describe("east", n.id)
-			copied, _, err := h.clients[east].Redact(h.ctx, n.id, []string{fmt.Sprintf("%05d", round)})
+			original := h.Describe("east", n.id)
+			copied, _, err := h.clients[nodetest.East].Redact(h.Ctx, n.id, []string{fmt.Sprintf("%05d", round)})
 			require.NoError(h.T, err)
 			assert.Equal(h.T, original.Unparked, copied.Unparked, "a copy is listed as its original was")
 			n.id = copied.ID
@@ -190,7 +190,7 @@ func (h *hospital) check() {
 	lives := slices.Concat(h.lives, h.loners, h.twins)
 	for _, s := range h.servers {
 		lives = append(lives, &s.life)
-		_, expires := h.expiring(east, s.source)[s.full.id]
+		_, expires := expiringAt(h.TwoSites, nodetest.East, s.source)[s.full.id]
 		assert.False(h.T, expires, "the last full one expires: %s", s.source)
 	}
 	for i, l := range lives {
@@ -198,9 +198,9 @@ func (h *hospital) check() {
 		if i < len(h.lives) {
 			at = vault.Site(h.random.IntN(vault.Sites))
 		}
-		expiresAt, listed := h.expiring(at, l.source), map[client.BackupID]*client.Listing{}
+		expiresAt, listed := expiringAt(h.TwoSites, at, l.source), map[client.BackupID]*client.Listing{}
 		var order []int
-		for _, listing := range nodetest.Collect(h.T, h.clients[east].List(h.ctx, l.source)) {
+		for _, listing := range nodetest.Collect(h.T, h.clients[nodetest.East].List(h.Ctx, l.source)) {
 			if at := slices.IndexFunc(l.nights, func(n *night) bool { return n.id == listing.ID }); at >= 0 {
 				order, listed[listing.ID] = append(order, at), listing
 			}
@@ -222,8 +222,8 @@ func (h *hospital) check() {
 func TestR17_NoPolicyExpiresTheLastGoodBackup(t *testing.T) {
 	for seed := *nodetest.First; seed < *nodetest.First+*nodetest.Seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			withSites(t, 1, func(_ *testing.T, c twoSites) {
-				h := &hospital{twoSites: c, random: rand.New(rand.NewPCG(seed, 0)), clients: [...]*client.Client{c.Client("east"), c.Client("west")}}
+			nodetest.WithSites(t, 1, func(_ *testing.T, c nodetest.TwoSites) {
+				h := &hospital{TwoSites: c, random: rand.New(rand.NewPCG(seed, 0)), clients: [...]*client.Client{c.Client("east"), c.Client("west")}}
 				for i := range 16 {
 					h.lives = append(h.lives, &life{source: fmt.Sprint("ward-", i/2), isDump: i%2 == 0, files: h.fresh(40), random: h.random})
 				}
@@ -233,9 +233,9 @@ func TestR17_NoPolicyExpiresTheLastGoodBackup(t *testing.T) {
 					h.beginUnderOldRelease()
 				}
 				for round := range uint64(2) {
-					h.pass(2, false, east, west)
+					h.pass(2, false, nodetest.East, nodetest.West)
 					if h.random.IntN(2) == 0 && drawn("clocks") {
-						h.withClocks(h.Machines, 10*time.Minute, func() { h.pass(1, false, east, west) })
+						withClocks(h.TwoSites, h.Machines, 10*time.Minute, func() { h.pass(1, false, nodetest.East, nodetest.West) })
 					}
 					h.outage((seed+round)%2 == 1)
 					h.check()

@@ -1,4 +1,4 @@
-package away
+package revocations_test
 
 import (
 	"testing"

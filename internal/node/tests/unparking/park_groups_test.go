@@ -1,4 +1,4 @@
-package away_test
+package unparking_test
 
 import (
 	"bytes"
@@ -17,13 +17,13 @@ import (
 
 func TestR24_SmallBackupsAreParkedInGroups(t *testing.T) {
 	const laptops, size = 24, 10 << 10
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		user := c.Client("east")
-		require.NoError(t, user.SetQuota(c.ctx, client.Quota{Sources: "over", Bytes: 1}))
-		c.cut()
+		require.NoError(t, user.SetQuota(c.Ctx, client.Quota{Sources: "over", Bytes: 1}))
+		c.Cut()
 		park := func(source string, seed uint64) (*client.BackupResult, error) {
 			options := client.BackupOptions{Source: source, Park: true, Lock: client.Span{Duration: time.Hour}}
-			return user.Backup(c.ctx, history.OneFile(string(nodetest.NoiseBytes(seed, size))), options)
+			return user.Backup(c.Ctx, history.OneFile(string(nodetest.NoiseBytes(seed, size))), options)
 		}
 		var all sync.WaitGroup
 		var ids [laptops]client.BackupID
@@ -37,22 +37,22 @@ func TestR24_SmallBackupsAreParkedInGroups(t *testing.T) {
 		_, err := park("over", laptops)
 		all.Wait()
 		require.ErrorIs(t, err, client.Full)
-		require.Less(t, c.status().Sites[east].Packs, uint64(laptops))
+		require.Less(t, c.Status().Sites[nodetest.East].Packs, uint64(laptops))
 		again, err := park("laptop0", 0)
 		require.ErrorIs(t, err, client.OneSite)
 		require.Less(t, again.SentBytes, uint64(size/2), "it builds on the parked one")
-		require.Empty(t, c.saved("east"))
+		require.Empty(t, c.Saved("east"))
 
-		c.stop(east)
-		c.BootAndSettle(c.at(east))
-		c.heal()
-		c.collectGarbage()
-		require.ErrorIs(t, c.erase(ids[1]), client.Locked)
-		c.stop(east)
+		c.StopSite(nodetest.East)
+		c.BootAndSettle(c.At(nodetest.East))
+		c.Heal()
+		c.CollectGarbage()
+		require.ErrorIs(t, c.Erase(ids[1]), client.Locked)
+		c.StopSite(nodetest.East)
 		there := c.Client("west")
 		for i, id := range append(ids[:], again.ID) {
 			var got bytes.Buffer
-			require.NoError(t, there.WriteFile(c.ctx, &got, id, "file", client.ReadOptions{}))
+			require.NoError(t, there.WriteFile(c.Ctx, &got, id, "file", client.ReadOptions{}))
 			require.Equal(t, nodetest.NoiseBytes(uint64(i%laptops), size), got.Bytes())
 		}
 	})

@@ -1,6 +1,6 @@
 //go:build unix
 
-package away_test
+package parkednames_test
 
 import (
 	"bytes"
@@ -25,8 +25,8 @@ import (
 )
 
 func TestQ3_OneSiteParksOneContentUnderAName(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
 		var parking atomic.Int32
 		c.BeforeProposals(func(p *nodetest.Proposal) { // both gateways find the name free before either parks
 			var command catalog.Command
@@ -41,7 +41,7 @@ func TestQ3_OneSiteParksOneContentUnderAName(t *testing.T) {
 		)
 		for i := range kinds {
 			racing.Go(func() {
-				_, err := c.Client("east").Backup(c.ctx, nodetest.Noise(uint64(i), noiseBytes), client.BackupOptions{Source: "wal", Once: true, Park: true})
+				_, err := c.Client("east").Backup(c.Ctx, nodetest.Noise(uint64(i), nodetest.ParkedBytes), client.BackupOptions{Source: "wal", Once: true, Park: true})
 				kinds[i] = vault.KindOf(err)
 			})
 		}
@@ -51,51 +51,51 @@ func TestQ3_OneSiteParksOneContentUnderAName(t *testing.T) {
 }
 
 func TestQ3_AParkedNameIsTakenAtBothSitesOnceTheyMeet(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
 		once := client.BackupOptions{Source: "wal", Once: true}
-		id := c.park("east", nodetest.Noise(1, noiseBytes), once).ID
-		allow := c.joinWithoutCommits()
+		id := c.Park("east", nodetest.Noise(1, nodetest.ParkedBytes), once).ID
+		allow := c.JoinWithoutCommits()
 		for _, siteName := range nodetest.SiteNames {
-			_, err := c.Client(siteName).Backup(c.ctx, nodetest.Noise(2, noiseBytes), once)
+			_, err := c.Client(siteName).Backup(c.Ctx, nodetest.Noise(2, nodetest.ParkedBytes), once)
 			require.ErrorIs(t, err, client.Locked, siteName)
-			_, err = c.Client(siteName).Backup(c.ctx, nodetest.Noise(1, noiseBytes), once)
+			_, err = c.Client(siteName).Backup(c.Ctx, nodetest.Noise(1, nodetest.ParkedBytes), once)
 			require.ErrorIs(t, err, client.Unavailable, siteName)
 			require.ErrorContains(t, err, id.String())
 		}
-		require.Equal(t, id, c.park("east", nodetest.Noise(1, noiseBytes), once).ID)
+		require.Equal(t, id, c.Park("east", nodetest.Noise(1, nodetest.ParkedBytes), once).ID)
 		allow()
 		c.Healthy()
-		again, err := c.Client("west").Backup(c.ctx, nodetest.Noise(1, noiseBytes), once)
+		again, err := c.Client("west").Backup(c.Ctx, nodetest.Noise(1, nodetest.ParkedBytes), once)
 		require.NoError(t, err)
 		require.Equal(t, id, again.ID)
-		require.Equal(t, []client.BackupID{id}, c.saved("west"))
+		require.Equal(t, []client.BackupID{id}, c.Saved("west"))
 	})
 }
 
 func TestQ3_ARepeatDoesNotHoldUpTheParkedBackupThatItWaitsFor(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
 		once := client.BackupOptions{Source: "wal", Once: true}
-		id := c.park("west", nodetest.Noise(1, noiseBytes), once).ID
-		time.AfterFunc(3*time.Second, c.joinWithoutCommits())
-		again, err := c.Client("east").Backup(c.ctx, nodetest.Noise(1, noiseBytes), once)
+		id := c.Park("west", nodetest.Noise(1, nodetest.ParkedBytes), once).ID
+		time.AfterFunc(3*time.Second, c.JoinWithoutCommits())
+		again, err := c.Client("east").Backup(c.Ctx, nodetest.Noise(1, nodetest.ParkedBytes), once)
 		require.NoError(t, err)
 		require.Equal(t, id, again.ID)
 	})
 }
 
 func TestQ4_ASiteThatCannotReadAParkedNameDoesNotDenyIt(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
-		c.park("east", nodetest.Noise(1, noiseBytes), client.BackupOptions{Source: "wal", Once: true})
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
+		c.Park("east", nodetest.Noise(1, nodetest.ParkedBytes), client.BackupOptions{Source: "wal", Once: true})
 		find := func() error {
-			_, err := c.Client("west").Newest(c.ctx, client.NewestOptions{Source: "wal", Stream: "data"})
+			_, err := c.Client("west").Newest(c.Ctx, client.NewestOptions{Source: "wal", Stream: "data"})
 			return err
 		}
-		c.refuseCalls("keys.fetch")
+		c.RefuseCalls("keys.fetch")
 		require.ErrorIs(t, find(), client.Unavailable)
-		c.stop(east)
+		c.StopSite(nodetest.East)
 		require.ErrorIs(t, find(), client.NotFound, "a recovery from one site still ends")
 	})
 }
@@ -113,94 +113,94 @@ func alike(parked, saved []client.BackupID) string {
 }
 
 func TestQ5_TheStartOfAParkedIDNamesNoSavedBackup(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		crowd := func() {
 			var all sync.WaitGroup
 			at := c.Client("east")
 			for i := range 400 {
 				all.Go(func() {
-					_, _ = at.Backup(c.ctx, nodetest.Rota(), client.BackupOptions{Source: fmt.Sprint("pc-", i), Park: true})
+					_, _ = at.Backup(c.Ctx, nodetest.Rota(), client.BackupOptions{Source: fmt.Sprint("pc-", i), Park: true})
 				})
 			}
 			all.Wait()
 		}
 		crowd()
 		crowd()
-		saved, prefix := c.saved("east"), ""
+		saved, prefix := c.Saved("east"), ""
 		require.NotEmpty(t, saved)
-		c.cut()
+		c.Cut()
 		for try := 0; prefix == ""; try++ {
 			require.Less(t, try, 20)
 			crowd()
-			prefix = alike(c.parked("east"), saved)
+			prefix = alike(c.Parked("east"), saved)
 		}
 		for _, siteName := range []string{"", "east", "west"} {
-			_, err := c.Client(siteName).Resolve(c.ctx, prefix, "")
+			_, err := c.Client(siteName).Resolve(c.Ctx, prefix, "")
 			require.ErrorIs(t, err, client.Invalid, siteName)
 		}
-		c.stop(east)
-		_, err := c.Client("").ResolveToErase(c.ctx, saved[0].String()[:12], "")
+		c.StopSite(nodetest.East)
+		_, err := c.Client("").ResolveToErase(c.Ctx, saved[0].String()[:12], "")
 		require.ErrorIs(t, err, client.Unavailable)
-		id, err := c.Client("").Resolve(c.ctx, saved[0].String()[:12], "")
+		id, err := c.Client("").Resolve(c.Ctx, saved[0].String()[:12], "")
 		require.NoError(t, err, "a restore needs one site")
 		require.Equal(t, saved[0], id)
 	})
 }
 
 func TestR24_WhatAnotherCredentialHasParkedAnswersForNoRepeat(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		machine, options := c.issue("db", client.RoleSource), client.BackupOptions{Source: "db", Once: true, Park: true}
-		c.cut()
-		first, err := machine[east].Backup(c.ctx, nodetest.Text("7"), options)
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		machine, options := c.Issue("db", client.RoleSource), client.BackupOptions{Source: "db", Once: true, Park: true}
+		c.Cut()
+		first, err := machine[nodetest.East].Backup(c.Ctx, nodetest.Text("7"), options)
 		require.ErrorIs(t, err, client.OneSite)
-		again, err := machine[east].Backup(c.ctx, nodetest.Text("7"), options)
+		again, err := machine[nodetest.East].Backup(c.Ctx, nodetest.Text("7"), options)
 		require.ErrorIs(t, err, client.OneSite)
 		require.Equal(t, first.ID, again.ID)
-		require.NotEqual(t, first.ID, c.park("east", nodetest.Text("7"), options).ID, "the other site may have revoked the first")
+		require.NotEqual(t, first.ID, c.Park("east", nodetest.Text("7"), options).ID, "the other site may have revoked the first")
 	})
 }
 
 func TestR26_ARepeatIsJudgedByARevocationThatComesWhileItRuns(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		machine, options := c.issue("db", client.RoleSource), client.BackupOptions{Source: "db", Once: true}
-		first, err := machine[east].Backup(c.ctx, nodetest.Text("7"), options)
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		machine, options := c.Issue("db", client.RoleSource), client.BackupOptions{Source: "db", Once: true}
+		first, err := machine[nodetest.East].Backup(c.Ctx, nodetest.Text("7"), options)
 		require.NoError(t, err)
 		var revoked atomic.Bool
 		c.Steer(func(call *nodetest.HeldCall) error {
 			if call.Method == "gateway.name" && !revoked.Swap(true) {
-				_, err := c.Client("").Revoke(c.ctx, "db")
+				_, err := c.Client("").Revoke(c.Ctx, "db")
 				assert.NoError(t, err)
 			}
 			return call.Send()
 		})
 		options.Lock = client.Span{Duration: time.Hour}
-		_, err = machine[east].Backup(c.ctx, nodetest.Text("7"), options)
+		_, err = machine[nodetest.East].Backup(c.Ctx, nodetest.Text("7"), options)
 		require.Error(t, err)
-		require.Zero(t, c.describe("east", first.ID).LockedUntil)
+		require.Zero(t, c.Describe("east", first.ID).LockedUntil)
 	})
 }
 
 func TestR22_TwoContentsThatAreParkedAtTwoSitesAreRefusedToReaders(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
 		for _, at := range nodetest.SiteNames {
-			c.park(at, client.Stream("7", strings.NewReader(at)), client.BackupOptions{Source: "db", Once: true})
-			c.park(at, nodetest.Text("8"), client.BackupOptions{Source: "db", Once: true})
+			c.Park(at, client.Stream("7", strings.NewReader(at)), client.BackupOptions{Source: "db", Once: true})
+			c.Park(at, nodetest.Text("8"), client.BackupOptions{Source: "db", Once: true})
 		}
 		for _, at := range nodetest.SiteNames {
-			_, err := c.Client(at).Newest(c.ctx, client.NewestOptions{Source: "db", Stream: "7", Once: true, Parked: true})
+			_, err := c.Client(at).Newest(c.Ctx, client.NewestOptions{Source: "db", Stream: "7", Once: true, Parked: true})
 			require.ErrorIs(t, err, client.Locked)
-			_, err = c.Client(at).Newest(c.ctx, client.NewestOptions{Source: "db", Stream: "8", Once: true, Parked: true})
+			_, err = c.Client(at).Newest(c.Ctx, client.NewestOptions{Source: "db", Stream: "8", Once: true, Parked: true})
 			require.NoError(t, err)
 		}
 	})
 }
 
 func TestALoneHoldWhoseOutcomeIsUnknownNamesItsBackup(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		id := c.Save("east", "db")
-		c.cut()
-		ctx, cancel := context.WithCancel(c.ctx)
+		c.Cut()
+		ctx, cancel := context.WithCancel(c.Ctx)
 		defer cancel()
 		answered := make(chan struct{})
 		defer close(answered)
@@ -219,19 +219,19 @@ func TestALoneHoldWhoseOutcomeIsUnknownNamesItsBackup(t *testing.T) {
 }
 
 func TestQ4_ASiteThatGoesInTheMiddleOfItsParkedWALDoesNotEndIt(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		const saved, parked, next = "0000000100000000000000FF", "000000010000000100000000", "000000010000000100000001"
 		once := client.BackupOptions{Source: "wal", Once: true}
-		_, err := c.Client("").Backup(c.ctx, nodetest.Text(saved), once)
+		_, err := c.Client("").Backup(c.Ctx, nodetest.Text(saved), once)
 		require.NoError(t, err)
-		c.cut()
-		c.park("east", nodetest.Text(parked), once)
+		c.Cut()
+		c.Park("east", nodetest.Text(parked), once)
 		fetch := func(name string, withParked bool) error {
-			return c.Client("").WriteWAL(c.ctx, io.Discard, "wal", name, client.ReadOptions{ParkedWAL: withParked})
+			return c.Client("").WriteWAL(c.Ctx, io.Discard, "wal", name, client.ReadOptions{ParkedWAL: withParked})
 		}
 		require.NoError(t, fetch(parked, true))
 		require.ErrorIs(t, fetch(next, true), client.NotFound)
-		c.stop(east)
+		c.StopSite(nodetest.East)
 		require.ErrorIs(t, fetch(next, true), client.Unavailable)
 		require.ErrorIs(t, fetch(next, false), client.NotFound)
 		require.ErrorIs(t, fetch(parked, true), client.NotFound, "a recovery from one site still ends")
@@ -239,8 +239,8 @@ func TestQ4_ASiteThatGoesInTheMiddleOfItsParkedWALDoesNotEndIt(t *testing.T) {
 }
 
 func TestR19_AParkedBackupThatLacksAChunkAnswersForNoRepeat(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
 		c.BeforeProposals(func(p *nodetest.Proposal) {
 			var command catalog.Command
 			if p.Machine != rsm.Catalog || command.UnmarshalVT(p.Command[1:]) != nil || command.GetPark() == nil {
@@ -255,6 +255,6 @@ func TestR19_AParkedBackupThatLacksAChunkAnswersForNoRepeat(t *testing.T) {
 			p.Command = command.Encode()
 		})
 		once := client.BackupOptions{Source: "wal", Once: true}
-		require.NotEqual(t, c.park("east", nodetest.Text("7"), once).ID, c.park("east", nodetest.Text("7"), once).ID)
+		require.NotEqual(t, c.Park("east", nodetest.Text("7"), once).ID, c.Park("east", nodetest.Text("7"), once).ID)
 	})
 }

@@ -1,4 +1,4 @@
-package away_test
+package lastgood_test
 
 import (
 	"fmt"
@@ -90,7 +90,7 @@ func (h *hospital) serverNight(s *server, park bool, sites []vault.Site) {
 	through := h.clients[sites[s.random.IntN(len(sites))]]
 	backUp := func(input client.Input, options client.BackupOptions) (*client.BackupResult, error) {
 		options.Park = park
-		made, err := through.Backup(h.ctx, input, options)
+		made, err := through.Backup(h.Ctx, input, options)
 		if kind := client.KindOf(err); kind == client.Incomplete || park && kind == client.OneSite {
 			return made, nil
 		}
@@ -126,7 +126,7 @@ func (h *hospital) parkTwice() (twins []*life) {
 // giveUpSecondCopies lets one of those sources take the other's chunks in place of its own.
 func (h *hospital) giveUpSecondCopies(twins []*life) {
 	for range 2 {
-		h.collectGarbage()
+		h.CollectGarbage()
 		time.Sleep(nodetest.SettleTime)
 		for _, l := range twins {
 			l.nights = append(l.nights, &night{id: h.backUp(l, l.nights[0].id.Home(), false), event: "unchanged"})

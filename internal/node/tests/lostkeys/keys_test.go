@@ -1,6 +1,6 @@
 //go:build unix
 
-package away_test
+package lostkeys_test
 
 import (
 	"bytes"
@@ -28,7 +28,7 @@ import (
 
 // hideKeys returns what has a site's holders answer as if they had lost every shard that they have stored so far.
 // each sees every call before it is sent.
-func (c twoSites) hideKeys(at vault.Site, each func(*nodetest.HeldCall)) (lose func()) {
+func hideKeys(c nodetest.TwoSites, at vault.Site, each func(*nodetest.HeldCall)) (lose func()) {
 	var (
 		mu           sync.Mutex
 		stored, lost = map[string]bool{}, map[string]bool{}
@@ -36,7 +36,7 @@ func (c twoSites) hideKeys(at vault.Site, each func(*nodetest.HeldCall)) (lose f
 	c.Steer(func(call *nodetest.HeldCall) error {
 		each(call)
 		blob, isBlob := call.Request.(*keys.Blob)
-		if !isBlob || !slices.ContainsFunc(c.at(at), func(m *nodetest.Machine) bool { return m.Config.Self().NodeID() == call.Node }) {
+		if !isBlob || !slices.ContainsFunc(c.At(at), func(m *nodetest.Machine) bool { return m.Config.Self().NodeID() == call.Node }) {
 			return call.Send()
 		}
 		mu.Lock()
@@ -65,10 +65,10 @@ func (c twoSites) hideKeys(at vault.Site, each func(*nodetest.HeldCall)) (lose f
 }
 
 // loseKeysBefore holds up the first call that matches, while a site loses its shards.
-func (c twoSites) loseKeysBefore(at vault.Site, delay time.Duration, matches func(*nodetest.HeldCall) bool) (happened *atomic.Bool) {
+func loseKeysBefore(c nodetest.TwoSites, at vault.Site, delay time.Duration, matches func(*nodetest.HeldCall) bool) (happened *atomic.Bool) {
 	var lose func()
 	happened = new(atomic.Bool)
-	lose = c.hideKeys(at, func(call *nodetest.HeldCall) {
+	lose = hideKeys(c, at, func(call *nodetest.HeldCall) {
 		if matches(call) && happened.CompareAndSwap(false, true) {
 			lose()
 			time.Sleep(delay)
@@ -77,18 +77,20 @@ func (c twoSites) loseKeysBefore(at vault.Site, delay time.Duration, matches fun
 	return happened
 }
 
-func atEachSite(t *testing.T, test func(t *testing.T, c twoSites, at vault.Site)) {
+func atEachSite(t *testing.T, test func(t *testing.T, c nodetest.TwoSites, at vault.Site)) {
 	for at, name := range nodetest.SiteNames {
-		t.Run(name, func(t *testing.T) { withSites(t, 1, func(t *testing.T, c twoSites) { test(t, c, vault.Site(at)) }) })
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) { test(t, c, vault.Site(at)) })
+		})
 	}
 }
 
 func TestV1_NoBackupIsAcknowledgedWithoutItsKeyAtBothSites(t *testing.T) {
-	for kind, input := range map[string]func() client.Input{"small": nodetest.Rota, "stream": func() client.Input { return nodetest.Noise(1, noiseBytes) }} {
+	for kind, input := range map[string]func() client.Input{"small": nodetest.Rota, "stream": func() client.Input { return nodetest.Noise(1, nodetest.ParkedBytes) }} {
 		t.Run(kind, func(t *testing.T) {
-			atEachSite(t, func(t *testing.T, c twoSites, at vault.Site) {
-				c.loseKeysBefore(at, 3*time.Second, asksForADecision) // longer than word of a backup counts
-				_, err := c.Client("east").Backup(c.ctx, input(), client.BackupOptions{Source: "db"})
+			atEachSite(t, func(t *testing.T, c nodetest.TwoSites, at vault.Site) {
+				loseKeysBefore(c, at, 3*time.Second, nodetest.AsksForADecision) // longer than word of a backup counts
+				_, err := c.Client("east").Backup(c.Ctx, input(), client.BackupOptions{Source: "db"})
 				require.ErrorIs(t, err, client.Unknown)
 				require.ErrorContains(t, err, nodetest.SiteNames[at]+" cannot read its key")
 			})
@@ -97,34 +99,34 @@ func TestV1_NoBackupIsAcknowledgedWithoutItsKeyAtBothSites(t *testing.T) {
 }
 
 func TestV1_ARedactionSwapsInNoCopyThatHasLostItsKey(t *testing.T) {
-	atEachSite(t, func(t *testing.T, c twoSites, at vault.Site) {
-		saved, err := c.Client("east").Backup(c.ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
+	atEachSite(t, func(t *testing.T, c nodetest.TwoSites, at vault.Site) {
+		saved, err := c.Client("east").Backup(c.Ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
 		require.NoError(t, err)
-		lost := c.loseKeysBefore(at, 0, asksForADecision) // the leader would cancel a redaction that lingered
-		_, _, err = c.Client("east").Redact(c.ctx, saved.ID, []string{"notes"})
+		lost := loseKeysBefore(c, at, 0, nodetest.AsksForADecision) // the leader would cancel a redaction that lingered
+		_, _, err = c.Client("east").Redact(c.Ctx, saved.ID, []string{"notes"})
 		require.NoError(t, err)
 		require.True(t, lost.Load())
-		require.Equal(t, map[string]string{"": "", "rota": "text"}, nodetest.ContentsOf(t, c.Client(nodetest.SiteNames[at]), c.saved("east")[0]))
+		require.Equal(t, map[string]string{"": "", "rota": "text"}, nodetest.ContentsOf(t, c.Client(nodetest.SiteNames[at]), c.Saved("east")[0]))
 	})
 }
 
 func TestV1_AParkedBackupIsCommittedOnlyWithItsKeyAtTheTwin(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
-		id := c.parkNoise("east", "db", 1)
-		lost := c.loseKeysBefore(west, 0, func(call *nodetest.HeldCall) bool { return strings.HasPrefix(call.Method, "claim.") })
-		c.heal()
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
+		id := c.ParkNoise("east", "db", 1)
+		lost := loseKeysBefore(c, nodetest.West, 0, func(call *nodetest.HeldCall) bool { return strings.HasPrefix(call.Method, "claim.") })
+		c.Heal()
 		require.True(t, lost.Load())
-		c.restores("west", id, 1)
+		c.Restores("west", id, 1)
 	})
 }
 
 func TestQ8_AParkedBackupThatDoesNotFitHoldsUpNoOtherAndTakesNoKeySlots(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		c.cut()
-		before, large, after := c.parkNoise("east", "db", 1), c.parkNoise("east", "db", 2), c.parkNoise("east", "db", 3)
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
+		before, large, after := c.ParkNoise("east", "db", 1), c.ParkNoise("east", "db", 2), c.ParkNoise("east", "db", 3)
 		var tooMuch refset.Set
-		c.ViewCurrent(c.at(east)[0], func(r rsm.Reader) { tooMuch, _ = catalog.Union(catalog.GetParked(r, large).EncodedRefs(r)) })
+		c.ViewCurrent(c.At(nodetest.East)[0], func(r rsm.Reader) { tooMuch, _ = catalog.Union(catalog.GetParked(r, large).EncodedRefs(r)) })
 		var wraps atomic.Int32
 		c.Steer(func(call *nodetest.HeldCall) error {
 			if call.Method == "keys.wrap" && bytes.Contains(call.Request.(*keys.Blob).Items, large[:]) {
@@ -139,9 +141,9 @@ func TestQ8_AParkedBackupThatDoesNotFitHoldsUpNoOtherAndTakesNoKeySlots(t *testi
 			}
 			return call.Send()
 		})
-		nodetest.Join(c.at(east), c.at(west))
+		nodetest.Join(c.At(nodetest.East), c.At(nodetest.West))
 		time.Sleep(time.Minute)
-		require.Equal(t, []client.BackupID{before, after}, c.saved("west"))
+		require.Equal(t, []client.BackupID{before, after}, c.Saved("west"))
 		require.Zero(t, wraps.Load())
 	})
 }

@@ -1,4 +1,4 @@
-package away_test
+package revocations_test
 
 import (
 	"encoding/json"
@@ -30,8 +30,8 @@ func count[T any](all iter.Seq2[T, error], wanted func(T) bool) (n int, _ error)
 // question is one that changeEverything gives another answer.
 type question func(*client.Client) (any, error)
 
-func (c twoSites) questions(kept, erased client.BackupID) map[string]question {
-	ctx := c.ctx
+func questions(c nodetest.TwoSites, kept, erased client.BackupID) map[string]question {
+	ctx := c.Ctx
 	return map[string]question{
 		"backups": func(to *client.Client) (any, error) { return count(to.List(ctx, ""), nil) },
 		"details": func(to *client.Client) (any, error) {
@@ -61,59 +61,54 @@ func (c twoSites) questions(kept, erased client.BackupID) map[string]question {
 	}
 }
 
-func (c twoSites) must(_ any, err error) {
-	c.T.Helper()
-	require.NoError(c.T, err)
-}
-
-func (c twoSites) changeEverything(kept, erased client.BackupID) {
+func changeEverything(c nodetest.TwoSites, kept, erased client.BackupID) {
 	admin := c.Client("")
-	require.NoError(c.T, c.erase(erased))
-	c.must(admin.Lock(c.ctx, kept, client.Span{Years: 1}))
-	c.must(admin.HoldSources(c.ctx, "records", "court", "order 7"))
-	c.must(admin.OpenCase(c.ctx, "DSR-1", []string{"a"}, []string{"*"}, time.Time{}))
-	require.NoError(c.T, c.revoke(""))
-	require.NoError(c.T, admin.SetQuota(c.ctx, client.Quota{Sources: "records", Bytes: 1 << 30}))
-	require.NoError(c.T, admin.RevokeS3Key(c.ctx, "stolen"))
-	require.NoError(c.T, admin.SetJob(c.ctx, &client.Job{Name: "j", Sources: []string{"*"}, Paths: []string{"/srv"}, Window: "22:00-06:00"}))
+	require.NoError(c.T, c.Erase(erased))
+	c.Must(admin.Lock(c.Ctx, kept, client.Span{Years: 1}))
+	c.Must(admin.HoldSources(c.Ctx, "records", "court", "order 7"))
+	c.Must(admin.OpenCase(c.Ctx, "DSR-1", []string{"a"}, []string{"*"}, time.Time{}))
+	require.NoError(c.T, c.Revoke(""))
+	require.NoError(c.T, admin.SetQuota(c.Ctx, client.Quota{Sources: "records", Bytes: 1 << 30}))
+	require.NoError(c.T, admin.RevokeS3Key(c.Ctx, "stolen"))
+	require.NoError(c.T, admin.SetJob(c.Ctx, &client.Job{Name: "j", Sources: []string{"*"}, Paths: []string{"/srv"}, Window: "22:00-06:00"}))
 	c.SetPolicy(time.Hour, 0)
-	c.issue("alice", client.RoleCompliance)
-	_, err := c.issue("root", client.RoleAdmin)[west].Issue(c.ctx, []client.Grant{{Name: "reader", Roles: client.RoleRestore}})
+	c.Issue("alice", client.RoleCompliance)
+	_, err := c.Issue("root", client.RoleAdmin)[nodetest.West].Issue(c.Ctx, []client.Grant{{Name: "reader", Roles: client.RoleRestore}})
 	require.ErrorIs(c.T, err, client.Denied)
 }
 
 // replaceRunningEast gives east new nodes, while its old ones run on behind a cut.
-func (c twoSites) replaceRunningEast() {
-	old := c.at(east)
-	c.cut()
-	added := c.ReshapeBy(c.Client("west"), c.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, east, 0, len(old)))
+func replaceRunningEast(c nodetest.TwoSites) {
+	old := c.At(nodetest.East)
+	c.Cut()
+	added := c.ReshapeBy(c.Client("west"), c.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, nodetest.East, 0, len(old)))
 	c.Boot(added)
 	c.Healthy()
 }
 
 // Each client has the old map and may read only from east. It can reach west, which knows better.
 func TestH11_NoQuestionGetsAnOldAnswerWhileTheClientReachesASiteThatKnowsBetter(t *testing.T) {
-	for name, outdate := range map[string]func(c twoSites, change func()){
-		"on images": func(c twoSites, change func()) { nodetest.RestartCutOff(c.Steered, change) },
-		"on images that lack one record": func(c twoSites, _ func()) {
-			nodetest.RestartCutOff(c.Steered, func() { require.NoError(c.T, c.Client("").RevokeS3Key(c.ctx, "stolen")) })
+	for name, outdate := range map[string]func(c nodetest.TwoSites, change func()){
+		"on images": func(c nodetest.TwoSites, change func()) { nodetest.RestartCutOff(c.Steered, change) },
+		"on images that lack one record": func(c nodetest.TwoSites, _ func()) {
+			nodetest.RestartCutOff(c.Steered, func() { require.NoError(c.T, c.Client("").RevokeS3Key(c.Ctx, "stolen")) })
 		},
-		"replaced": func(c twoSites, change func()) {
-			c.replaceRunningEast()
+		"replaced": func(c nodetest.TwoSites, change func()) {
+			replaceRunningEast(c)
 			change()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withSites(t, 1, func(t *testing.T, c twoSites) {
-				o := nodetest.Office{T: t, Client: c.Client("west"), Cluster: c.Cluster, Ctx: c.ctx}
+			nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+				o := nodetest.Office{T: t, Client: c.Client("west"), Cluster: c.Cluster, Ctx: c.Ctx}
 				kept, erased := o.Save(nodetest.Text("a"), client.BackupOptions{Source: "records"}), o.Save(nodetest.Text("a"), client.BackupOptions{Source: "mail"})
-				c.issue("laptop", client.RoleSource)
-				c.must(o.IssueS3Key(c.ctx, "stolen", "db-*"))
-				questions, askers := c.questions(kept, erased), map[string]*client.Client{}
+				c.Issue("laptop", client.RoleSource)
+				c.Must(o.IssueS3Key(c.Ctx, "stolen", "db-*"))
+				questions, askers := questions(c, kept, erased), map[string]*client.Client{}
 				for name := range questions {
 					askers[name] = c.Client("east")
 				}
-				outdate(c, func() { c.changeEverything(kept, erased) })
+				outdate(c, func() { changeEverything(c, kept, erased) })
 				for _, name := range slices.Sorted(maps.Keys(questions)) {
 					truth, err := questions[name](c.Client("west"))
 					require.NoError(t, err, name)
@@ -134,32 +129,32 @@ func asJSON(t *testing.T, value any) string {
 }
 
 func TestF195_AChangeToTheHoldsThatACutInterruptedStopsNoListing(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		id := c.Save("east", "records")
-		c.cutAtTheNextMap()
-		require.ErrorIs(t, holdKinds["source"].place(c.ctx, c.Client("east"), id), client.Unknown)
-		require.Equal(t, []client.BackupID{id}, c.saved("west"))
+		c.CutAtTheNextMap()
+		require.ErrorIs(t, nodetest.HoldKinds["source"].Place(c.Ctx, c.Client("east"), id), client.Unknown)
+		require.Equal(t, []client.BackupID{id}, c.Saved("west"))
 	})
 }
 
 func TestF196_TwoRestartedSitesThatHaveEachRevokedAloneListTheirCredentials(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		for _, name := range nodetest.SiteNames {
-			c.issue(name, client.RoleSource)
+			c.Issue(name, client.RoleSource)
 		}
 		c.Halt(c.Machines)
 		c.Prepare(c.Machines)
-		nodetest.Split(c.at(east), c.at(west))
+		nodetest.Split(c.At(nodetest.East), c.At(nodetest.West))
 		c.Run(c.Machines)
 		time.Sleep(2 * nodetest.SettleTime)
 		for _, name := range nodetest.SiteNames {
-			_, err := c.Client(name).Revoke(c.ctx, name)
+			_, err := c.Client(name).Revoke(c.Ctx, name)
 			require.ErrorIs(t, err, client.OneSite)
 		}
 		for _, name := range nodetest.SiteNames {
-			require.Equal(t, "revoked", c.stateOf(name))
+			require.Equal(t, "revoked", stateOf(c, name))
 		}
-		all, err := c.Client("").Credentials(c.ctx, "")
+		all, err := c.Client("").Credentials(c.Ctx, "")
 		require.NoError(t, err)
 		require.Len(t, slices.DeleteFunc(all, func(r client.Credential) bool { return r.State != "revoked" }), 2)
 	})

@@ -1,4 +1,4 @@
-package away_test
+package loneholds_test
 
 import (
 	"slices"
@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -27,7 +26,7 @@ func TestF180_NothingExpiresUntilAHoldOnItsSourceHasHadItsChance(t *testing.T) {
 		time.Sleep(nodetest.SettleTime)
 		_, err = c.Admin.HoldSources(ctx, c.Source, "court", "order 7")
 		require.NoError(t, err)
-		require.Equal(t, []string{"court"}, twoSites{c.Steered, ctx}.holdsOn("", saved.ID))
+		require.Equal(t, []string{"court"}, nodetest.TwoSites{Steered: c.Steered, Ctx: ctx}.HoldsOn("", saved.ID))
 
 		_, err = c.Admin.ReleaseSources(ctx, c.Source, "court", "settled")
 		require.NoError(t, err)
@@ -54,7 +53,7 @@ func TestF180_AHoldReachesItsSourcesCellWhileTheFirstCellsAreCutApart(t *testing
 				_, err = c.Client("").HoldSources(ctx, c.Source, "court", "order 7")
 				require.ErrorIs(t, err, client.OneSite)
 				time.Sleep(time.Until(due))
-				require.Equal(t, []string{"court"}, twoSites{c.Steered, ctx}.holdsOn("", saved.ID))
+				require.Equal(t, []string{"court"}, nodetest.TwoSites{Steered: c.Steered, Ctx: ctx}.HoldsOn("", saved.ID))
 			})
 		})
 	}
@@ -75,34 +74,24 @@ func TestF180_ACellThatIsDownStopsNoHoldOnAnothersSource(t *testing.T) {
 		time.Sleep(time.Until(due))
 		c.Boot(c.Second)
 		c.Healthy()
-		require.Equal(t, []string{"court"}, twoSites{c.Steered, ctx}.holdsOn("", saved.ID))
+		require.Equal(t, []string{"court"}, nodetest.TwoSites{Steered: c.Steered, Ctx: ctx}.HoldsOn("", saved.ID))
 		require.ErrorIs(t, err, client.Unknown, "one cell did not have it yet")
 	})
 }
 
-// cutAtTheNextMap cuts the link just as the first site logs a change to the map.
-func (c twoSites) cutAtTheNextMap() {
-	c.Steer(func(call *nodetest.HeldCall) error {
-		if change, _ := call.Request.(*settings.Command); change.GetBase() != 0 {
-			nodetest.Split(c.at(east), c.at(west))
-		}
-		return call.Send()
-	})
-}
-
 func TestF181_AHoldStandsAlthoughTheOtherSiteHasReleasedOneOfItsName(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		kind, id := holdKinds["source"], c.Save("east", "records")
-		require.NoError(t, kind.place(c.ctx, c.Client(""), id))
-		c.cutAtTheNextMap()
-		require.ErrorIs(t, kind.release(c.ctx, c.Client("east"), id), client.Unknown)
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		kind, id := nodetest.HoldKinds["source"], c.Save("east", "records")
+		require.NoError(t, kind.Place(c.Ctx, c.Client(""), id))
+		c.CutAtTheNextMap()
+		require.ErrorIs(t, kind.Release(c.Ctx, c.Client("east"), id), client.Unknown)
 		c.Steer(nil)
-		c.stop(east)
-		require.Equal(t, []string{"court"}, c.holdsOn("west", id))
-		placed := kind.place(c.ctx, c.Client("west"), id)
-		c.Boot(c.at(east))
-		c.heal()
-		require.ErrorIs(t, c.erase(id), client.Locked, "the hold had said: %v", placed)
+		c.StopSite(nodetest.East)
+		require.Equal(t, []string{"court"}, c.HoldsOn("west", id))
+		placed := kind.Place(c.Ctx, c.Client("west"), id)
+		c.Boot(c.At(nodetest.East))
+		c.Heal()
+		require.ErrorIs(t, c.Erase(id), client.Locked, "the hold had said: %v", placed)
 		require.ErrorIs(t, placed, client.OneSite)
 	})
 }
@@ -110,60 +99,60 @@ func TestF181_AHoldStandsAlthoughTheOtherSiteHasReleasedOneOfItsName(t *testing.
 func TestF182_NothingIsRemovedWhileOnlySilentNodesMayHaveALostHold(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
-		c := twoSites{s, t.Context()}
+		c := nodetest.TwoSites{Steered: s, Ctx: t.Context()}
 		ids := []client.BackupID{c.Save("east", "records"), c.Save("west", "records")}
 		unheld := c.Save("east", "web")
-		expiring, err := c.Client("west").Backup(c.ctx, nodetest.Text("a"), client.BackupOptions{Source: "records", Keep: client.Span{Duration: time.Minute}})
+		expiring, err := c.Client("west").Backup(c.Ctx, nodetest.Text("a"), client.BackupOptions{Source: "records", Keep: client.Span{Duration: time.Minute}})
 		require.NoError(t, err)
-		rollBack := c.Snapshot(c.at(east))
-		c.cut()
-		missed, keepers := c.at(east)[:6], c.at(east)[6:]
+		rollBack := c.Snapshot(c.At(nodetest.East))
+		c.Cut()
+		missed, keepers := c.At(nodetest.East)[:6], c.At(nodetest.East)[6:]
 		c.Steer(func(call *nodetest.HeldCall) error {
 			if call.Method == "rebuild.raise" && slices.ContainsFunc(missed, func(m *nodetest.Machine) bool { return m.Config.Self().NodeID() == call.Node }) {
 				return vault.Errorf(vault.Unavailable, "refused by the test")
 			}
 			return call.Send()
 		})
-		require.ErrorIs(t, holdKinds["source"].place(c.ctx, c.Client("east"), unheld), client.OneSite)
+		require.ErrorIs(t, nodetest.HoldKinds["source"].Place(c.Ctx, c.Client("east"), unheld), client.OneSite)
 		c.Steer(nil)
 		rollBack()
 		c.Boot(missed)
-		nodetest.Join(missed, c.at(west))
+		nodetest.Join(missed, c.At(nodetest.West))
 		time.Sleep(2 * time.Minute)
 		for _, id := range ids {
-			require.ErrorIs(t, c.erase(id), client.Unavailable)
+			require.ErrorIs(t, c.Erase(id), client.Unavailable)
 		}
 		c.Boot(keepers)
-		c.heal()
-		require.NoError(t, c.erase(unheld))
+		c.Heal()
+		require.NoError(t, c.Erase(unheld))
 		for _, id := range append(ids, expiring.ID) {
-			require.ErrorIs(t, c.erase(id), client.Locked)
+			require.ErrorIs(t, c.Erase(id), client.Locked)
 		}
 	})
 }
 
 func TestF183_ARevocationThatGoesToBothSidesOfACutSparesWhatEachHadParked(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		laptop := c.issue("laptop", client.RoleSource)
-		c.cut()
-		parked := []client.BackupID{c.parkAs(laptop[east], 1), c.parkAs(laptop[west], 2)}
-		require.ErrorIs(t, c.revoke(""), client.OneSite)
-		c.heal()
-		require.ElementsMatch(t, parked, c.saved(""))
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		laptop := c.Issue("laptop", client.RoleSource)
+		c.Cut()
+		parked := []client.BackupID{c.ParkAs(laptop[nodetest.East], 1), c.ParkAs(laptop[nodetest.West], 2)}
+		require.ErrorIs(t, c.Revoke(""), client.OneSite)
+		c.Heal()
+		require.ElementsMatch(t, parked, c.Saved(""))
 	})
 }
 
 func TestF194_ThePauseInExpiryOutlastsTheDisksOfTheSiteThatCountedIt(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
-		saved, err := c.Client("").Backup(c.ctx, nodetest.Text("a"), client.BackupOptions{Source: "records", Keep: client.Span{Duration: 10 * time.Second}})
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		saved, err := c.Client("").Backup(c.Ctx, nodetest.Text("a"), client.BackupOptions{Source: "records", Keep: client.Span{Duration: 10 * time.Second}})
 		require.NoError(t, err)
-		c.stop(west)
+		c.StopSite(nodetest.West)
 		time.Sleep(2 * time.Minute)
-		c.BootAndSettle(c.at(west))
-		c.Halt(c.at(east))
-		c.SwapData(c.at(east), nil)
-		c.start(east)
+		c.BootAndSettle(c.At(nodetest.West))
+		c.Halt(c.At(nodetest.East))
+		c.SwapData(c.At(nodetest.East), nil)
+		c.StartSite(nodetest.East)
 		time.Sleep(2 * nodetest.SettleTime)
-		c.must(c.Client("").Lock(c.ctx, saved.ID, client.Span{Years: 1}))
+		c.Must(c.Client("").Lock(c.Ctx, saved.ID, client.Span{Years: 1}))
 	})
 }

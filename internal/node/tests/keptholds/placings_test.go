@@ -1,0 +1,135 @@
+package keptholds_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestH1_TwoOfficersHoldsOfOneNameBothStand(t *testing.T) {
+	nodetest.EachHold(t, 1, func(t *testing.T, c nodetest.TwoSites, kind nodetest.HoldKind, at vault.Site, id client.BackupID) {
+		alice, bob := c.Issue("alice", client.RoleCompliance), c.Issue("bob", client.RoleCompliance)
+		c.Cut()
+		require.ErrorIs(t, kind.Place(c.Ctx, alice[at], id), client.OneSite)
+		require.ErrorIs(t, kind.Place(c.Ctx, alice[at], id), client.OneSite, "a repeat")
+		taken := kind.Place(c.Ctx, bob[at], id)
+		require.ErrorIs(t, kind.Place(c.Ctx, bob[at.Other()], id), client.OneSite)
+		nodetest.Join(c.At(nodetest.East), c.At(nodetest.West))
+		require.ErrorIs(t, kind.Release(c.Ctx, alice[at], id), client.Denied)
+		require.ErrorIs(t, kind.Release(c.Ctx, bob[at], id), client.Denied)
+		require.ErrorIs(t, taken, client.Failed, "her hold must not pass for his")
+		c.Healthy()
+		require.Equal(t, []string{"court", "court"}, c.HoldsOn("", id))
+
+		waiting, err := alice[at].Approvals(c.Ctx)
+		require.NoError(t, err)
+		for _, request := range waiting {
+			if request.RequestedBy == "bob" {
+				_, err = alice[at].Approve(c.Ctx, request.ID)
+				require.NoError(t, err)
+			}
+		}
+		require.NoError(t, kind.Release(c.Ctx, bob[at], id))
+		require.NoError(t, c.Erase(id))
+	})
+}
+
+func TestH1_AReleaseThatOutlastsACutEndsNoLaterHold(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		t.Run(fmt.Sprint("cancelled ", cancelled), func(t *testing.T) {
+			nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+				kind, id, officer := nodetest.HoldKinds["backup"], c.Save("east", "records"), c.Client("east")
+				require.NoError(t, kind.Place(c.Ctx, officer, id))
+				c.CutAtTheDecision(false)
+				released := make(chan error, 1)
+				go func() { released <- kind.Release(c.Ctx, officer, id) }()
+				time.Sleep(4 * time.Second)
+				_, err := c.Client("east").Hold(c.Ctx, id, "court", "the second order")
+				require.ErrorIs(t, err, client.OneSite)
+				if c.Steer(nil); cancelled {
+					cancelDecisionsOn(c, 3) // the commit, the hold, and then the release's first try
+				}
+				c.Heal()
+				require.NoError(t, <-released)
+				time.Sleep(nodetest.SettleTime)
+				listing, err := officer.Describe(c.Ctx, id)
+				require.NoError(t, err)
+				require.Len(t, listing.Holds, 1)
+				require.Equal(t, "the second order", listing.Holds[0].Reason)
+				require.ErrorIs(t, c.Erase(id), client.Locked)
+			})
+		})
+	}
+}
+
+// cancelDecisionsOn withdraws the intents of one number, as a leader does with one that has waited too long.
+func cancelDecisionsOn(c nodetest.TwoSites, sequence uint64) {
+	c.Steer(func(call *nodetest.HeldCall) error {
+		command, _ := call.Request.(*catalog.Command)
+		for _, part := range command.GetBatch().GetCommands() {
+			if part.GetDecide().GetIntent().GetSequence() == sequence {
+				part.GetDecide().Cancel = true
+			}
+		}
+		return call.Send()
+	})
+}
+
+func TestH9_OneSiteRefusesTheNameThatS3KeysCanLift(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		id := c.Save("east", "records")
+		c.Cut()
+		_, err := c.Client("east").Hold(c.Ctx, id, api.ObjectHold, "order 7")
+		require.ErrorIs(t, err, client.Invalid)
+	})
+}
+
+func TestH8_AllTheHoldsOnSourcesThatTwoSitesTakeAloneFit(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		const limit = 256
+		source, reason := strings.Repeat("s", catalog.MaxNameBytes), strings.Repeat("r", catalog.MaxReasonBytes)
+		name := func(i int) string { return fmt.Sprintf("%0*d", catalog.MaxNameBytes, i) }
+		c.Save("east", source)
+		c.Cut()
+		for at, siteName := range nodetest.SiteNames {
+			officer := c.Client(siteName)
+			for i := range limit {
+				_, err := officer.HoldSources(c.Ctx, source, name(at*limit+i), reason)
+				require.ErrorIs(t, err, client.OneSite)
+			}
+			_, err := officer.HoldSources(c.Ctx, source, "one more", reason)
+			require.ErrorContains(t, err, "which is the limit")
+		}
+		c.Heal()
+		left, err := c.Client("").ReleaseSources(c.Ctx, source, name(limit), "settled")
+		require.NoError(t, err)
+		require.Len(t, left, 2*limit-1)
+	})
+}
+
+func TestH8_AHoldThatWasTakenAloneCanBeReleasedFromAFullBackup(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		kind, id, officer := nodetest.HoldKinds["backup"], c.Save("east", "records"), c.Client("east")
+		for i := range catalog.MaxHolds - 1 {
+			_, err := officer.Hold(c.Ctx, id, fmt.Sprint("case-", i), "order")
+			require.NoError(t, err)
+		}
+		c.Cut()
+		require.ErrorIs(t, kind.Place(c.Ctx, c.Client("west"), id), client.OneSite)
+		_, err := officer.Hold(c.Ctx, id, "last", "order")
+		require.ErrorIs(t, err, client.OneSite)
+		c.Heal()
+		time.Sleep(nodetest.SettleTime)
+		require.Len(t, c.HoldsOn("", id), catalog.MaxHolds+1)
+		require.NoError(t, kind.Release(c.Ctx, officer, id))
+	})
+}
