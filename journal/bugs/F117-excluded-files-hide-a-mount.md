@@ -1,13 +1,15 @@
-# F117: A job that excludes each file of a mount forgets it
+# F117: A job that excluded each file of a mount forgot it
 
-Open. No fix was tried.
+Fixed. It needs a new client.
 
 **Found by** a developer (a model), by reading. It is what [E15](E15-another-job-accepts-a-missing-mount.md) left.
 
-**How it shows.** A mount holds only images, and a quick job for the same paths excludes `*.iso`. If the mount is missing at the next full backup, that exits 0, and can displace the last one with the images.
+**How it showed.** A mount held only images, and a quick job for the same paths excluded `*.iso`. The mount was missing at the next full backup, which exited 0.
 
-**Cause.** A mount that is there and gives no file counts as emptied.
+**Cause.** A mount that was there and gave no file counted as emptied.
 
-**A way to fix it.** Have the walk say that a pattern left something out on that mount, and keep expecting it then.
+**Fix.** It stays expected if a pattern has matched anything on it.
 
-**Test.** `TestKnownBug_F117_AJobThatExcludesEachFileOfAMountForgetsIt`.
+**Cost.** A look-up of its mount for each excluded entry.
+
+**Tests.** `TestR17_AJobThatExcludesEachFileOfAMountDoesNotForgetIt`.

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/client/source"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestR17_AnotherJobAcceptsNoMissingMountThatItDoesNotSave(t *testing.T) {
@@ -61,7 +60,7 @@ func TestR17_AMountIsMissedThatOnlyItsOwnSeriesKnows(t *testing.T) {
 	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
 }
 
-func TestKnownBug_F117_AJobThatExcludesEachFileOfAMountForgetsIt(t *testing.T) {
+func TestR17_AJobThatExcludesEachFileOfAMountDoesNotForgetIt(t *testing.T) {
 	if !mayMount(t) {
 		return
 	}
@@ -71,5 +70,5 @@ func TestKnownBug_F117_AJobThatExcludesEachFileOfAMountForgetsIt(t *testing.T) {
 	require.Empty(t, g.paths(source.Filter{}, nil, dir))
 	require.Empty(t, g.paths(source.Filter{Exclude: []string{"*.iso"}}, nil, dir))
 	unmount()
-	knowntest.Expect(t, len(g.paths(source.Filter{}, nil, dir)) > 0, "the full job misses the mount")
+	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
 }

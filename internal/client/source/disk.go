@@ -92,6 +92,7 @@ type Disk struct {
 	boundFolders  func() boundFolders
 	mountParents  map[string]bool     // the real paths of the folders that have mount points in them
 	ownDevices    sync.Map            // see boundLate
+	filtered      sync.Map            // the points of the mounts on which a pattern has matched something
 	atTop         *api.Volumes        // when the backup began
 	expected      []*api.Mount        // kept for a further attempt, which may have no parent
 	further       *api.Coverage       // likewise

@@ -159,7 +159,9 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 	for _, m := range r.withSummed(slices.Concat(expected, r.recognized)) {
 		point := string(m.Point)
 		paths, now := d.under(point), r.mounts[point]
+		_, filtered := d.filtered.Load(point)
 		switch {
+		case filtered && now != nil && !now.files && !now.unread && now.is(m): // a backup with other patterns may find files on it
 		case len(paths) == 0 && now == nil: // a later backup may have those paths again, or not exclude them
 		case len(paths) == 0 || r.accepts || now != nil && (now.files || !now.unread && now.is(m)):
 			continue
