@@ -41,15 +41,23 @@ func (n NormalBackups) With(l *Listing) NormalBackups {
 	return append(slices.DeleteFunc(n, func(earlier *Listing) bool { return l.omits.Within(earlier.omits) }), l)
 }
 
-// Before returns the one to go back to from a backup that is alarmed: the last that could hold all its files, or else the last.
-// It may be nil, and so may alarmed.
+// Before returns the one to go back to from a backup that is alarmed: the last, unless that left out much which
+// both the alarmed one and an earlier one have. It may be nil, and so may alarmed.
 func (n NormalBackups) Before(alarmed *Listing) (last *Listing) {
 	for _, l := range slices.Backward(n) {
 		if last = cmp.Or(last, l); alarmed == nil || l.omits.Within(alarmed.omits) {
-			return l
+			if alarmed != nil && l.hasMuchMoreThan(last) && alarmed.hasMuchMoreThan(last) {
+				return l
+			}
+			break
 		}
 	}
 	return last
+}
+
+// hasMuchMoreThan reports whether the difference is enough to raise an alarm.
+func (l *Listing) hasMuchMoreThan(other *Listing) bool {
+	return l.Files >= other.Files+policy.LeastFiles || l.LogicalBytes >= other.LogicalBytes+policy.LeastBytes
 }
 
 // lastNormal goes back before the first alarm, and not the last: the nights after an attack look quiet,

@@ -54,7 +54,8 @@ func TestR17_AMountIsMissedThatOnlyItsOwnSeriesKnows(t *testing.T) {
 	unmount()
 	g.ownMounts, g.backups = g.backups[0].manifest.Coverage, nil
 	require.Empty(t, g.paths(source.Filter{}, nil, other))
-	for _, m := range g.backups[0].manifest.Coverage.Mounts {
+	require.Empty(t, g.paths(source.Filter{OneFileSystem: true}, nil, dir))
+	for _, m := range g.backups[1].manifest.Coverage.Mounts {
 		require.NotEqual(t, dir+"/data", string(m.Point), "it may have been accepted since")
 	}
 	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))

@@ -43,11 +43,11 @@ func (r *Review) Expect(last *api.Coverage) {
 }
 
 // ExpectOwn follows Expect. It takes the mounts that the last backup of the same paths knew of, beyond those that are
-// expected anyway. What that backup only carried for other paths may be out of date.
+// expected anyway. What that backup only carried for other jobs may be out of date.
 func (r *Review) ExpectOwn(own, expected []*api.Mount) {
 	for _, m := range own {
 		isKnown := func(other *api.Mount) bool { return bytes.Equal(other.Point, m.Point) }
-		if !r.disk.isElsewhere(string(m.Point)) && !slices.ContainsFunc(expected, isKnown) {
+		if len(r.disk.under(string(m.Point))) > 0 && !slices.ContainsFunc(expected, isKnown) {
 			r.recognized = append(r.recognized, m)
 		}
 	}
@@ -103,14 +103,4 @@ func (d *Disk) mountAt(point string) *api.Mount {
 		m.Identity = mountIdentity(now)
 	}
 	return m
-}
-
-// isElsewhere reports whether a mount lies neither above nor under any named path.
-func (d *Disk) isElsewhere(point string) bool {
-	for _, p := range d.places {
-		if p.named && (tree.Within(p.realPath, point) || tree.Within(point, p.realPath)) {
-			return false
-		}
-	}
-	return true
 }

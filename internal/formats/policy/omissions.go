@@ -42,9 +42,18 @@ func companions(backups []Backup, holders []int, read reading, slotOf func(int) 
 }
 
 // sharesLock reports whether a companion is locked like its period's first backup. A lock cannot be undone, and
-// patterns that are new each night would have every backup locked. So it must hold more, or its patterns must recur.
+// patterns that keep changing would have many backups locked. So it must hold more, or its job must take turns with another.
 func sharesLock(backups []Backup, companion, holder int) bool {
-	b := backups[companion]
-	alike := func(other Backup) bool { return other.Series == b.Series && slices.Equal(other.Omits, b.Omits) }
-	return b.covers(backups[holder]) || slices.ContainsFunc(backups[:companion], alike) || slices.ContainsFunc(backups[companion+1:], alike)
+	b, turns, wasAlike := backups[companion], 0, false
+	for _, other := range backups {
+		if other.Series != b.Series {
+			continue
+		}
+		isAlike := slices.Equal(other.Omits, b.Omits)
+		if isAlike && !wasAlike {
+			turns++
+		}
+		wasAlike = isAlike
+	}
+	return turns > 1 || b.covers(backups[holder])
 }

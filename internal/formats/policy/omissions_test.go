@@ -38,6 +38,7 @@ func TestR17_NoBackupGivesWayToOneThatLeavesOutMore(t *testing.T) {
 		"neither holds all":           {[]Omissions{quick, other, quick, other, quick, other}, []int{2, 3, 4, 5}, []int{0, 1}},
 		"a pattern is added for good": {[]Omissions{full, full, quick, quick, quick, quick}, []int{1, 2, 4, 5}, []int{0}},
 		"a pattern is dropped":        {[]Omissions{quick, quick, full, full, full, full}, []int{2, 4, 5}, []int{0, 2}},
+		"each pattern is used twice":  {[]Omissions{{1}, {1}, {2}, {2}, {3}, {3}}, []int{1, 2, 3, 4, 5}, []int{0}},
 		"patterns never recur":        {[]Omissions{{1}, {2}, {3}}, []int{0, 1, 2}, []int{0}},
 	} {
 		kept, locked := planOmissions(t, test.omits...)

@@ -8,6 +8,12 @@ import (
 // AlarmWindow is how long after an unusual backup the last normal one is kept (R30).
 const AlarmWindow = 30 * day
 
+// Less than this is never unusual, since one edit can replace most of a tiny source.
+const (
+	LeastFiles = 25
+	LeastBytes = 16 << 20
+)
+
 // spareNormal keeps the backup before each unusual or suspect one, and the last with no flaw too, for AlarmWindow.
 // That one stays until then too, since nothing else shows why. It may itself be the last good one before the next.
 func spareNormal(backups []Backup, fates []Fate) {

@@ -20,12 +20,6 @@ const (
 	oddsFactor = 8
 )
 
-// Less than this is never unusual, since one edit can replace most of a tiny source.
-const (
-	LeastFiles = 25
-	LeastBytes = 16 << 20
-)
-
 // Comparison is what a new backup has that the last one of its series lacks.
 type Comparison struct {
 	Last                   *Backup // nil if there is none, or if it could not be read
@@ -42,7 +36,7 @@ type Comparison struct {
 
 // Weigh notes how many distinct chunks an earlier backup has, and the new one.
 func (c *Comparison) Weigh(earlier *Backup, itsChunks, chunks int) {
-	if itsChunks-chunks >= LeastFiles && itsChunks > 2*chunks {
+	if itsChunks-chunks >= policy.LeastFiles && itsChunks > 2*chunks {
 		c.richer = append(c.richer, earlier)
 	}
 }
@@ -111,7 +105,7 @@ func churnSince(last, b *Backup, newBytes, changedFiles uint64) *api.Churn {
 		}
 	}
 	churn := &api.Churn{NewBytes: newBytes, ChangedFiles: changedFiles, UsualBytes: before.UsualBytes, UsualFiles: before.UsualFiles}
-	churn.Unusual = bytes.farAbove(before.UsualBytes, LeastBytes) || files.farAbove(before.UsualFiles, LeastFiles)
+	churn.Unusual = bytes.farAbove(before.UsualBytes, policy.LeastBytes) || files.farAbove(before.UsualFiles, policy.LeastFiles)
 	if !churn.Unusual || before.Unusual { // one odd night is no habit, and two in a row are
 		churn.UsualBytes, churn.UsualFiles = bytes.habitAfter(before.UsualBytes), files.habitAfter(before.UsualFiles)
 	}

@@ -16,6 +16,9 @@ const mostPassed, mostFuller = 4096, 3
 // Omits returns the tags of all that the backup is known to leave out.
 func (b *Backup) Omits() policy.Omissions { return slices.Concat(b.Filters, b.Gaps) }
 
+// MayHaveGaps reports whether the backup may have failed to read much that an earlier one has.
+func (b *Backup) MayHaveGaps() bool { return len(b.Gaps) > 0 || b.Incomplete && !b.Tracked }
+
 // FullerThan returns the latest backups before last that may hold files which it lacks, and which a backup with some
 // omissions may have. The newest comes first. pastShrunk says that one which has shrunk may lack files too.
 func FullerThan(r rsm.Reader, last *Backup, omits policy.Omissions, pastShrunk bool) (fuller []*Backup) {

@@ -106,8 +106,11 @@ func (g *Gateway) compareWithAll(
 		if err := g.openTree(ctx, b); err != nil {
 			return compared, -1, err
 		}
-		if emptied, err := b.firstWithContents(n.deserted); emptied >= 0 || err != nil {
+		switch emptied, err := b.firstWithContents(n.deserted); {
+		case err != nil, emptied >= 0 && (record == last || last.MayHaveGaps()):
 			return compared, emptied, err
+		case emptied >= 0: // the last one has either accepted that, or excluded all that the folder holds
+			compared.Suspect = true
 		}
 		earlier, trees = append(earlier, b), append(trees, b.tree)
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
-	"github.com/lockvault/lockvault/internal/log/catalog"
 )
 
 // A gap is something that an incomplete backup could not read, and that an earlier backup of its series has. Many a
@@ -50,7 +49,7 @@ func gapsAmong(paths [][]byte, tags policy.Omissions, earlier []*openBackup) (ga
 		}
 		if isFile && !isGap {
 			smallFiles++
-			isGap = smallFiles == catalog.LeastFiles
+			isGap = smallFiles == policy.LeastFiles
 		}
 		if isGap && len(gaps) < mostGaps {
 			gaps = append(gaps, tag)
@@ -67,7 +66,7 @@ func weigh(reader *tree.Reader, path string) (much, isFile bool, _ error) {
 		case err != nil:
 			return false, false, err
 		case entry.Path == path && entry.Kind != tree.Dir:
-			return entry.Size >= catalog.LeastBytes, true, nil
+			return entry.Size >= policy.LeastBytes, true, nil
 		case entry.Kind != tree.Dir && entry.Path != tree.Join(path, "CACHEDIR.TAG"): // a cache that is skipped keeps its tag
 			return true, false, nil
 		}

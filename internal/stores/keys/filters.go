@@ -36,11 +36,10 @@ func (s *Service) Filters(source string, manifest *api.Manifest, now time.Time) 
 		}
 		tags = sums
 	}
-	// A client that does not say which switches it has may have both.
-	if c.Switches == nil || c.Switches.OneFileSystem {
+	if c.Switches.GetOneFileSystem() {
 		tags = append(tags, tagOf("one-file-system", nil))
 	}
-	if c.Switches == nil || c.Switches.ExcludeCaches {
+	if c.Switches.GetExcludeCaches() {
 		tags = append(tags, tagOf("exclude-caches", nil))
 	}
 	if c.Partial {

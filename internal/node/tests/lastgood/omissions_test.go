@@ -126,7 +126,7 @@ func TestR17_AnIncompleteBackupIsNotDisplacedByOneThatLacksMore(t *testing.T) {
 			require.NoError(t, err)
 			return id
 		}
-		for _, gap := range [][]string{{"share"}, names[:catalog.LeastFiles]} {
+		for _, gap := range [][]string{{"share"}, names[:policy.LeastFiles]} {
 			first, good := save(names[90]), save(names[91])
 			lacking := save(gap...)
 			save(gap...)
@@ -270,5 +270,46 @@ func TestKnownBug_F116_FilesThatVanishAndComeBackEncryptedRaiseNoAlarm(t *testin
 		attack := save(c, "east", client.FromFS(serverWithShare{chartsFrom(1000, 200)}))
 		require.GreaterOrEqual(t, expiringAt(c, nodetest.East, "ward")[good.ID], policy.ShrinkWindow)
 		knowntest.Expect(t, attack.Unusual, "a backup whose files were nearly all replaced is marked as unusual")
+	})
+}
+
+func TestR17_APatternThatMatchesNothingChangesNoVerdict(t *testing.T) {
+	srv := t.TempDir()
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		chartsFrom(0, 50).writeTo(t, srv)
+		c.save("east", client.Paths(srv))
+		noTemp := client.Filter{Exclude: []string{"*.tmp"}}
+		good := c.saveWithout(srv, noTemp)
+		chartsFrom(1000, 50).writeTo(t, srv)
+		require.True(t, c.saveWithout(srv, client.Filter{}).Unusual)
+		c.requireLastNormal(good.ID)
+
+		require.NoError(t, errors.Join(os.RemoveAll(srv), os.Mkdir(srv, 0o755)))
+		_, err := c.Client("east").Backup(t.Context(), client.Paths(srv), client.BackupOptions{Source: "ward", Filter: noTemp, AllowEmpty: true})
+		require.NoError(t, err)
+		c.saveWithout(srv, client.Filter{Exclude: []string{"*.temp"}})
+	})
+}
+
+func TestKnownBug_F119_AGapIsHiddenInAFolderThatStandsForManyUnreadFiles(t *testing.T) {
+	withSites(t, 1, func(t *testing.T, c twoSites) {
+		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: t.Context()}.ByHand(nodetest.MachineNamed("ward"))
+		defer done()
+		h.Incomplete = true
+		save := func(names ...string) client.BackupID {
+			h.Begin()
+			entries := []tree.Entry{{Path: "srv", Kind: tree.Dir}}
+			for _, name := range names {
+				entries = append(entries, tree.Entry{Path: name, Kind: tree.Dir}, nodetest.FileOf(name+"/f", 0))
+			}
+			id, err := h.Commit(&api.Manifest{Paths: [][]byte{[]byte("/")}, Coverage: &api.Coverage{LeftOut: [][]byte{[]byte("srv")}}}, entries...)
+			require.NoError(t, err)
+			return id
+		}
+		save("srv/own", "srv/share")
+		good := save("srv/own", "srv/share")
+		save("srv/own")
+		_, expires := c.expiring(east, "ward")[good]
+		knowntest.Expect(t, !expires, "the last backup with the share stays")
 	})
 }
