@@ -26,4 +26,4 @@ Fingerprints past the limit go into the case's reserve (`cases/reserve.go`), whi
 **Cost.** About 30 bytes in cell 0 for each version of a file, until the case closes. One more pass over the sources' trees for each 30,000 versions, which was not measured at scale. The reserve needs format level 3.
 A restore's warning and the state in `case list` go by the ordinary names, so they know of such a lookalike only after a review. A case on a relative path needs more rulings. A small PUT that takes over a second is stored as a large one is.
 
-**Tests.** The four `TestJ5_` tests in `casework`, and `TestACaseErasesAllOfThePatientAndNothingElse`.
+**Tests.** The four `TestJ5_` tests in `findings`, and `TestACaseErasesAllOfThePatientAndNothingElse`.

@@ -27,7 +27,7 @@ A hard link that no backup holds beside a known name is not found. To match it b
 
 ## Tests
 
-`internal/node/tests/casework/case_proof_test.go`, and `TestAnEarlierCopyThatLostItsOriginKeepsACaseOpen` in `cases`.
+`internal/node/tests/findings/case_proof_test.go`, and `TestAnEarlierCopyThatLostItsOriginKeepsACaseOpen` in `cases`.
 
 ## Cost
 

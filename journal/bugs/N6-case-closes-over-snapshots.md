@@ -22,7 +22,7 @@ Only the matches with the longest common end are shown at a time. Otherwise to i
 
 At first `case show` called a backup a lookalike although a later symlink proved it to hold the files, since it reviewed a case only when it had found nothing. An older test caught that.
 
-**Tests.** `casework/lookalikes_test.go`, and a step of `TestErasureRequests` in `e2e`. Three older tests have sibling folders with the same file names under other roots. Their officer now rules those out, and they still demand that exactly the right files go.
+**Tests.** `findings/lookalikes_test.go`, and a step of `TestErasureRequests` in `e2e`. Three older tests have sibling folders with the same file names under other roots. Their officer now rules those out, and they still demand that exactly the right files go.
 
 **Cost.** An officer has to rule on chance matches. A source that saves each home folder as a root has one for each `notes.txt`.
 

@@ -2,10 +2,14 @@ package nodetest
 
 import (
 	"context"
+	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -72,4 +76,61 @@ func (o Office) As(who vault.Identity) Office {
 // Recorded counts the events with an action in the trails that one site holds.
 func (s *Steered) Recorded(siteName, action string) int {
 	return Office{T: s.T, Ctx: s.T.Context(), Cluster: s.Cluster, Client: s.Client(siteName)}.Actions()[action]
+}
+
+// Found returns the paths that match a pattern in a source's backups.
+func Found(o Office, pattern, source string) (paths []string) {
+	o.Helper()
+	require.NoError(o, o.Find(o.Ctx, pattern, client.FindOptions{Source: source}, func(_ *client.Listing, e *client.Entry) error {
+		paths = append(paths, e.Path)
+		return nil
+	}))
+	return paths
+}
+
+// Folder returns a new folder with a small file at each path.
+func Folder(o Office, paths ...string) string {
+	top, err := filepath.EvalSymlinks(o.TempDir())
+	require.NoError(o, err)
+	for _, path := range paths {
+		require.NoError(o, os.MkdirAll(filepath.Dir(filepath.Join(top, path)), 0o700))
+		require.NoError(o, os.WriteFile(filepath.Join(top, path), []byte(path), 0o600))
+	}
+	return top
+}
+
+// Files returns what is in the files of all the source's backups.
+func Files(o Office, source string) (contents []string) {
+	o.Helper()
+	for listing, err := range o.List(o.Ctx, source) {
+		require.NoError(o, err)
+		require.False(o, listing.Unconfirmed)
+		require.NoError(o, o.Read(o.Ctx, listing.ID, client.ReadOptions{}, func(e *client.Entry, content io.Reader) error {
+			if e.Kind != client.File {
+				return nil
+			}
+			data, err := io.ReadAll(content)
+			contents = append(contents, string(data))
+			return err
+		}))
+	}
+	return contents
+}
+
+// Running starts the backup of a stream, which lasts until finish is called.
+func Running(o Office, site, name string) (finish func() client.BackupID) {
+	reader, writer := io.Pipe()
+	saved, from := make(chan client.BackupID, 1), o.Cluster.Client(site)
+	go func() {
+		defer close(saved)
+		if result, err := from.Backup(o.Ctx, client.Stream(name, reader), client.BackupOptions{Source: name}); assert.NoError(o, err) {
+			saved <- result.ID
+		}
+	}()
+	_, err := writer.Write([]byte("text"))
+	require.NoError(o, err)
+	return func() client.BackupID {
+		require.NoError(o, writer.Close())
+		return <-saved
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
@@ -21,44 +20,6 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
-
-func found(o nodetest.Office, pattern, source string) (paths []string) {
-	o.Helper()
-	require.NoError(o, o.Find(o.Ctx, pattern, client.FindOptions{Source: source}, func(_ *client.Listing, e *client.Entry) error {
-		paths = append(paths, e.Path)
-		return nil
-	}))
-	return paths
-}
-
-// folder returns a new folder with a small file at each path.
-func folder(o nodetest.Office, paths ...string) string {
-	top, err := filepath.EvalSymlinks(o.TempDir())
-	require.NoError(o, err)
-	for _, path := range paths {
-		require.NoError(o, os.MkdirAll(filepath.Dir(filepath.Join(top, path)), 0o700))
-		require.NoError(o, os.WriteFile(filepath.Join(top, path), []byte(path), 0o600))
-	}
-	return top
-}
-
-// running starts the backup of a stream, which lasts until finish is called.
-func running(o nodetest.Office, site, name string) (finish func() client.BackupID) {
-	reader, writer := io.Pipe()
-	saved, from := make(chan client.BackupID, 1), o.Cluster.Client(site)
-	go func() {
-		defer close(saved)
-		if result, err := from.Backup(o.Ctx, client.Stream(name, reader), client.BackupOptions{Source: name}); assert.NoError(o, err) {
-			saved <- result.ID
-		}
-	}()
-	_, err := writer.Write([]byte("text"))
-	require.NoError(o, err)
-	return func() client.BackupID {
-		require.NoError(o, writer.Close())
-		return <-saved
-	}
-}
 
 func TestClosingACaseWaitsForEarlierUploadsAndNoOthers(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
@@ -69,7 +30,7 @@ func TestClosingACaseWaitsForEarlierUploadsAndNoOthers(t *testing.T) {
 			require.Empty(o, closing)
 		}
 		for _, site := range nodetest.SiteNames {
-			finish := running(o, site, "chart")
+			finish := nodetest.Running(o, site, "chart")
 			startClosing()
 			id := finish()
 			require.ErrorIs(o, <-closing, client.Failed)
@@ -77,9 +38,9 @@ func TestClosingACaseWaitsForEarlierUploadsAndNoOthers(t *testing.T) {
 			_, err := o.Erase(o.Ctx, id)
 			require.NoError(o, err)
 		}
-		earlier := running(o, "west", "earlier")
+		earlier := nodetest.Running(o, "west", "earlier")
 		startClosing()
-		later := running(o, "west", "later")
+		later := nodetest.Running(o, "west", "later")
 		earlier()
 		require.NoError(o, <-closing)
 		later()
@@ -121,7 +82,7 @@ func TestACaseThatOnlyLocksHoldUpIsRetainedUntilTheFirstEnds(t *testing.T) {
 
 func TestACaseFollowsHardLinksAndARestoreHearsOfIt(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
-		top := folder(o, "patients/9/chart", "by-date/other")
+		top := nodetest.Folder(o, "patients/9/chart", "by-date/other")
 		at := func(path string) string { return filepath.Join(top, path) }
 		save := func() client.BackupID { return o.Save(client.Paths(top), client.BackupOptions{Source: "records"}) }
 		require.NoError(o, os.Link(at("patients/9/chart"), at("by-date/1")))
@@ -150,7 +111,7 @@ func TestACaseFollowsHardLinksAndARestoreHearsOfIt(t *testing.T) {
 		_, _, err = o.RedactCase(o.Ctx, otherName, open)
 		require.NoError(o, err)
 		require.NoError(o, o.CloseCase(o.Ctx, open))
-		require.Equal(o, []string{"by-date/other", "by-date/other", "by-date/1", "by-date/other"}, found(o, "by-date/*", ""))
+		require.Equal(o, []string{"by-date/other", "by-date/other", "by-date/1", "by-date/other"}, nodetest.Found(o, "by-date/*", ""))
 	})
 }
 
@@ -160,7 +121,7 @@ func TestOneFindIsOneEntryInTheTrail(t *testing.T) {
 		for i := range 400 { // several pages
 			many = append(many, fmt.Sprintf("b/%0200d", i))
 		}
-		top := folder(o, append(many, "a/x.txt", "a/deep/x.txt", "a.txt")...)
+		top := nodetest.Folder(o, append(many, "a/x.txt", "a/deep/x.txt", "a.txt")...)
 		for range 3 {
 			o.Save(client.Paths(top), client.BackupOptions{Source: "many"})
 		}
@@ -168,16 +129,16 @@ func TestOneFindIsOneEntryInTheTrail(t *testing.T) {
 		officer := o.As(vault.Identity{Name: "carol", Roles: vault.RoleCompliance})
 		require.NoError(o, officer.Register(o.Ctx))
 		require.Equal(o, map[string]int{"officer": 1, "read": 2}, o.Actions(), "without a cache, a backup reads its parent")
-		require.Len(o, found(officer, "x.txt", ""), 8)
+		require.Len(o, nodetest.Found(officer, "x.txt", ""), 8)
 		require.Equal(o, map[string]int{"officer": 1, "read": 2, "search": 1}, o.Actions())
 		for pattern, want := range map[string][]string{
 			"a/x.txt": {"a/x.txt"}, "/a/*.txt": {"a/x.txt"}, top + "/a/deep": {"a/deep"}, "*/x.txt": {"a/x.txt"}, "a/y/z": nil,
 			"a/**/x.*": {"a/deep/x.txt", "a/x.txt"}, "{a/deep,a}/x.txt": {"a/deep/x.txt", "a/x.txt"}, "b/*": many, "/**/a.txt": {"a.txt"},
 		} {
-			require.Equal(o, want, found(officer, pattern, "one"), pattern)
+			require.Equal(o, want, nodetest.Found(officer, pattern, "one"), pattern)
 		}
 		require.ErrorIs(o, o.Find(o.Ctx, strings.Repeat("{a,a}", 40), client.FindOptions{}, nil), client.Invalid)
-		require.Len(o, found(o.As(vault.Identity{Name: "one", Roles: vault.RoleSource, Source: "one"}), "a.txt", ""), 1)
+		require.Len(o, nodetest.Found(o.As(vault.Identity{Name: "one", Roles: vault.RoleSource, Source: "one"}), "a.txt", ""), 1)
 	})
 }
 
@@ -218,7 +179,7 @@ func TestAHoldOnASourceCoversItsFutureBackupsUntilItIsReleased(t *testing.T) {
 func TestRacingRedactionsAndErasuresLeaveWhatTheirAnswersSay(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		const backups = 24
-		top := folder(o, "a", "b", "c")
+		top := nodetest.Folder(o, "a", "b", "c")
 		var (
 			racing sync.WaitGroup
 			errs   [backups][3]error
@@ -246,7 +207,7 @@ func TestRacingRedactionsAndErasuresLeaveWhatTheirAnswersSay(t *testing.T) {
 				}
 				winners++
 				won[[]string{"redact", "redact", "erase"}[n]]++
-				require.Equal(o, [][]string{{"b", "c"}, {"a", "c"}, nil}[n], found(o, "*", fmt.Sprint("s", i)))
+				require.Equal(o, [][]string{{"b", "c"}, {"a", "c"}, nil}[n], nodetest.Found(o, "*", fmt.Sprint("s", i)))
 			}
 			require.Equal(o, 1, winners)
 		}
@@ -281,7 +242,7 @@ func TestRedactionsAreWholeOrAbsentThroughFaults(t *testing.T) {
 // redactThrough starts many redactions in the time that one takes, so that the fault finds one at each step.
 func redactThrough(o nodetest.Office, fault func(*nodetest.Cluster)) {
 	const backups = 30
-	top, ids, errs := folder(o, "a", "b"), make([]client.BackupID, backups), make([]error, backups)
+	top, ids, errs := nodetest.Folder(o, "a", "b"), make([]client.BackupID, backups), make([]error, backups)
 	sites := []*client.Client{o.Cluster.Client("east"), o.Cluster.Client("west")}
 	for i := range ids {
 		saved, err := sites[i%2].Backup(o.Ctx, client.Paths(top), client.BackupOptions{Source: fmt.Sprint("s", i)})

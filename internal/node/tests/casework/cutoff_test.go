@@ -38,7 +38,7 @@ func TestASmallBackupThatOutlastsACaseFailsWhateverItsHomeForgets(t *testing.T) 
 					saved <- err
 				}()
 				synctest.Wait()
-				line.cut()
+				line.Cut()
 				require.NoError(o, o.CloseCase(o.Ctx, open))
 				c.Restart(c.Site(0), func() {
 					for _, m := range c.Site(0) {
@@ -46,12 +46,12 @@ func TestASmallBackupThatOutlastsACaseFailsWhateverItsHomeForgets(t *testing.T) 
 					}
 				})
 				lengthenLog(30)
-				line.mend()
+				line.Mend()
 				close(source.Resume)
 				require.ErrorIs(o, <-saved, client.Unavailable)
-				require.Empty(o, found(o, "[cr]*", "ward"))
+				require.Empty(o, nodetest.Found(o, "[cr]*", "ward"))
 				o.Save(client.FromFS(source), client.BackupOptions{Source: "ward"})
-				require.Equal(o, []string{"rota"}, found(o, "[cr]*", "ward"))
+				require.Equal(o, []string{"rota"}, nodetest.Found(o, "[cr]*", "ward"))
 			})
 		})
 	}

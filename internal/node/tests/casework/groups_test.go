@@ -5,7 +5,6 @@ package casework_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -39,24 +38,6 @@ func (n *watchedNetwork) Dial(ctx context.Context, address string) (net.Conn, er
 	return n.Network.Dial(ctx, address)
 }
 
-// files returns what is in the files of all the source's backups.
-func files(o nodetest.Office, source string) (contents []string) {
-	o.Helper()
-	for listing, err := range o.List(o.Ctx, source) {
-		require.NoError(o, err)
-		require.False(o, listing.Unconfirmed)
-		require.NoError(o, o.Read(o.Ctx, listing.ID, client.ReadOptions{}, func(e *client.Entry, content io.Reader) error {
-			if e.Kind != client.File {
-				return nil
-			}
-			data, err := io.ReadAll(content)
-			contents = append(contents, string(data))
-			return err
-		}))
-	}
-	return contents
-}
-
 // Backups start in a steady stream, so the death finds groups at every step.
 func TestAnEntryNodeThatDiesAmidItsGroupsFailsNoBackupAndLeavesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -74,14 +55,14 @@ func TestAnEntryNodeThatDiesAmidItsGroupsFailsNoBackupAndLeavesNothing(t *testin
 				retries.Add(saved.Retries)
 			}
 		}
-		save(0, folder(east, "file 0"))
+		save(0, nodetest.Folder(east, "file 0"))
 		began := time.Now()
-		save(1, folder(east, "file 1"))
+		save(1, nodetest.Folder(east, "file 1"))
 		gap := 3 * time.Since(began) / backups
 		entry := slices.IndexFunc(c.Machines, func(m *nodetest.Machine) bool { return m.Config.Self().Address == *network.last.Load() })
 		var saving sync.WaitGroup
 		for i := 2; i < backups; i++ {
-			top := folder(east, fmt.Sprint("file ", i))
+			top := nodetest.Folder(east, fmt.Sprint("file ", i))
 			saving.Go(func() { save(i, top) })
 			time.Sleep(gap)
 		}
@@ -102,7 +83,7 @@ func TestAnEntryNodeThatDiesAmidItsGroupsFailsNoBackupAndLeavesNothing(t *testin
 			require.EqualValues(t, backups*vault.KeyShards, status.Sites[s].KeySlots)
 			reader := nodetest.Office{T: t, Client: c.Client(name), Cluster: c, Ctx: t.Context()}
 			for i := range backups {
-				require.Equal(t, []string{fmt.Sprint("file ", i)}, files(reader, fmt.Sprint("s", i)))
+				require.Equal(t, []string{fmt.Sprint("file ", i)}, nodetest.Files(reader, fmt.Sprint("s", i)))
 			}
 		}
 	})
@@ -134,7 +115,7 @@ func TestASmallBackupThatReadBeforeACaseClosedIsNotMade(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.InOffice(t, func(o nodetest.Office) {
-				top := folder(o, "chart", "other")
+				top := nodetest.Folder(o, "chart", "other")
 				chart := filepath.Join(top, "chart")
 				earlier := o.Save(client.Paths(top), client.BackupOptions{Source: "earlier"})
 				open, calls := o.Opened("DSR", chart), 0
@@ -145,18 +126,18 @@ func TestASmallBackupThatReadBeforeACaseClosedIsNotMade(t *testing.T) {
 					if read > 0 && calls == 0 {
 						calls++
 						require.NoError(o, os.Remove(chart))
-						line.cut()
+						line.Cut()
 						c.meanwhile(o, open)
-						line.mend()
+						line.Mend()
 					}
 				}})
 				if c.want == nil {
 					require.ErrorIs(o, err, client.Unavailable)
-					require.Empty(o, found(o, "*", "records"))
+					require.Empty(o, nodetest.Found(o, "*", "records"))
 					return
 				}
 				require.NoError(o, err)
-				require.Equal(o, c.want, files(o, "records"))
+				require.Equal(o, c.want, nodetest.Files(o, "records"))
 			})
 		})
 	}

@@ -15,32 +15,9 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// line is a client's network. While it is cut, as while the client is frozen, no node hears from it.
-type line struct {
-	nodetest.NarrowNetwork
-	jam nodetest.Jam
-}
-
-func newLine(o nodetest.Office) *line {
-	l := &line{jam: nodetest.Jam{Network: &o.Cluster.Network}}
-	l.Network = &l.jam
-	return l
-}
-
-func cuttable(o nodetest.Office) (*client.Client, *line) {
-	l := newLine(o)
+func cuttable(o nodetest.Office) (*client.Client, *nodetest.Line) {
+	l := nodetest.NewLine(o)
 	return o.Cluster.ClientOn(nodetest.SiteNames[0], l), l
-}
-
-func (l *line) cut() {
-	l.Only.Store(new(""))
-	l.jam.Begin()
-}
-
-// mend drops what was held.
-func (l *line) mend() {
-	l.jam.Drop()
-	l.Only.Store(nil)
 }
 
 // slowWard starts a small backup, which waits for its source until resume is called.
@@ -71,7 +48,7 @@ func TestAClosingWaitsForASmallBackupWhoseSourceIsSlow(t *testing.T) {
 				time.AfterFunc(30*time.Second, resume)
 				require.ErrorIs(o, o.CloseCase(o.Ctx, open), want)
 				require.NoError(o, <-saved)
-				require.Equal(o, []string{"rota"}, found(o, "rota", "ward"))
+				require.Equal(o, []string{"rota"}, nodetest.Found(o, "rota", "ward"))
 				requireNoUploads(o)
 			})
 		}
@@ -136,9 +113,9 @@ func TestKnownBug_L36_AClosingFailsASmallBackupThatNoNodeHearsFromMeanwhile(t *t
 		open := o.Opened("DSR", "letter")
 		own, line := cuttable(o)
 		resume, saved := slowWard(o, own)
-		line.cut()
+		line.Cut()
 		require.NoError(o, o.CloseCase(o.Ctx, open))
-		line.mend()
+		line.Mend()
 		resume()
 		err = <-saved
 	})

@@ -1,6 +1,6 @@
 //go:build unix
 
-package casework_test
+package findings_test
 
 import (
 	"errors"
@@ -113,7 +113,7 @@ func TestTheReportFollowsACaseThroughEveryChange(t *testing.T) {
 
 func TestTheWindowsUseIncludesTheBackupsRunningTime(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
-		finish := []func() client.BackupID{running(o, "east", "a"), running(o, "west", "b")}
+		finish := []func() client.BackupID{nodetest.Running(o, "east", "a"), nodetest.Running(o, "west", "b")}
 		time.Sleep(4 * time.Minute)
 		for _, end := range finish {
 			end()

@@ -1,6 +1,6 @@
 //go:build unix
 
-package casework_test
+package findings_test
 
 import (
 	"fmt"
@@ -82,7 +82,7 @@ func TestASnapshotKeepsACaseOpenUntilItIsIncluded(t *testing.T) {
 
 				require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", finding))
 				require.NoError(o, answer(o, "DSR"))
-				require.Empty(o, found(o, "scan", "proxy"))
+				require.Empty(o, nodetest.Found(o, "scan", "proxy"))
 				require.Equal(o, 1, o.Actions()["case include"])
 			})
 		})
@@ -104,7 +104,7 @@ func TestASnapshotInsideTheLiveFilesRootKeepsACaseOpen(t *testing.T) {
 			require.Equal(o, []string{c.at(snapshot)}, finding.Lookalikes)
 			require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", finding))
 			require.NoError(o, answer(o, "DSR"))
-			require.Empty(o, found(o, "scan", "s"))
+			require.Empty(o, nodetest.Found(o, "scan", "s"))
 		})
 	}
 }
@@ -305,7 +305,7 @@ func TestN50_IncludingASnapshotTakesNoNeighbourWithTheSameFormAlong(t *testing.T
 			require.NoError(c, c.RuleOutOfCase(c.Ctx, "DSR", neighbour, "another patient"))
 
 			require.NoError(c, answer(c.Office, "DSR"))
-			require.Equal(c, []string{"patients/4472/form"}, found(c.Office, "form", "proxy"))
+			require.Equal(c, []string{"patients/4472/form"}, nodetest.Found(c.Office, "form", "proxy"))
 		})
 	}
 }
@@ -358,7 +358,7 @@ func TestASnapshotSharesOnlyThePathsLastName(t *testing.T) {
 				_, err := o.OpenCaseAllowing(o.Ctx, client.AnyMayBeAbsent, "DSR", paths, []string{"*"}, time.Time{})
 				require.NoError(o, err)
 				requireIncluded(c, snapshot)
-				require.Empty(o, found(o, "scan", "s"))
+				require.Empty(o, nodetest.Found(o, "scan", "s"))
 			})
 		})
 	}

@@ -1,6 +1,6 @@
 //go:build unix
 
-package casework_test
+package findings_test
 
 import (
 	"fmt"
@@ -30,8 +30,8 @@ func TestJ2_AnInclusionTeachesACaseNothingOfOtherBackups(t *testing.T) {
 		require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", days[0]))
 		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
 		require.Equal(o, unruled, undecided(o, "DSR").Backup.ID)
-		require.Len(o, found(o, "invoice", "desk"), 2)
-		require.Empty(o, found(o, "scan", "desk"))
+		require.Len(o, nodetest.Found(o, "invoice", "desk"), 2)
+		require.Empty(o, nodetest.Found(o, "scan", "desk"))
 	})
 }
 
@@ -45,8 +45,8 @@ func TestJ2_AnInclusionCountsInsideAFolderThatIsRuledOut(t *testing.T) {
 		require.NoError(o, o.RuleOutOfCase(o.Ctx, "DSR", undecided(o, "DSR"), "another patient"))
 		require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", undecided(o, "DSR")))
 		require.NoError(o, answer(o, "DSR"))
-		require.Empty(o, found(o, "scan", "clinic"))
-		require.Len(o, found(o, "invoice", "clinic"), 1)
+		require.Empty(o, nodetest.Found(o, "scan", "clinic"))
+		require.Len(o, nodetest.Found(o, "invoice", "clinic"), 1)
 	})
 }
 
@@ -65,12 +65,12 @@ func TestJ2_WhatIsRuledOutOutranksALearntNameButNotTheCasesOwnPath(t *testing.T)
 			require.NoError(o, os.Symlink(c.at(target), c.at("srv/patients/4471")))
 			c.backUp("s", "srv")
 			redactWhatIsDue(o, "DSR")
-			require.Len(o, found(o, "invoice", "s"), 1)
-			require.Equal(o, gone, len(found(o, "notes", "s")) == 0)
+			require.Len(o, nodetest.Found(o, "invoice", "s"), 1)
+			require.Equal(o, gone, len(nodetest.Found(o, "notes", "s")) == 0)
 
 			require.NoError(o, o.AddPathsToCase(o.Ctx, client.NoneMayBeAbsent, open, []string{c.at("usb/in/4471")}))
 			require.NoError(o, answer(o, "DSR"))
-			require.Empty(o, found(o, "invoice", "s"))
+			require.Empty(o, nodetest.Found(o, "invoice", "s"))
 		})
 	}
 }
@@ -84,7 +84,7 @@ func TestJ5_ARelativePathHasLookalikesInOtherSources(t *testing.T) {
 			c.backUp("proxy", root)
 			o.Opened("DSR", "patients/4471")
 			requireIncluded(c, lookalike)
-			require.Empty(o, found(o, "scan", "proxy"))
+			require.Empty(o, nodetest.Found(o, "scan", "proxy"))
 		})
 	}
 }

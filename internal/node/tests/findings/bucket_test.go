@@ -1,6 +1,6 @@
 //go:build unix
 
-package casework_test
+package findings_test
 
 import (
 	"io"
@@ -82,7 +82,7 @@ func TestJ1_ARulingLeavesOtherBackupsOfTheSameDateAlone(t *testing.T) {
 		require.Len(o, findings(o, "DSR"), len(letters)-1)
 		require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", together[1]))
 		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
-		require.Len(o, found(o, "letter-*", bucketSource), len(letters)-1)
+		require.Len(o, nodetest.Found(o, "letter-*", bucketSource), len(letters)-1)
 		require.Len(o, findings(o, "DSR"), len(letters)-2)
 	})
 }
@@ -97,14 +97,14 @@ func TestJ5_ACaseOnKeysHasLookalikesButNoNeighbours(t *testing.T) {
 			require.Equal(o, []string{"2026/" + path}, finding.Lookalikes)
 			require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", finding))
 			require.NoError(o, answer(o, "DSR"))
-			require.Equal(o, []string{"patients/4472/note"}, found(o, "note", bucketSource))
+			require.Equal(o, []string{"patients/4472/note"}, nodetest.Found(o, "note", bucketSource))
 		})
 	}
 }
 
 func TestJ5_ASmallPutThatAClosingMissedFails(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
-		l := newLine(o)
+		l := nodetest.NewLine(o)
 		config, err := o.Cluster.Secrets.Client(endpointIdentity)
 		require.NoError(o, err)
 		endpoint, err := client.New(config, client.Options{Cache: client.NoCache{}, Network: l})
@@ -117,13 +117,13 @@ func TestJ5_ASmallPutThatAClosingMissedFails(t *testing.T) {
 		unheardPut := func(key string, meanwhile func()) error {
 			body, sender := io.Pipe()
 			ended := make(chan error, 1)
-			l.cut()
+			l.Cut()
 			go func() { ended <- b.put(key, body) }()
 			_, err := sender.Write([]byte("scan"))
 			require.NoError(o, err)
 			time.Sleep(3 * time.Second)
 			meanwhile()
-			l.mend()
+			l.Mend()
 			require.NoError(o, sender.Close())
 			return <-ended
 		}
@@ -132,7 +132,7 @@ func TestJ5_ASmallPutThatAClosingMissedFails(t *testing.T) {
 		err = unheardPut("patients/4471/mri", func() { require.NoError(o, answer(o, "DSR")) })
 		require.ErrorIs(o, err, client.Unavailable)
 		require.ErrorContains(o, err, "was being closed")
-		require.Equal(o, []string{"patients/4472/mri"}, found(o, "mri", bucketSource))
+		require.Equal(o, []string{"patients/4472/mri"}, nodetest.Found(o, "mri", bucketSource))
 	})
 }
 
@@ -172,7 +172,7 @@ func TestJ5_AClosingWaitsForASlowSmallPut(t *testing.T) {
 		require.ErrorIs(o, <-closing, client.Failed)
 		require.NoError(o, answer(o, "DSR"))
 		require.NoError(o, slowPut("patients/4472/mri", func() {}), "it began after the closing")
-		require.Equal(o, []string{"patients/4472/mri"}, found(o, "mri", bucketSource))
+		require.Equal(o, []string{"patients/4472/mri"}, nodetest.Found(o, "mri", bucketSource))
 	})
 }
 

@@ -1,6 +1,6 @@
 //go:build unix
 
-package casework_test
+package findings_test
 
 import (
 	"fmt"
@@ -24,7 +24,9 @@ type clinic struct {
 	top string
 }
 
-func newClinic(o nodetest.Office, paths ...string) clinic { return clinic{o, folder(o, paths...)} }
+func newClinic(o nodetest.Office, paths ...string) clinic {
+	return clinic{o, nodetest.Folder(o, paths...)}
+}
 
 func (c clinic) at(path string) string { return filepath.Join(c.top, path) }
 
@@ -134,8 +136,8 @@ func TestACaseClosesOnlyOnceItsFileIsGoneByEveryWay(t *testing.T) {
 			nodetest.InOffice(t, func(o nodetest.Office) {
 				hide(newClinic(o, chart, "records/records/list", "records/other", "etc/hosts"))
 				require.NoError(o, answer(o, "DSR"))
-				require.Empty(o, found(o, "chart", ""))
-				require.NotEmpty(o, found(o, "other", ""))
+				require.Empty(o, nodetest.Found(o, "chart", ""))
+				require.NotEmpty(o, nodetest.Found(o, "other", ""))
 			})
 		})
 	}
@@ -180,8 +182,8 @@ func TestARedactionOfASymlinkLeavesWhatItPointsTo(t *testing.T) {
 		require.NoError(o, os.Symlink("../../templates", c.at("patients/9/forms")))
 		_, _, err := o.Redact(o.Ctx, c.backUp("s", "."), []string{"patients/9/forms"})
 		require.NoError(o, err)
-		require.Empty(o, found(o, "forms", "s"))
-		require.Equal(o, []string{"templates/letter"}, found(o, "letter", "s"))
+		require.Empty(o, nodetest.Found(o, "forms", "s"))
+		require.Equal(o, []string{"templates/letter"}, nodetest.Found(o, "letter", "s"))
 	})
 }
 
@@ -223,7 +225,7 @@ func TestOneSourcesSymlinkTakesNothingFromAnother(t *testing.T) {
 		c.backUp("faulty", ".")
 		o.Opened("DSR", c.at("patients/9"))
 		require.NoError(o, answer(o, "DSR"))
-		require.Len(o, found(o, "ledger", "honest"), 1)
+		require.Len(o, nodetest.Found(o, "ledger", "honest"), 1)
 	})
 }
 
@@ -266,12 +268,12 @@ func TestFindAndRestoresPlaceAPathAsACaseDoes(t *testing.T) {
 		c.backUp("letter", "letters/4471.pdf")
 		folder := c.backUp("folder", "patients/4471")
 		for _, pattern := range []string{c.at("letters/4471.pdf"), c.at("letters/*.pdf"), "4471.*"} {
-			require.Equal(o, []string{"4471.pdf"}, found(o, pattern, "letter"), pattern)
+			require.Equal(o, []string{"4471.pdf"}, nodetest.Found(o, pattern, "letter"), pattern)
 		}
 		for _, pattern := range []string{c.at("patients/4471"), c.at("patients"), "4471"} {
-			require.Equal(o, []string{"."}, found(o, pattern, "folder"), pattern)
+			require.Equal(o, []string{"."}, nodetest.Found(o, pattern, "folder"), pattern)
 		}
-		require.Equal(o, []string{"chart"}, found(o, "*", "folder"))
+		require.Equal(o, []string{"chart"}, nodetest.Found(o, "*", "folder"))
 
 		o.Opened("DSR", c.at("patients/4471/chart"))
 		references, err := o.OpenCasesIn(o.Ctx, folder, "/chart")

@@ -1,6 +1,6 @@
 //go:build unix
 
-package casework_test
+package bigcases_test
 
 import (
 	"encoding/binary"
@@ -20,7 +20,7 @@ import (
 func TestAStartDoesNotLogEveryCaseAgain(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		const notes = 4 * 2555
-		o.Save(client.Paths(folder(o, "patients/4471")), client.BackupOptions{Source: "records"})
+		o.Save(client.Paths(nodetest.Folder(o, "patients/4471")), client.BackupOptions{Source: "records"})
 		o.Opened("DSR-1", "patients/4471")
 		var noting errgroup.Group
 		noting.SetLimit(256)

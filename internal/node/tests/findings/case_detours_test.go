@@ -1,6 +1,6 @@
 //go:build unix
 
-package casework_test
+package findings_test
 
 import (
 	"fmt"
@@ -150,7 +150,7 @@ func TestAnEarlierBackupThroughTheSameSymlinkKeepsACaseOpen(t *testing.T) {
 		_, _, err := o.Redact(o.Ctx, earlier, []string{c.at("current/9")})
 		require.NoError(o, err)
 		require.NoError(o, answerRulingOut(o, "DSR"))
-		require.Len(o, found(o, "chart", "s"), 1)
+		require.Len(o, nodetest.Found(o, "chart", "s"), 1)
 	})
 }
 
@@ -165,7 +165,7 @@ func TestAnEarlierBackupWhoseSymlinkNoLaterOneWasNamedThroughKeepsACaseOpen(t *t
 		require.ErrorIs(o, answer(o, "DSR"), client.Failed)
 		require.NoError(o, o.IncludeInCase(o.Ctx, "DSR", undecided(o, "DSR")))
 		require.NoError(o, answer(o, "DSR"))
-		require.Empty(o, found(o, "chart", "s"))
+		require.Empty(o, nodetest.Found(o, "chart", "s"))
 	})
 }
 
@@ -187,7 +187,7 @@ func TestACaseFindsAnEarlierBackupThroughASymlinkToItsVeryFolder(t *testing.T) {
 			c.backUp("s", "ana")
 			o.Opened("DSR", c.at("ana"))
 			requireIncluded(c, "current")
-			require.Empty(o, found(o, "chart", "s"))
+			require.Empty(o, nodetest.Found(o, "chart", "s"))
 		})
 	}
 }

@@ -1,6 +1,6 @@
 //go:build unix
 
-package casework_test
+package findings_test
 
 import (
 	"testing"
