@@ -15,7 +15,7 @@ and a restore of the original exits 5 there. The same goes for an erasure and an
 A twin that has lost its log has lost the copy's upload and key shards too. So once the twin has restarted, the home does not cancel an undecided redaction. It opens the upload there again,
 has the twin fetch the packs, stores the key there, and only then asks for the decision, which destroys the original's key (`resendCopy`).
 
-**Tests.** `TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt` and `TestR6_ATwinHasAllOfACopyThatIsSentAgainBeforeItDecides` in `changes` fail without it.
+**Tests.** `TestR6_ARedactedCopyIsCommittedOnlyOnceBothSitesListIt` and `TestR6_ATwinHasAllOfACopyThatIsSentAgainBeforeItDecides` in `doubt` fail without it.
 
 **What is open.** A home that has restarted cancels, as `TestKnownBug_L11` shows. Beside an empty twin it cannot tell two pasts apart. In one, the twin decided the redaction and listed the copy.
 In the other, the twin never heard of it, the home ran on other disks and refused the client's repeat for good, and its own disks were then put back. Its disks and the twin's are the same in both.

@@ -15,7 +15,7 @@ The home lists it as `committed`, and tells the twin before it tells the client.
 as `unconfirmed` until it has compared itself, and afterwards those that it found at the twin. Such a one can still vanish, if the twin never had it
 and the home then loses its disks as well. Exit 5 in its place would keep a site that lost power and its twin from restoring that source.
 
-**Tests.** `node/tests/changes/doubt_test.go` cuts the link at each of the three crossings, and then empties neither site, the home or the twin, for a small backup and a stream.
+**Tests.** `node/tests/doubt/doubt_test.go` cuts the link at each of the three crossings, and then empties neither site, the home or the twin, for a small backup and a stream.
 
 The history check's three allowances for a commit that vanishes are gone. It lets the twin list `unconfirmed` only until the client is told, or after the twin has lost its log,
 and the home list what the twin lacks only while it is alone. Four tests that waited for the home to list a pending commit now read its log, and one that required that listing requires its absence.

@@ -40,4 +40,4 @@ The twin then restored the row. To test it, the twin's disks were copied during 
 The last fault might be mended. The one before it cannot be: a twin that restores during the doubt does so from any image of that time, since nothing in the image tells it that the doubt has ended.
 So any fix widens [X1](X1-whole-machines-go-back.md), from images made before the twin logs an erasure to all made during a cut of any length. That trades an exit 5 for erased data being served, and the attempt was dropped.
 
-**Test.** `TestKnownBug_L42_TheTwinListsARemovalInDoubtAndCannotRestoreIt` in `changes`.
+**Test.** `TestKnownBug_L42_TheTwinListsARemovalInDoubtAndCannotRestoreIt` in `doubt`.

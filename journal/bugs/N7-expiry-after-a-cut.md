@@ -17,7 +17,7 @@ Fixed. Nothing expires until the sites have been in touch again for as long as t
 
 **A wrong first draft.** A new cluster's sites may take long to meet, which is no separation. The first draft stopped measuring until the twin next answered. A cut within a second of the first backup would then have gone uncounted. Now the count is only reset, for as long as the cell has never had a backup.
 
-**Tests.** `catalog/pause_test.go` and `changes/apart_test.go`: a cut, a home that is down, and a cut that ends in a power cut with clocks two days fast. The reproduction's hold now succeeds at its second try, a minute after the link returns.
+**Tests.** `catalog/pause_test.go` and `expiry/apart_test.go`: a cut, a home that is down, and a cut that ends in a power cut with clocks two days fast. The reproduction's hold now succeeds at its second try, a minute after the link returns.
 
 **Cost.** One tick every 4 s while apart. Space comes back up to a day later. A link that is down over half the time stops expiry. `gc --wait` waits out a pause of up to 10 s, so that an election or a quick restart changes nothing for scripts.
 

@@ -33,6 +33,6 @@ Two backups whose numbers each equal their own starting time still count as one 
 
 **Cost.** One HMAC and one regular expression for each backup, and six bytes in its record. A source that spans the upgrade gets one more lock in each tier, for the first tagged backup. A series that ends keeps its last backups, as a retired source does.
 
-**Tests.** `TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves` in `changes`, and three in `policy`.
+**Tests.** `TestR17_APolicyKeepsTheNewestBackupOfEachThingThatASourceSaves` in `expiry`, and three in `policy`.
 
 **What the tag gives away.** Old log files keep it past an erasure. Whoever has those and the master secret can test a guess at the paths that an erased backup named, though not at anything in them. 0.5.0's tag of 16 bits allowed the same with less certainty. With 16 bits here, about one of 52,000 machines with two series would have had them counted as one, which loses data.

@@ -1,4 +1,4 @@
-package changes_test
+package expiry_test
 
 import (
 	"testing"
