@@ -275,24 +275,24 @@ func TestKnownBug_F116_FilesThatVanishAndComeBackEncryptedRaiseNoAlarm(t *testin
 
 func TestR17_APatternThatMatchesNothingChangesNoVerdict(t *testing.T) {
 	srv := t.TempDir()
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(0, 50).writeTo(t, srv)
-		c.save("east", client.Paths(srv))
+		save(c, "east", client.Paths(srv))
 		noTemp := client.Filter{Exclude: []string{"*.tmp"}}
-		good := c.saveWithout(srv, noTemp)
+		good := saveWithout(c, srv, noTemp)
 		chartsFrom(1000, 50).writeTo(t, srv)
-		require.True(t, c.saveWithout(srv, client.Filter{}).Unusual)
-		c.requireLastNormal(good.ID)
+		require.True(t, saveWithout(c, srv, client.Filter{}).Unusual)
+		requireLastNormal(c, good.ID)
 
 		require.NoError(t, errors.Join(os.RemoveAll(srv), os.Mkdir(srv, 0o755)))
 		_, err := c.Client("east").Backup(t.Context(), client.Paths(srv), client.BackupOptions{Source: "ward", Filter: noTemp, AllowEmpty: true})
 		require.NoError(t, err)
-		c.saveWithout(srv, client.Filter{Exclude: []string{"*.temp"}})
+		saveWithout(c, srv, client.Filter{Exclude: []string{"*.temp"}})
 	})
 }
 
 func TestKnownBug_F119_AGapIsHiddenInAFolderThatStandsForManyUnreadFiles(t *testing.T) {
-	withSites(t, 1, func(t *testing.T, c twoSites) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: t.Context()}.ByHand(nodetest.MachineNamed("ward"))
 		defer done()
 		h.Incomplete = true
@@ -309,7 +309,7 @@ func TestKnownBug_F119_AGapIsHiddenInAFolderThatStandsForManyUnreadFiles(t *test
 		save("srv/own", "srv/share")
 		good := save("srv/own", "srv/share")
 		save("srv/own")
-		_, expires := c.expiring(east, "ward")[good]
+		_, expires := expiringAt(c, nodetest.East, "ward")[good]
 		knowntest.Expect(t, !expires, "the last backup with the share stays")
 	})
 }
