@@ -210,7 +210,7 @@ func manyRefs(packs int) refset.Set {
 }
 
 func commitOf(refs refset.Set) Commit {
-	return Commit{Refs: refs, Files: 1, Wraps: [...]*catalog.Wrap{{Secret: 10}, {Secret: 11}}}
+	return Commit{Refs: refs, Files: 1, Wraps: [...]*catalog.Wrap{{Secret: 10}, {Secret: 11}}, Waived: catalog.AnyName | catalog.NoQuota}
 }
 
 func (r *rig) backup(home vault.Site, request *api.BeginRequest) vault.BackupID {
