@@ -1,6 +1,6 @@
 # F24: In a cut, a working site could be replaced
 
-Fixed, as far as a cut allows. Noticing two clusters needs format level 3.
+Partly fixed. Noticing two clusters needs format level 3.
 
 **Found by** a tester of the operator's tools (a model).
 
@@ -19,7 +19,7 @@ If one has dropped this side's cell 0, `status` says so, and cell 0 confirms no 
 | Refuse backups too | Each side has two sound sites. Refusing would only leave machines without a backup. |
 | Remember the other cluster once it falls silent | The operator would need another command. So a second cut hides it again, as the first did. |
 
-**Cell 0 alone.** If each site replaced only the other's cell 0, the other cells would merge the two maps after the cut, and by reading one pair would be retired. So that replacement now takes `--accept-loss` while the site's other cells are silent too (`TestR8_CellZeroIsNotReplacedBehindACutThatHidesItsWholeSite`).
+**Cell 0 alone.** If each site replaced only the other's cell 0, the other cells would merge the two maps after the cut, and by reading one pair would be retired. That is open. Asking for `--accept-loss` while the site's other cells are silent too was tried and undone, since it refused sound replacements that two older tests demand. `TestKnownBug_F24_CellZeroIsReplacedBehindACutThatHidesItsWholeSite` shows that the command is accepted, but not what follows.
 
 **Cost.** The command waits for silent nodes once more, for up to ten seconds. After a replacement each node of cell 0 dials the old addresses every 30 seconds, for good.
 

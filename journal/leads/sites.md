@@ -11,7 +11,7 @@
 | `takeUpKeptHolds` settles for three answers. | Shown, and fixed. | [F182](../bugs/F182-lost-hold-on-silent-nodes.md) |
 | `accept-mounts` or a new `data_dir` leaves key shards behind. | True. It is the known limit on copies of key folders, and is now said. | [F167](../bugs/F167-moved-data-folder-keeps-key-shards.md) |
 | A cell that 0.6.0 filled with narrowed packs may not finish its refill. | Shown, and open. | [F171](../bugs/F171-refill-that-filled-up-before-the-upgrade.md) |
-| `cell replace` of cell 0 was accepted both ways in a cut. | Shown, and fixed. | [F24](../bugs/F24-working-site-replaced-in-a-cut.md) |
+| `cell replace` of cell 0 was accepted both ways in a cut. | Noticed in a cluster of one cell. Open with several. | [F24](../bugs/F24-working-site-replaced-in-a-cut.md) |
 | The nodes that take a mark need not be asked, and a missing mark counts as a witness. | Fixed. | V4, [F162](../bugs/F162-blank-twin-vouched-for-too-few-marks.md) |
 | `CellSilent` does not fire when a whole site is silent. | No harm. | `OtherSiteUnreachable` does, and is as critical. |
 | Y4: a stopped node left a store open. | Not settled. | `keys+park` 19679 passed once, but a seed does not replay exactly. |

@@ -24,8 +24,6 @@ const (
 	surveyPatience = 10 * time.Second
 	// longCheck leaves the rest of a replacement most of a ticket's life.
 	longCheck = requests.TicketLife / 8
-	// cellsAskedOfCut is how many silent cells are taken for a silent site.
-	cellsAskedOfCut = 4
 	// maxLossBytes bounds what an error or an audit entry says of the cells that lack something.
 	maxLossBytes = catalog.MaxReasonBytes
 )
@@ -64,9 +62,8 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 			})
 		}
 	}
-	doubt := s.mayBeCutOff(ctx, lost)
 	all.Wait()
-	loss := strings.Join(slices.DeleteFunc(slices.Concat(lacks, needs, []string{doubt}), func(lack string) bool { return lack == "" }), "; ")
+	loss := strings.Join(slices.DeleteFunc(slices.Concat(lacks, needs), func(lack string) bool { return lack == "" }), "; ")
 	loss = strings.ToValidUTF8(loss[:min(len(loss), maxLossBytes)], "")
 	if err := cmp.Or(cmp.Or(refusals...), ctx.Err()); err != nil || loss == "" {
 		return "", err
@@ -76,23 +73,6 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 			"Start the nodes that are down, at both sites. If those of %s are gone for good, --accept-loss gives up what only they had", loss, m.Sites[here.Other()].Name)
 	}
 	return loss, nil
-}
-
-// mayBeCutOff says that the other site could be replacing this one's cell 0 just now. Otherwise it is empty. The cells that
-// stay would later merge the two maps into one, and so retire a pair of cells that had acknowledged backups.
-func (s *Service) mayBeCutOff(ctx context.Context, lost []vault.CellID) string {
-	m, other := s.Peers.Map(), s.Peers.Self().SiteID().Other()
-	var kept []vault.CellID
-	for id, cell := range m.Cells {
-		if cell.TakesPacks() && !slices.Contains(lost, vault.CellID(id)) {
-			kept = append(kept, vault.CellID(id))
-		}
-	}
-	if !slices.Contains(lost, 0) || len(kept) == 0 ||
-		slices.ContainsFunc(kept[:min(len(kept), cellsAskedOfCut)], func(cell vault.CellID) bool { return s.Rebuild.Leads(ctx, other, cell) }) {
-		return ""
-	}
-	return fmt.Sprintf("the other cells at %s are silent too, so it may only be cut off, and if it is lost, site replace is the command", m.Sites[other].Name)
 }
 
 // parkedIn says that a cell which stays has parked backups, whose only packs may be in one that is replaced. Otherwise it is empty.

@@ -52,10 +52,11 @@ func slowShards(slow *atomic.Bool) func(vfs.FS) vfs.FS {
 func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) {
 	for name, size := range map[string]int{"small": 9 << 10, "large": 2 << 20} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 				var slow atomic.Bool
-				c := nodetest.NewClusterOf(t, nodetest.Shape{Mount: slowShards(&slow)})
-				defer c.Close()
+				c := s.Cluster
+				c.Mount = slowShards(&slow)
+				s.CopyDisks(s.Machines) // a restart, on those disks
 				admin, east, west := c.Client(""), c.Site(0), c.Site(1)
 				require.NoError(t, admin.WaitHealthy(t.Context(), nodetest.Patience))
 				images := nodetest.Images(c, west)
@@ -67,10 +68,8 @@ func TestR16_ATwinOnOldDisksConfirmsNoCommitThatItIsStillFetching(t *testing.T) 
 				go func() {
 					_, _ = saver.Backup(t.Context(), nodetest.Noise(1, size), client.BackupOptions{Source: "laptop"})
 				}()
-				for logged := false; !logged; time.Sleep(time.Millisecond) { // no listing shows the commit yet
-					used, err := saver.Usage(t.Context(), "laptop")
-					require.NoError(t, err)
-					logged = used.Backups > 0
+				for !slices.ContainsFunc(east, s.HasLogged) { // a client's question may wait for west, and be answered after the decision
+					time.Sleep(time.Millisecond)
 				}
 				c.PutBack(west, images)
 				slow.Store(true)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -52,8 +53,10 @@ func TestR8_ABackupThatFiveOldDisksLackIsListedAsCopying(t *testing.T) {
 }
 
 // Repair gives the key a new secret, whose shards go with the wrong disks. The right ones have only the old secret's.
+// From level 3 on those would open the key.
 func TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisksIsListedAsCopying(t *testing.T) {
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+	beforeUpgrade := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel - 1) }
+	nodetest.WithSteeredMap(t, 1, beforeUpgrade, func(t *testing.T, s *nodetest.Steered) {
 		five := s.Site(0)[:5]
 		s.Save("east", "before")
 		old := s.CopyDisks(five)
