@@ -216,10 +216,33 @@ func (l *leader) handOverHolds(ctx context.Context) (time.Duration, error) {
 	})
 }
 
+// outage has the holds that stood on a backup when its release first found the twin away.
+type outage struct {
+	met      bool
+	standing []*api.Hold
+}
+
+var errHeldMeanwhile = errors.New("a hold of that name may have been placed while the release waited for the other site: look at its holds, and try again")
+
+func (r request) noteOutage() {
+	if !r.outage.met {
+		r.config.Log.View(func(state rsm.Reader) {
+			if b := catalog.GetBackup(state, r.id); b != nil {
+				*r.outage = outage{true, catalog.GetHolds(state).Listing(b).Holds}
+			}
+		})
+	}
+}
+
+func (o *outage) mayHaveBrought(hold *api.Hold) bool {
+	return o.met && !catalog.StandsAmong(hold, o.standing)
+}
+
 // listHoldsToEnd gives a release the holds that it is to end. That must include all of its name which were acknowledged
 // before it began, so it fails until those that either site took alone are in the backup's record.
 func (r request) listHoldsToEnd(ctx context.Context, in *catalog.Intent) error {
 	if _, err := r.probeTwin(ctx, &ProbeRequest{Quorum: true}); err != nil {
+		r.noteOutage()
 		return err
 	}
 	if err := r.config.Log.Barrier(ctx); err != nil {
@@ -233,6 +256,9 @@ func (r request) listHoldsToEnd(ctx context.Context, in *catalog.Intent) error {
 		seen, logged := catalog.HoldsSeen(state, now.Backup, in)
 		if !logged && !now.Backup.Stuck() && catalog.GetHolds(state).HasLone(r.id, in.Hold.GetName()) {
 			return errors.New("a hold of that name may be at one site only, and a release needs both")
+		}
+		if !logged && slices.ContainsFunc(catalog.ReleasedBy(state, now.Backup, in), r.outage.mayHaveBrought) {
+			return errHeldMeanwhile
 		}
 		if r.HoldsAreDistinct() {
 			in.Ends = seen

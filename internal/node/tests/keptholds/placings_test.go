@@ -71,6 +71,28 @@ func TestH1_AReleaseThatOutlastsACutEndsNoLaterHold(t *testing.T) {
 	}
 }
 
+func TestF59_AReleaseThatWaitsOutACutEndsNoHoldPlacedMeanwhile(t *testing.T) {
+	for _, site := range nodetest.SiteNames {
+		t.Run(site, func(t *testing.T) {
+			nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+				kind, id, officer := nodetest.HoldKinds["backup"], c.Save("east", "records"), c.Client("east")
+				require.NoError(t, kind.Place(c.Ctx, officer, id))
+				c.Cut()
+				released := make(chan error, 1)
+				go func() { released <- kind.Release(c.Ctx, officer, id) }()
+				time.Sleep(time.Second)
+				require.ErrorIs(t, kind.Place(c.Ctx, c.Client(site), id), client.OneSite)
+				require.Empty(t, released, "the premise fails: the release has given up")
+				c.Heal()
+				require.ErrorIs(t, <-released, client.Unavailable)
+				require.ErrorIs(t, c.Erase(id), client.Locked)
+				require.NoError(t, kind.Release(c.Ctx, officer, id))
+				require.NoError(t, c.Erase(id))
+			})
+		})
+	}
+}
+
 // cancelDecisionsOn withdraws the intents of one number, as a leader does with one that has waited too long.
 func cancelDecisionsOn(c nodetest.TwoSites, sequence uint64) {
 	c.Steer(func(call *nodetest.HeldCall) error {
