@@ -19,7 +19,7 @@ If one has dropped this side's cell 0, `status` says so, and cell 0 confirms no 
 | Refuse backups too | Each side has two sound sites. Refusing would only leave machines without a backup. |
 | Remember the other cluster once it falls silent | The operator would need another command. So a second cut hides it again, as the first did. |
 
-**Still open.** A tester (a model) stopped only the other cluster's old site. This one was then healthy, and acknowledged an erasure that the other's new site went on restoring. Only the replaced nodes are asked, though the map that they gave names the others. It has no test yet.
+**What failed.** At first only the replaced nodes were asked. A tester (a model) stopped just those, and this cluster acknowledged an erasure that the other's new site went on restoring. A node now also asks the new nodes in the rival's map, until it restarts.
 
 **Cell 0 alone.** If each site replaced only the other's cell 0, the other cells would merge the two maps after the cut, and by reading one pair would be retired. That is open. Asking for `--accept-loss` while the site's other cells are silent too was tried and undone, since it refused sound replacements that two older tests demand. `TestKnownBug_F24_CellZeroIsReplacedBehindACutThatHidesItsWholeSite` shows that the command is accepted, but not what follows.
 

@@ -25,23 +25,30 @@ var errSplit = vault.Errorf(vault.Unavailable, "nodes that were replaced run on 
 
 // WatchReplaced runs until ctx ends. reach dials a node that the map no longer lists.
 func (s *Service) WatchReplaced(ctx context.Context, reach func(*site.Node) (to wire.Caller, done func())) {
+	// rivals has the last map of a second cluster, by the site that this one has replaced. Its new nodes may outlast the old.
+	var rivals [vault.Sites]atomic.Pointer[site.Map]
 	for live := s.config.Peers.Self().Cell == 0; live; live = pace.Tick(ctx, splitCheck) {
 		var all sync.WaitGroup
 		var found atomic.Bool
 		m := s.Map()
 		for at, info := range m.Sites {
-			for _, old := range info.Replaced {
-				if slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return n.Address == old.Address }) {
+			survivor, asked := vault.Site(at).Other(), info.Replaced
+			if rival := rivals[at].Load(); rival != nil {
+				asked = slices.Concat(asked, rival.Members(survivor, 0))
+			}
+			for _, other := range asked {
+				if slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return n.Address == other.Address }) {
 					continue // a successor listens there
 				}
 				all.Go(func() {
-					to, done := reach(old)
+					to, done := reach(other)
 					defer done()
 					ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 					defer cancel()
 					reply, err := fetchMethod.Call(ctx, to, new(FetchRequest))
-					if err == nil && reply.Map != nil && reply.Map.Node(old.NodeID()) != nil && hasGivenUp(reply.Map, m.Members(vault.Site(at).Other(), 0)) {
+					if err == nil && reply.Map != nil && reply.Map.Node(other.NodeID()) != nil && hasGivenUp(reply.Map, m.Members(survivor, 0)) {
 						found.Store(true)
+						rivals[at].Store(reply.Map)
 					}
 				})
 			}

@@ -56,7 +56,12 @@ func TestR8_TwoSitesThatHaveReplacedEachOtherSaySoAndEraseNothing(t *testing.T) 
 					require.NoError(t, err)
 				}
 
-				s.Halt(halves[1])
+				s.Halt(halves[1][:config.MinCellNodes])
+				time.Sleep(70 * time.Second)
+				_, refusal := admins[0].Erase(t.Context(), id)
+				require.ErrorContains(t, refusal, "second cluster", "its new site still serves")
+
+				s.Halt(halves[1][config.MinCellNodes:])
 				require.NoError(t, admins[0].WaitHealthy(t.Context(), 10*time.Minute))
 				_, err := admins[0].Erase(t.Context(), id)
 				require.NoError(t, err)
