@@ -47,7 +47,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F21 | [A policy's delay ran out while it could not be undone](F21-delay-ran-while-undo-was-refused.md) | Fixed |
 | F22 | [`site accept-old` revived revoked S3 keys, and took Object Lock off buckets](F22-accept-old-revives-s3-keys.md) | Fixed |
 | F23 | [A case closed while its redactions were unfinished](F23-case-closed-over-unfinished-redactions.md) | Fixed |
-| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Fixed |
+| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Partly fixed |
 | F25 | [Key shards of replaced nodes stayed on hosts in service](F25-replaced-nodes-keys-stayed.md) | Fixed |
 | F26 | [Revoking a helper's restore credential silenced a source's missed backups](F26-restore-credential-retired-a-source.md) | Fixed |
 | F27 | [`audit verify --since` took an export of the trail, and checked nothing](F27-export-passed-for-a-check.md) | Fixed |
@@ -68,6 +68,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F56 | [Endpoints and mounts never learnt of a replaced site](F56-endpoints-never-learnt-of-a-new-site.md) | Fixed |
 | F57 | [A node began and ended lives of its cell without pause](F57-node-began-and-ended-lives-without-pause.md) | Fixed |
 | F58 | [A small backup hung in its commit, once](F58-small-backup-hung.md) | Open |
+| F59 | [A release that waited out a cut ended a hold that was placed meanwhile](F59-waiting-release-ended-a-later-hold.md) | Fixed |
+| F60 | [A backup takes five minutes to fail beside a half-started twin](F60-backup-waits-beside-a-blank-twin.md) | Open |
+| F61 | [An unchanged full backup raises an alarm after a quick one](F61-false-alarm-after-a-quick-job.md) | Open |
 | F100 | [A policy kept a quick backup in place of the full one](F100-quick-backup-displaced-the-full-one.md) | Fixed |
 | F101 | [An incomplete backup gave way to one that lacked more](F101-incomplete-backup-gave-way-to-a-worse-one.md) | Fixed |
 | F102 | [Jobs that ran at the same time forgot mounts](F102-overlapping-jobs-forgot-mounts.md) | Fixed |
@@ -85,7 +88,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F114 | [A parked backup that had lost chunks answered for a repeat](F114-broken-parked-backup-answered.md) | Fixed |
 | F115 | [A false alarm stayed behind a flawed parked backup](F115-false-alarm-behind-a-flawed-backup.md) | Fixed |
 | F116 | [Files that vanish for a night and come back encrypted raise no alarm](F116-files-vanish-and-come-back-encrypted.md) | Open |
-| F117 | [A job that excludes each file of a mount forgets it](F117-excluded-files-hide-a-mount.md) | Open |
+| F117 | [A job that excluded each file of a mount forgot it](F117-excluded-files-hide-a-mount.md) | Fixed |
+| F118 | [The rule about what backups leave out went too far in five ways](F118-omissions-went-too-far.md) | Fixed |
+| F119 | [Among very many unreadable files, a missing share makes no gap](F119-gap-hidden-among-many-unread-files.md) | Open |
 | F120 | [A blurred pattern let a reader guess the redacted name](F120-blurred-pattern-showed-the-name.md) | Fixed |
 | F121 | [A recovery said that a source had no backup of a path, after its newest was redacted](F121-redacted-copy-hid-its-series.md) | Fixed |
 | F122 | [A redacted copy outlived another history's erasure](F122-copy-outlived-another-historys-erasure.md) | Fixed |
@@ -169,7 +174,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | I3 | [The QEMU recipe saved a disk that the machine had left](I3-disk-no-longer-in-use.md) | Partly fixed |
 | I3a | [A clone behind a local forwarder gets the other disk's bytes](I3a-clone-behind-a-forwarder.md) | Fixed |
 | I4 | [A nested subvolume was saved as empty](I4-subvolume-saved-as-empty.md) | Fixed |
-| I4a | [A received btrfs snapshot is saved without a nested subvolume, and nothing is said](I4a-received-snapshot-hides-a-subvolume.md) | Fixed |
+| I4a | [A received btrfs snapshot is saved without a nested subvolume, and nothing is said](I4a-received-snapshot-hides-a-subvolume.md) | Partly fixed |
 | I5 | [The agent stopped the timer for paths that no job saved](I5-timer-stops-for-unsaved-paths.md) | Fixed |
 | I6 | [An image or a stream was saved torn, with exit 0](I6-image-or-stream-saved-torn.md) | Fixed |
 | I6a | [A file on a command's standard input is saved cut short](I6a-file-on-a-commands-input-is-saved-cut.md) | Fixed |

@@ -34,3 +34,8 @@
 | A parked backup that has lost chunks answers for a repeat. | Fixed | [F114](../bugs/F114-broken-parked-backup-answered.md) |
 | `wal-fetch` may exit 4 if one of a name's two backups expires as it reads. | Cannot happen | `writeOnce` turns that into exit 5. |
 | A parked backup whose shards were deleted was not listed as damaged after 45 s. | Not settled | No check had run, and that is what sets the mark. |
+| A machine with a mount cannot park in a cut if its site has lost the last backup's key. | Not settled | Seen once. |
+| A share that returns after ten nights of ordinary change raises an alarm. | Not settled | Seen once. |
+| After an accepted empty quick job and a dump, an emptied full backup exits 0, where 0.6.0 refuses it. | Not settled | Seen once. `PrecedentIn` ignores filters. |
+| The WAL ends early if parked segments alternate between the sites, and one of those is down. | Not settled | Seen once. The hole would tell. |
+| A torn file is no gap, so a torn copy may displace the whole one on a machine that is always incomplete. | Not settled | By reading. |

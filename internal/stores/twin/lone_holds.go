@@ -222,8 +222,6 @@ type outage struct {
 	standing []*api.Hold
 }
 
-var errHeldMeanwhile = errors.New("a hold of that name may have been placed while the release waited for the other site: look at its holds, and try again")
-
 func (r request) noteOutage() {
 	if !r.outage.met {
 		r.config.Log.View(func(state rsm.Reader) {
@@ -234,8 +232,14 @@ func (r request) noteOutage() {
 	}
 }
 
-func (o *outage) mayHaveBrought(hold *api.Hold) bool {
-	return o.met && !catalog.StandsAmong(hold, o.standing)
+// wasOvertaken reports whether a release would end a hold that has joined those of its name since the outage.
+func (r request) wasOvertaken(in *catalog.Intent, b *catalog.Backup) bool {
+	stood := catalog.Namesakes(r.outage.standing, in.Hold)
+	if len(stood) == 0 {
+		return false
+	}
+	ending := view(r.Service, func(state rsm.Reader) []*api.Hold { return catalog.ReleasedBy(state, b, in) })
+	return slices.ContainsFunc(ending, func(hold *api.Hold) bool { return !catalog.StandsAmong(hold, stood) })
 }
 
 // listHoldsToEnd gives a release the holds that it is to end. That must include all of its name which were acknowledged
@@ -256,9 +260,6 @@ func (r request) listHoldsToEnd(ctx context.Context, in *catalog.Intent) error {
 		seen, logged := catalog.HoldsSeen(state, now.Backup, in)
 		if !logged && !now.Backup.Stuck() && catalog.GetHolds(state).HasLone(r.id, in.Hold.GetName()) {
 			return errors.New("a hold of that name may be at one site only, and a release needs both")
-		}
-		if !logged && slices.ContainsFunc(catalog.ReleasedBy(state, now.Backup, in), r.outage.mayHaveBrought) {
-			return errHeldMeanwhile
 		}
 		if r.HoldsAreDistinct() {
 			in.Ends = seen
