@@ -10,4 +10,18 @@
 
 The first run of e991509c waited 225 s for its host's processors, and no other over 8 s. With it, the window's median lies inside the old range.
 
-The first night, which has nothing to compare, is unchanged. That points to [the comparison by content](last-good-backup.md), but no fix was timed by itself here. The night on 1,000 nodes, and large backups and restores, have yet to be timed.
+The first night, which has nothing to compare, is unchanged. That points to [the comparison by content](last-good-backup.md), but no fix was timed by itself here.
+
+## After the further fixes
+
+The same method gave these figures. Every answer was right. The large backup is 16 random files of 128 MiB on 16 nodes, of which two then change.
+
+| | e991509c | 1f15b8a6 | Ratio of medians |
+| --- | --- | --- | --- |
+| The second night's window | 7.91, 7.44 and 6.28 s | 10.19, 8.52 and 8.23 s | 1.15 |
+| Its nodes' CPU | 118, 109 and 91 s | 175, 151 and 155 s | 1.42 |
+| A large first backup | 9.68, 5.61 and 5.15 s | 7.49, 4.18 and 5.14 s | 0.92 |
+| The next one | 2.17, 2.35 and 2.20 s | 2.53, 1.80 and 2.23 s | 1.02 |
+| Its restore | 6.18, 6.30 and 6.23 s | 5.96, 5.22 and 5.91 s | 0.95 |
+
+The host was busy during the first runs. Pair by pair, the night is 29%, 15% and 31% longer, so the ratio shows no gain over the first table. The large backups and restores show no cost. The night on 1,000 nodes has yet to be timed.
