@@ -1,6 +1,6 @@
 # J8: Erased bytes outstayed the receipt's date, and some key shards stay
 
-Fixed, as far as is possible. A parked backup no longer keeps its erased parent's chunks. Shards of an upload that no log remembers must stay.
+Partly fixed. A parked backup no longer keeps its erased parent's chunks. Shards of an upload that no log remembers still stay.
 
 **Found by** a tester of parking (a model), with `erased-bytes-stay-beside-a-waiting-parked-backup`. The shards were seen by the simulation (`forward` 19818) and the recorded check (13004, 13104).
 
@@ -12,11 +12,11 @@ Fixed, as far as is possible. A parked backup no longer keeps its erased parent'
 
 **Test.** `TestJ8_ABackupThatWaitsForAnOfficerKeepsNothingOfItsErasedParent`. Its first forms passed without the fix, since west lacked more of the parked backup than it kept of the erased one.
 
-**The limit.** If a cell loses its log and keeps its `key_dir`, a shard of an upload that only that log knew stays, at 64 bytes. `TestKnownBug_J8_ShardsOfAnUploadThatNoLogRemembersStay` shows it.
+**What is open.** If a cell loses its log and keeps its `key_dir`, a shard of an upload that only that log knew stays, at 64 bytes. `TestKnownBug_J8_ShardsOfAnUploadThatNoLogRemembersStay` shows it.
 
 Such shards open nothing by themselves: they are random, and only unwrap a key that is in the backup's record. An upload that was never committed or parked has no record anywhere. A parked backup's is on the lost disks.
 
-**Why there is no fix.**
+**Why no node can fix it without an operator's word.**
 1. A start on the wrong disks must destroy nothing: the manual has the operator mount the right ones, at any later time.
 2. Take two runs. In one, an upload stores its shards and is given up. In the other it is committed or parked an instant later, and this node loses its power before it hears of that. In both, the logs and the marks are then replaced by earlier ones.
 3. All that this node can see or ask is the same in both. So whatever destroys the shard in the first does so in the second.

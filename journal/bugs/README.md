@@ -195,7 +195,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | J5 | [A case closed over the patient's data](J5-case-closed-without-proof.md) | Fixed |
 | J6 | [A redaction gave another file's ACL to somebody else](J6-redaction-dropped-an-account.md) | Fixed |
 | J7 | [Cases missed a backup that had been parked](J7-cases-missed-parked-backups.md) | Fixed |
-| J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Fixed |
+| J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Partly fixed |
 | J9 | [Erasing a delete marker brought the deleted object back](J9-erasure-uncovered-a-deleted-object.md) | Fixed |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
 | Q1 | [A repeat of `--once` exited 0 and extended no lock](Q1-repeat-extended-nothing.md) | Fixed |
