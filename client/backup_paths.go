@@ -45,7 +45,7 @@ func (in Input) taken(note func(Note)) (_ Input, remove func(), err error) {
 	case err != nil:
 		return in, nil, vault.Errorf(Failed, "cannot take a snapshot of %s: %v; to save one of your own, use --as", path, err)
 	}
-	return SnapshotAs(snapshot.Path, path), func() {
+	return SnapshotAs(snapshot.Path, path).Checked(in.check), func() {
 		if err := snapshot.Remove(); err != nil {
 			warn(fmt.Errorf("its snapshot could not be removed, so the next backup will try again: %w", err))
 		}

@@ -157,6 +157,9 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 			err = fmt.Errorf("%w; its backup %s is only parked, and can be restored by that ID", err, t.Parked.ID)
 		}
 	}
+	if err == nil && api.IsBucket(t.Source) && step.Saved == "" {
+		err = c.checkOneObject(ctx, chosen)
+	}
 	if err == nil {
 		err = c.checkOneSeries(ctx, t, chosen)
 	}

@@ -35,8 +35,11 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, pat
 	isWhole := func(path string) bool {
 		return filepath.Clean(path) == "." || filepath.IsAbs(path) && liesIn(dest, path)
 	}
-	if r.inPlace && len(paths) > 0 && !slices.ContainsFunc(paths, isWhole) { // a path of another job's is not found
-		return nil
+	if r.inPlace && len(paths) > 0 && !slices.ContainsFunc(paths, isWhole) {
+		r.partly = own.holdsPartly(paths)
+		if len(r.partly) == 0 { // a path of another job's is not found
+			return nil
+		}
 	}
 	staged, advice := restore.Staged(dest), ""
 	resumes := slices.Contains(staged, l.ID) // the files there may be the first try's own
@@ -65,6 +68,8 @@ type rollback struct {
 	toDisk bool
 	// inPlace says that the destination holds all that the backup saved. The restore itself judges whether it is the top.
 	inPlace bool
+	// partly has the chosen folders, if any, of which a backup that is in place holds only some named paths.
+	partly []string
 	// replacesAnything is false for an empty folder, and for a stream that replaces only a file of its own name.
 	replacesAnything bool
 }
@@ -74,6 +79,8 @@ type rollback struct {
 func (r rollback) mayMean(other otherSeries) bool {
 	details := other.Details
 	switch {
+	case len(r.partly) > 0:
+		return slices.ContainsFunc(r.partly, func(folder string) bool { return r.hasMoreOf(other, folder) })
 	case r.inPlace:
 		return r.leavesOut(other)
 	case other.inTurn:
@@ -103,6 +110,31 @@ func (r rollback) leavesOut(other otherSeries) bool {
 	return isItsPlace && (other.inTurn || other.recent && !sameFile(r.own.Top, r.dest))
 }
 
+// hasMoreOf is leavesOut for a folder that the caller has chosen.
+func (r rollback) hasMoreOf(other otherSeries, folder string) bool {
+	d := other.Details
+	if d == nil || !other.recent && !other.inTurn {
+		return false
+	}
+	return d.takesIn(folder) || d.holds(folder) || other.inTurn && slices.ContainsFunc(d.Paths, func(path string) bool {
+		return spelledWithin(path, folder) && !r.own.takesIn(path)
+	})
+}
+
+// holdsPartly returns those of a restore's paths that only lead to named ones, as absolute paths.
+func (d *Details) holdsPartly(paths []string) (folders []string) {
+	for _, folder := range paths {
+		if !filepath.IsAbs(folder) {
+			folder = filepath.Join(d.Top, folder)
+		}
+		folder = filepath.Clean(folder)
+		if !d.takesIn(folder) && slices.ContainsFunc(d.Paths, func(named string) bool { return spelledWithin(named, folder) }) {
+			folders = append(folders, folder)
+		}
+	}
+	return folders
+}
+
 // holds reports whether a backup names a folder of this machine, or one above it.
 func (d *Details) holds(folder string) bool {
 	return slices.ContainsFunc(d.Paths, func(path string) bool { return filepath.IsAbs(path) && liesIn(folder, path) })
@@ -110,11 +142,16 @@ func (d *Details) holds(folder string) bool {
 
 // covers reports whether a backup names all that another does, or folders above that.
 func (d *Details) covers(other *Details) bool {
-	return !slices.ContainsFunc(other.Paths, func(path string) bool {
-		return !slices.ContainsFunc(d.Paths, func(own string) bool {
-			return tree.Within(api.Slashed([]byte(path)), strings.TrimSuffix(api.Slashed([]byte(own)), "/"))
-		})
-	})
+	return !slices.ContainsFunc(other.Paths, func(path string) bool { return !d.takesIn(path) })
+}
+
+// takesIn is holds by the spelling alone, so the path need not exist.
+func (d *Details) takesIn(path string) bool {
+	return slices.ContainsFunc(d.Paths, func(named string) bool { return spelledWithin(path, named) })
+}
+
+func spelledWithin(path, folder string) bool {
+	return tree.Within(api.Slashed([]byte(path)), strings.TrimSuffix(api.Slashed([]byte(folder)), "/"))
 }
 
 // meetsOthersFiles reports whether a restore to a folder may replace more than an earlier copy of a stream.

@@ -115,14 +115,25 @@ func othersAmong(all []*Listing, chosen *Listing) []otherSeries {
 // withForerunners adds to a listing the series and date of each removed backup that a listed one remembers.
 func withForerunners(all []*Listing) []*Listing {
 	known, listed := slices.Clone(all), map[uint32]time.Time{}
-	for _, l := range all {
-		if l.seriesBefore.After(listed[l.Series]) && !l.Parked {
+	for i, l := range all {
+		if l.seriesBefore.After(listed[l.Series]) && !l.Parked && !followsTrial(all, i) {
 			known = append(known, &Listing{Series: l.Series, Created: l.seriesBefore})
 		}
 		listed[l.Series] = l.Created
 	}
 	slices.SortStableFunc(known, func(a, b *Listing) int { return a.Created.Compare(b.Created) })
 	return known
+}
+
+// followsTrial reports whether the backup that all[i] remembers may have been a trial of paths that have since taken over:
+// it was removed ahead of older backups of the former paths, and those have missed their next turn.
+func followsTrial(all []*Listing, i int) bool {
+	if i == 0 || i+1 == len(all) || all[i+1].Series != all[i].Series {
+		return false
+	}
+	return slices.ContainsFunc(all[:i], func(l *Listing) bool {
+		return l.Series == all[i-1].Series && l.Created.Before(all[i].seriesBefore)
+	})
 }
 
 // savedInTurn returns the series that were saved again after a backup of chosen's. The listing ends with chosen.
@@ -184,6 +195,25 @@ func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) e
 	if len(inTurn) > 0 {
 		return vault.Errorf(Invalid, `it saves several things, such as %s: give it a step with "saved" for each`,
 			strings.Join(inTurn[:min(len(inTurn), maxNamed)], ", "))
+	}
+	return nil
+}
+
+// checkOneObject refuses a step for a whole bucket that has more than the chosen object. No object replaces one with
+// another key, however old that is.
+func (c *Client) checkOneObject(ctx context.Context, chosen *Listing) error {
+	own, err := c.detailsOf(ctx, chosen)
+	if err != nil {
+		return err
+	}
+	for l, err := range c.merge(ctx, &api.ListRequest{Source: chosen.Source, Until: milliOf(chosen.Created)}, c.detailedPage(true)) {
+		switch {
+		case err != nil:
+			return err
+		case l.Details != nil && len(l.Details.Paths) > 0 && !slices.Equal(l.Details.Paths, own.Paths):
+			return vault.Errorf(Invalid, `it is a bucket, and a step restores one object, so it would lack others such as %q: `+
+				`give it a step with "saved" for each, or copy it with an S3 client`, l.Details.Paths[0])
+		}
 	}
 	return nil
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
@@ -68,4 +70,16 @@ func TestI6a_AnInputThatNobodyWritesFailsNoCommand(t *testing.T) {
 		lockvault backup --source s --stdin-name word -- echo word 0>>disk
 		dd iflag=direct bs=1M <disk >/dev/null || exit 0 # this file system lacks it
 		lockvault backup --source s --stdin-name disk -- dd iflag=direct bs=1M <disk`)
+}
+
+func TestF150_ACheckCanFailASnapshot(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t, e2e.StartCluster(t), newBtrfs+`echo 1 >m/srv/file`)
+	c, err := client.Open(m.Config, client.Options{Cache: cache.Folder{Path: t.TempDir()}})
+	require.NoError(t, err)
+	defer c.Close()
+	input := client.Snapshot(m.dir + "/m/srv").Checked(func() error { return os.ErrClosed })
+	_, err = c.Backup(t.Context(), input, client.BackupOptions{Source: "checked"})
+	require.ErrorContains(t, err, os.ErrClosed.Error())
+	require.Empty(t, m.List())
 }

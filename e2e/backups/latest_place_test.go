@@ -201,3 +201,46 @@ func TestF6a_DumpsThatAreSavedInTurnAreKnownByTheirLastNight(t *testing.T) {
 	_, result := recoverStep(t, c, "db", "db-*.sql")
 	require.Equal(t, 2, result.Code, "a step that matches two dumps saved in turn fails, even if only one night is left")
 }
+
+func TestF240_AnErasedTrialOfNewPathsFailsNoRecovery(t *testing.T) {
+	t.Parallel()
+	c, root := e2e.StartCluster(t), folders(t, "a", "b")
+	var ids []string
+	for _, paths := range []string{"a", "a b", "a", "a b"} {
+		ids = append(ids, saveUnder(c, "web", root, paths))
+	}
+	c.OK("erase", ids[1], "--yes")
+	_, result := recoverStep(t, c, "web", root+"/a")
+	require.Equal(t, 2, result.Code, "so far they are two jobs, of which one is kept for a shorter time")
+
+	saveUnder(c, "web", root, "a b")
+	out, result := recoverStep(t, c, "web", root+"/a")
+	require.Zero(t, result.Code, result.Stderr)
+	require.Contains(t, result.Stderr, "has also saved")
+	require.FileExists(t, out+"/b/b.txt")
+}
+
+func TestF241_LatestRollsBackNoPathOfWhichAnotherJobHasMore(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	for source, jobs := range map[string][]string{
+		"in-turn":     {".", "app/db www", ".", "app/db www"},
+		"first-night": {".", "app/db www"},
+		"halves":      {"app/code etc", "app/db www", "app/code etc", "app/db www"},
+	} {
+		root := folders(t, "app/db", "app/code", "www", "etc")
+		for _, paths := range jobs {
+			saveUnder(c, source, root, paths)
+		}
+		rollBack := []string{"restore", "latest", root, "--source", source, "--delete", "--path"}
+		require.NoError(t, os.RemoveAll(root+"/app"))
+		for _, path := range []string{"app", "./app/", root + "/app"} {
+			require.Contains(t, c.Fails(1, append(rollBack, path)...), "has also saved", source)
+			require.NoDirExists(t, root+"/app")
+		}
+		for _, path := range []string{"app/db", root + "/www", "www/www.txt"} {
+			c.OK(append(rollBack, path)...)
+		}
+		c.Fails(4, append(rollBack, "etc")...)
+	}
+}

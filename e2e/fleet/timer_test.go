@@ -57,3 +57,29 @@ func TestI5_TheTimerStandsDownOnlyForPathsThatAJobHasSaved(t *testing.T) {
 		assert.Equal(t, step.covers, standsDown(), step.job)
 	}
 }
+
+func TestF243_TheTimerGoesOnForAPathInAFolderThatTheJobLeavesOut(t *testing.T) {
+	t.Parallel()
+	c, root, dir := e2e.StartCluster(t), t.TempDir(), t.TempDir()
+	for _, file := range []string{"/cache/app/settings/one", "/cache/app/rows"} {
+		e2e.WriteFile(t, root+file, []byte(file))
+	}
+	e2e.WriteFile(t, root+"/cache/CACHEDIR.TAG", []byte("Signature: 8a477f597d28d172789f06886806bc55"))
+	under := strings.NewReplacer("@", root).Replace
+	startAgent(c, "pc", dir, "--timer-paths", root+"/cache/app")
+	var last client.JobState
+	for job, covers := range map[string]bool{
+		"paths: [@, @/cache/app/settings]\nexclude-caches: true": false,
+		"paths: [@, @/cache/app/settings]\nexclude: cache":       false,
+		"paths: [@, @/cache/app/settings]\nexclude: app":         false,
+		"paths: [@, @/cache/app]\nexclude-caches: true":          true,
+		"paths: [@, @/cache/app]\nexclude: cache":                true,
+		"paths: [@, @/cache/app]\nexclude: app":                  true,
+	} {
+		setJob(c, "all", "sources: pc\n%s\n", under(job))
+		c.OK("job", "run", "pc")
+		last = awaitRun(c.User, "pc", last)
+		_, err := os.Stat(dir + "/covered")
+		assert.Equal(t, covers, err == nil, job)
+	}
+}

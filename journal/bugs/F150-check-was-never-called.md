@@ -8,8 +8,8 @@ Fixed.
 
 **Cause.** Only streams and commands called it.
 
-**Fix.** Every input does, once it has been read.
+**Fix.** Every input does, once it has been read. The first fix missed `client.Snapshot`, whose input is made anew once the snapshot is taken. A tester of the Go client (a model) showed that.
 
 **Cost.** None.
 
-**Test.** `TestF150_ACheckCanFailAnyInput`.
+**Test.** `TestF150_ACheckCanFailAnyInput`, and `TestF150_ACheckCanFailASnapshot`, which needs root.

@@ -77,6 +77,9 @@ func (b *Backup) Close() error {
 	return nil
 }
 
+// Over reports whether every call fails for good, since the backup was closed or was found to be erased.
+func (b *Backup) Over() bool { return b.ctx.Err() != nil }
+
 // session returns the running session, or opens one. Callers that wait for one opening share its result.
 func (b *Backup) session() (s *session, isNew bool, err error) {
 	if s := b.live(); s != nil {

@@ -21,6 +21,8 @@ type likeness struct {
 	unchanged int // those of them that also have the saved size and time
 	doomed    int // in the destination, for Delete to remove
 	example   string
+	// uncounted says that a folder cannot be looked into, but that Delete would unlock it. It may hold any number of files.
+	uncounted bool
 	// These count the names of any kind in the top folder: the backup's, and those that the destination has too.
 	savedAtTop, sharedAtTop int
 }
@@ -30,6 +32,9 @@ const mostDoomedForEach = 10
 
 // isCopy asks for more of names than of sizes and times, since unrelated folders share names such as index.html.
 func (l likeness) isCopy() bool {
+	if l.uncounted {
+		return false
+	}
 	if 2*l.unchanged > l.saved && l.doomed <= mostDoomedForEach*l.unchanged || l.unchanged > l.doomed {
 		return true
 	}
@@ -49,7 +54,9 @@ func (f *fitting) checkCopy(underTop bool) error {
 		return err
 	}
 	if !whole {
-		if all, err := f.compare(snapshot.Selection{""}); err != nil || all.isCopy() {
+		all, err := f.compare(snapshot.Selection{""})
+		all.uncounted = chosen.uncounted // no other folder is emptied
+		if err != nil || all.isCopy() {
 			return err
 		}
 	}
@@ -77,6 +84,9 @@ func (f *fitting) compare(selection snapshot.Selection) (l likeness, _ error) {
 			f.countDoomed(&l, *at.folder, at.found, at.entry.Path, at.saved)
 		} else if at.folder == nil {
 			l.doom(at.entry.Path)
+		}
+		if selection.Contains(at.entry.Path) && !at.entry.Implied && !f.reach.spares(at.entry.Path, true) {
+			l.noteLocked(at.found, at.entry.Path)
 		}
 		return f.snapshot.Interrupted()
 	}
@@ -113,6 +123,13 @@ func (l *likeness) doom(path string) {
 	}
 }
 
+func (l *likeness) noteLocked(folder status, path string) {
+	if folder.locked() && folder.mode&ownerLooks != ownerLooks {
+		l.doomed++
+		l.uncounted, l.example = true, tree.Join(path, "*")
+	}
+}
+
 // countDoomed takes a folder of the destination, and the names that the backup has in it.
 func (f *fitting) countDoomed(l *likeness, folder handle, found status, path string, saved map[string]bool) {
 	names, err := folder.names()
@@ -142,6 +159,7 @@ func (f *fitting) countDoomed(l *likeness, folder handle, found status, path str
 
 // countDoomedUnder takes a folder that the backup lacks, and the one that holds it.
 func (f *fitting) countDoomedUnder(l *likeness, in handle, found status, path string) {
+	l.noteLocked(found, path)
 	_, name := tree.Split(path)
 	folder, err := in.openFolder(name)
 	if err != nil {

@@ -3,6 +3,7 @@
 package restore_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +76,29 @@ func TestDeleteSparesInAnotherFolderWhatItWouldInTheTop(t *testing.T) {
 	told, err := g.rollBack(t, id, dest, client.RestoreOptions{Delete: true, AnyFolder: true})
 	require.NoError(t, err)
 	require.Equal(t, []string{"delete www/new", "spare app/db", "spare app/unreadable", "spare beside", "spare www/a.tmp", "spare www/cache"}, told)
+}
+
+func TestF242_ALockedFolderMayHoldAnyNumberOfFiles(t *testing.T) {
+	if !asUserWhoMounts(t) {
+		return
+	}
+	g := newGateways(t)
+	g.madeOf("", "etc", "home")
+	id := g.save(folder("etc", 0o755), folder("home", 0o755), g.file("home/.profile", []byte("skeleton")), folder("home/mail", 0o700))
+	for _, locked := range []string{"/home/mail", "/home/thesis"} {
+		for _, mode := range []os.FileMode{0, 0o400} {
+			dest := t.TempDir()
+			_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{})
+			require.NoError(t, err)
+			for _, name := range "abcdefghijk" {
+				write(t, dest+locked, map[string]string{"drafts/" + string(name): ""})
+			}
+			require.NoError(t, os.Chmod(dest+locked, mode))
+			_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Delete: true})
+			require.ErrorContains(t, err, "give --yes")
+			_, err = g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Delete: true, AnyFolder: true})
+			require.NoError(t, err)
+			require.NoDirExists(t, dest+locked+"/drafts")
+		}
+	}
 }

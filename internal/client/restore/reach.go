@@ -126,7 +126,7 @@ func (j *job) wasUnread(e *tree.Entry, found status, self *target) (bool, error)
 }
 
 func (j *job) mayBeUnread(folder string) bool {
-	return j.reach.spares(folder, true) || j.marks.rules[folder].quietIfEmpty
+	return j.reach.spares(folder, true) && !j.reach.ledToRedacted(folder) || j.marks.rules[folder].quietIfEmpty
 }
 
 // hasContents reports whether the backup has anything in a folder. It reads each answer once.

@@ -32,6 +32,7 @@ func covers(tasks []*task, wanted []string, now time.Time) bool {
 // evidence gathers what one run shows of some paths.
 type evidence struct {
 	paths []string
+	named []string // by the job
 
 	mu            sync.Mutex // guards the rest
 	found, lacked map[string]bool
@@ -39,7 +40,7 @@ type evidence struct {
 
 // evidenceFor is about the timer's paths, or else the job's own.
 func evidenceFor(job *api.Job, timerPaths []string) *evidence {
-	e := &evidence{paths: timerPaths, found: map[string]bool{}, lacked: map[string]bool{}}
+	e := &evidence{paths: timerPaths, named: job.Paths, found: map[string]bool{}, lacked: map[string]bool{}}
 	if len(timerPaths) == 0 {
 		e.paths = job.Paths
 	}
@@ -66,6 +67,8 @@ func (e *evidence) fileSaved(file string) {
 func (e *evidence) note(n client.Note) {
 	if n.Kind == client.NoteUnreadable || n.Reason == source.SkippedMount || n.Reason == source.SkippedCache {
 		e.lack(n.Path)
+	} else if n.Kind == client.NoteSkipped {
+		e.lackWhere(func(path string) bool { return e.hides(n.Path, path) })
 	}
 }
 
@@ -77,10 +80,19 @@ func (e *evidence) excluded(path string) {
 }
 
 func (e *evidence) lack(part string) {
+	e.lackWhere(func(path string) bool { return holds(path, part) || e.hides(part, path) })
+}
+
+// hides reports whether a path is left out with a folder. The job may still have saved some files of it, by naming them.
+func (e *evidence) hides(folder, path string) bool {
+	return holds(folder, path) && !slices.ContainsFunc(e.named, func(named string) bool { return holds(folder, named) && holds(named, path) })
+}
+
+func (e *evidence) lackWhere(lacks func(path string) bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, path := range e.paths {
-		e.lacked[path] = e.lacked[path] || holds(path, part)
+		e.lacked[path] = e.lacked[path] || lacks(path)
 	}
 }
 

@@ -211,6 +211,7 @@ func (m *mount) findParked(source string, wanted func(*client.Listing) bool, non
 }
 
 func (n *sourceNode) top(ctx context.Context, id client.BackupID, created time.Time, out *fuse.EntryOut) *fs.Inode {
+	n.revive(id)
 	top := &topNode{madeUp: madeUp{mount: n.mount, time: created}, id: id}
 	top.describe(&out.Attr)
 	out.SetEntryTimeout(n.cacheableFor(id))
@@ -270,7 +271,7 @@ type topNode struct {
 }
 
 func (n *topNode) folder() folder {
-	return folder{opened: opened{n.mount, n.id, n.backup(n.id)}, inode: &n.Inode}
+	return folder{opened: opened{n.mount, n.backup(n.id)}, inode: &n.Inode}
 }
 
 func (n *topNode) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {

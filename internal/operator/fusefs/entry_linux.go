@@ -34,17 +34,16 @@ func describeFileSystem(out *fuse.StatfsOut) {
 // opened is a backup that has been entered.
 type opened struct {
 	*mount
-	id    client.BackupID
 	files *client.BackupFS
 }
 
 // identity is the same for all names of a file with hard links.
 func (o opened) identity(e *client.Entry) (fs.StableAttr, error) {
 	key := struct {
-		id   client.BackupID
-		path string
-		link tree.LinkKey
-	}{id: o.id}
+		files *client.BackupFS // and not its ID, which a reinstated backup shares with its stale nodes
+		path  string
+		link  tree.LinkKey
+	}{files: o.files}
 	link, linked, err := o.files.LinkKey(e)
 	if linked {
 		key.link = link

@@ -127,6 +127,15 @@ func (m *mount) backup(id client.BackupID) *client.BackupFS {
 	return m.backups[id]
 }
 
+// revive takes a backup that the cluster has just listed. If it had been erased, it has been reinstated. What was open stays stale.
+func (m *mount) revive(id client.BackupID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if b := m.backups[id]; b != nil && b.Over() && m.ctx.Err() == nil {
+		delete(m.backups, id)
+	}
+}
+
 // entered returns nil for a backup that nobody has looked into.
 func (m *mount) entered(id client.BackupID) *client.BackupFS {
 	m.mu.Lock()
