@@ -9,7 +9,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/client/cache"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestI4a_TheSubvolumesThatAReceivedSnapshotLacksAreNamed(t *testing.T) {
@@ -28,13 +27,16 @@ func TestI4a_TheSubvolumesThatAReceivedSnapshotLacksAreNamed(t *testing.T) {
 	require.Contains(t, m.names(7, append(m.backup("m/snap"), m.asSrv())...), "/srv/db")
 }
 
-func TestKnownBug_I4a_AFolderAboveTheSubvolumeHasBeenRenamed(t *testing.T) {
+func TestI4a_ASubvolumeIsNamedThoughAFolderAboveItHasBeenRenamed(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t, e2e.StartCluster(t), newBtrfs+`cd m; echo 1 >srv/file; mkdir srv/deep; btrfs subvolume create srv/deep/mail
-		btrfs subvolume snapshot -r srv snap; mkdir copies; btrfs send -f sent snap; btrfs receive -f sent copies; mv srv/deep srv/renamed`)
-	received := m.Run(append(m.backup("m/copies/snap"), m.asSrv())...)
-	require.Contains(t, []int{0, 7}, received.Code, received.Stderr)
-	knowntest.Expect(t, received.Code == 7, "a backup names the subvolumes that its snapshot lacks, and exits 7")
+		btrfs subvolume snapshot -r srv snap; mkdir copies; btrfs send -f sent snap; btrfs receive -f sent copies; mkdir srv/new; mv srv/deep srv/new/renamed
+		sleep 0.1; btrfs subvolume create srv/new/later; ln -s .. srv/new/loop`)
+	backup := append(m.backup("m/copies/snap"), m.asSrv())
+	require.Contains(t, m.names(7, backup...), "/srv/new/renamed/mail")
+	for _, flag := range []string{"--exclude=mail", "--exclude=renamed/", "--exclude=**/mail/*", "--one-file-system"} {
+		m.OK(append(backup, flag)...)
+	}
 }
 
 func TestI6a_AFileOnACommandsInputIsNotSavedCutShort(t *testing.T) {

@@ -1,6 +1,6 @@
 # C55: A file that moved on an overlay or between bind mounts was missed
 
-Partly fixed. Such a file or folder is named, with exit 7, unless it was moved between mounts of which the backup can see no trace.
+Fixed. Such a file or folder is named, with exit 7.
 
 **How it showed.** Found by a tester of the clients. `mv` from ahead of the walk to behind it lost the file with exit 0, in a container and between two named bind mounts of one disk.
 
@@ -10,12 +10,10 @@ Partly fixed. Such a file or folder is named, with exit 7, unless it was moved b
 
 **Failed attempt.** Applying the rule everywhere names that file too. It also gives exit 7 for any file that is copied in with its old time while a later folder changes, so a busy disk's backups would never be complete.
 
-**Containers.** `mv` between two volumes of a container copies, though they are one mount to the backup. Once a folder has changed, the backup now reads the mounts of every process, and a move into any folder that one of them has mounted counts as one between mounts.
+**Containers.** `mv` between two volumes of a container copies, though they are one mount to the backup. A first fix read the mounts of every process. That missed a container that had ended by then, and gave false alarms in the folders that systemd binds for a service, so it is gone.
 
-**Open.** That misses a container that has ended by then or is hidden, and a move out of a volume into the container's own layer. Such a move leaves what a copy from outside and an unrelated deletion leave. The next backup has the file.
-This is no limit: a second walk before the real one would know every file that was there. That was not built. It would double the listing time of every backup.
-A program that copies a file and deletes the original has made a new one, which the manual leaves for the next backup.
+Such a move leaves what a copy from outside and an unrelated deletion leave. So a backup now takes a census: it lists the tree once before its walk. A new file is named if it has the size and time of one that the census had, and that the walk did not meet in its place. A move during the census is over before the walk. A census of names alone would be cheaper, but would miss a move that renames.
 
-**Tests.** `TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed`, `TestC55_AFileThatAContainerMovesBetweenItsVolumesIsNamed` and `TestKnownBug_C55_AFileIsMovedBetweenMountsThatAreOneHere`.
+**Tests.** `TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed`, `TestC55_AFileThatAContainerMovesBetweenItsVolumesIsNamed` and `TestC55_AFileThatIsMovedBetweenMountsThatAreOneHereIsNamed`.
 
-**Cost.** In those places, which include the folders that systemd binds for a service, a file that is copied in with its old time gives exit 7, if another folder has changed and is listed later.
+**Cost.** Every tree but a snapshot is listed twice, and the client keeps 16 more bytes for each entry. Between mounts, a file that is copied in with its old time gives exit 7, if another folder has changed and is listed later.

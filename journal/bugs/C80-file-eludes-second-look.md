@@ -1,6 +1,6 @@
 # C80: A file that was renamed twice was missed with exit 0
 
-Partly fixed. The cases that testers showed are saved or named. A file whose moves happen to elude each of eight looks is still missed.
+Fixed for the renames of which Linux tells. The rest is [C80a](C80a-moves-that-cannot-be-watched.md).
 
 **How it showed.** Found by a tester of the client. A file was renamed about every 100 ms in a folder of 20,000 names. In 9 of 40 backups it was neither saved nor named.
 
@@ -17,14 +17,17 @@ The script then missed none of 75, with 0, 1 and 3 ms between moves. Renames wit
 **New folders.** Another tester (a model) renamed the file in a folder that was made during the backup, which got one search, and 16 of 16 backups lacked it.
 Such folders are now searched in each look too. They count as restless only if they lose a name meanwhile, or unpacking an archive would give exit 7. The test is `TestC80_AFolderThatIsMadeDuringTheBackupIsSearchedAgain`.
 
-**Open.** No listing is atomic. A file that goes from ahead of each look to behind it leaves only changed folders, as do new files that come and go. By arithmetic, one that moves at random eludes a look about one time in three, and seven in a row about once in a thousand, if it moves several times in each look and under a hundred times a second.
+**A file in step with the looks.** No listing is atomic. A file that goes from ahead of each look to behind it leaves only changed folders, as do new files that come and go. By arithmetic, one that moves at random eludes a look about one time in three, and seven in a row about once in a thousand, if it moves several times in each look and under a hundred times a second.
 
 | Option | Verdict |
 | --- | --- |
 | Exit 7 unless some look finds no change | A proof. But one look at a million folders takes seconds, so every backup of a live file server would be incomplete. That is worse than the bug. |
-| Follow renames with inotify or fanotify | Not built. The one needs a watch on each folder and the other root, and neither sees a share's other clients. It would narrow the gap on Linux, and not close it. |
+| Name a folder that has changed and has the same names | Lock files and journals in two folders do the same. Not built. |
+| Follow renames with fanotify | It needs root. Not built. |
+| **Follow renames with inotify** | Chosen. If none of the eight looks finds the tree unchanged, every folder is watched during a ninth. What is renamed meanwhile is followed until it lies still for one search of its folder. After 32 searches, or if the kernel drops events, the folders are named. |
 
-**Tests.** `TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed`, `TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed` and `TestKnownBug_C80_AFileMovesInStepWithEveryLook`.
+**Tests.** `TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed`, `TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed`, `TestC80_AFileThatMovesInStepWithEveryLookIsNamed`, `TestC80_AFileThatAnotherThreadKeepsMovingIsSavedOrNamed`, which allows no miss, and `TestC80_OrdinaryRenamesDuringEveryLookAreNoAlarm`.
 
 **Cost.** If any folder has changed, a backup ends with two to eight looks at every folder's time, at least 20 ms apart. Those that change are listed up to four times in each.
 A very busy tree gives exit 7 though nothing has moved. A tester made 300 new files a second over 4,096 folders, and 3 of 5 backups did. At 150 a second none did.
+A tree that never rests gets one more look, and for its length up to half of the user's inotify watches.

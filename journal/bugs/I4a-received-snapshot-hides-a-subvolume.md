@@ -1,6 +1,6 @@
 # I4a: A received btrfs snapshot is saved without a nested subvolume, and nothing is said
 
-Partly fixed. It stands if a folder above the subvolume has been renamed since.
+Fixed.
 
 **Found by** a tester of the fix of [I4](I4-subvolume-saved-as-empty.md) (a model). Release 0.6.0 has it too.
 
@@ -11,10 +11,10 @@ Partly fixed. It stands if a folder above the subvolume has been renamed since.
 **Fix.** If the snapshot and the live path are both on btrfs, and the one was not made directly from the other, each folder is compared with its live twin.
 A subvolume or a mount that only the live folder has is named, unless the subvolume is younger than the copy, or is a read-only snapshot of the live one. Patterns and `--one-file-system` apply as they do to stubs.
 
-A subvolume is still passed over if a folder above it has been renamed since the snapshot, since the copy lacks that folder.
+That first passed over a subvolume if a folder above it had been renamed since the snapshot. So each live folder that the copy lacks is now searched to its bottom, and what is found is named by its present path.
 
 On a machine without the live path nothing can tell: `btrfs send` writes nothing at all of a nested subvolume.
 
-**Cost.** One more listing for each folder of such a copy. A subvolume that was made between the snapshot and its receipt is named too.
+**Cost.** One more listing for each live folder of such a copy. A subvolume that was made between the snapshot and its receipt is named too.
 
-**Test.** `TestI4a_TheSubvolumesThatAReceivedSnapshotLacksAreNamed` and `TestKnownBug_I4a_AFolderAboveTheSubvolumeHasBeenRenamed`, which need root.
+**Test.** `TestI4a_TheSubvolumesThatAReceivedSnapshotLacksAreNamed` and `TestI4a_ASubvolumeIsNamedThoughAFolderAboveItHasBeenRenamed`, which need root.

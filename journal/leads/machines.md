@@ -34,4 +34,5 @@
 | `Checked` is never called for paths and images. | Shown and fixed | F150 |
 | `wal-fetch --all` ignores a sister timeline with a lower number. | True, and meant | PostgreSQL cannot reach it from that base backup, and each second try of a recovery leaves one behind. |
 | Its message advises the highest timeline, which may be a trial copy's. | True | It names them all. The manual says to take the last primary's, and that a trial copy must not archive. |
-| A received copy exits 0 if a folder above its nested subvolume has been renamed since. | Shown, and open | Only live folders that the copy has too are asked for subvolumes (I4a). |
+| A received copy exits 0 if a folder above its nested subvolume has been renamed since. | Shown and fixed | I4a |
+| With `exclude-caches`, the timer may stand down for a path that no job saves. | Shown and fixed | F243 |

@@ -29,13 +29,14 @@ Developers and testers (all models) raised these, mostly from reading.
 | `case redact` exits 0 after an `erase --case` that exited 6. | No wrong closing | [F23](../bugs/F23-case-closed-over-unfinished-redactions.md): the closing waits for the key. |
 | `case show` advises removing an included folder that holds a ruled-out one. | Not settled | |
 | A case on `p/_` redacts the S3 keys `p/./a` and `p/../a`. | Not settled | Seen once. |
-| `recover` of a bucket restores one object. | Not settled | By reading, a note names the others. |
-| A mount keeps a backup as erased after `reinstate`. | Not settled | A new mount has it. |
-| A folder that a redaction emptied keeps its changed mode at a rollback. | Not settled | Seen in dry runs. |
+| `recover` of a bucket restores one object. | Fixed | [F246](../bugs/F246-bucket-recovered-as-one-object.md) |
+| A mount keeps a backup as erased after `reinstate`. | Fixed | [F244](../bugs/F244-mount-kept-a-backup-erased.md) |
+| A folder that a redaction emptied keeps its changed mode at a rollback. | Fixed | [F245](../bugs/F245-emptied-folder-kept-its-mode.md) |
 | A failed restore leaves the parents that it made, and `diff` shows no new hard link. | As documented | Removing the parents would race with a recovery beside it. `diff` compares modes, owners, times and attributes. |
 | A recovery refuses a job whose paths changed after one trial that has gone. | As documented | Those were saved in turn, and it refused them while the trial was kept too. A step with `saved` passes. |
-| `restore latest --delete --path P` rolls back only one job's part of P, with the note on spared paths. | Not settled | Seen once. `CheckRollback` passes any `--path` in the backup's own place. |
-| A folder that cannot be opened counts as one file against a copy, though a rollback would unlock and empty it. | Not settled | By reading, and not for root. |
+| `recover` exits 2 after A, B, A, B and B, if the first B is erased. | Fixed | [F240](../bugs/F240-erased-trial-failed-a-recovery.md) |
+| `restore latest --delete --path P` rolls back only one job's part of P, with the note on spared paths. | Fixed | [F241](../bugs/F241-rollback-of-part-of-a-path.md) |
+| A folder that cannot be opened counts as one file against a copy, though a rollback would unlock and empty it. | Fixed | [F242](../bugs/F242-locked-folder-counted-as-one-file.md) |
 | Y1: false lookalikes in one run of CI. | Not settled | [N50](../bugs/N50-form-copied-in-one-tick.md) and reused inodes both fit, and that run's data is gone. |
 | Y10: a twin lacked a pack of an unfinished redaction. | No loss; the watcher is not mended | The twin now checks the copy just before it decides ([V1](../bugs/V1-acknowledged-without-its-key.md)), and cancels the redaction otherwise. |
 | Y16: a test of `e2e/browse` failed once. | Not settled | Its name was lost. |

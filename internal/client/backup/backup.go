@@ -275,6 +275,9 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 
 // send stores all but the tree's root, which it returns.
 func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
+	if r.review != nil {
+		r.review.TakeCensus(r.ctx)
+	}
 	p := r.newPipeline(0)
 	if r.Tree != nil {
 		r.check(source.Walk(r.ctx, r.Tree, p.visit))

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/internal/client/source"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // missedDuring returns what a backup names, if a script runs between its folders "a" and "z".
@@ -121,11 +120,21 @@ func TestC55_AFileThatAContainerMovesBetweenItsVolumesIsNamed(t *testing.T) {
 }
 
 // That container has ended before the backup does.
-func TestKnownBug_C55_AFileIsMovedBetweenMountsThatAreOneHere(t *testing.T) {
-	dir := t.TempDir()
-	writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/sub/scan": "333"})
-	missed := missedDuring(t, dir, "cp -a z/sub/scan a; rm z/sub/scan", dir)
-	knowntest.Expect(t, missed == "a/scan", "a file that is moved during a backup is saved or named")
+func TestC55_AFileThatIsMovedBetweenMountsThatAreOneHereIsNamed(t *testing.T) {
+	outside := t.TempDir()
+	writeFiles(t, outside, map[string]string{"scan": "4444"})
+	for script, want := range map[string]string{
+		"cp -a z/sub/scan a; rm z/sub/scan":           "a/scan",
+		"cp -a z/sub/scan a/other; rm z/sub/scan":     "a/other",
+		"cp -a z/sub a; rm -r z/sub":                  "a/sub",
+		"cp -a z/sub/scan z; rm z/sub/scan":           "",
+		"cp -a z/sub/scan a; echo more >>z/sub/scan":  "",
+		"cp -a " + outside + "/scan a; rm z/sub/scan": "",
+	} {
+		dir := t.TempDir()
+		writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/sub/scan": "333"})
+		require.Equal(t, want, missedDuring(t, dir, script, dir), script)
+	}
 }
 
 // The name at the top is listed first, and comes last in the tree.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -29,6 +30,7 @@ type standIn struct {
 	livePath         string // real
 	isFile           bool
 	received         time.Time // see receivedAt
+	unsentBelow      sync.Map  // see seekUnsent
 }
 
 // OpenSnapshot is OpenDisk for one path, whose files are read from a snapshot of it. The path itself need not exist.

@@ -81,15 +81,15 @@ type Disk struct {
 	// places holds the named paths and the folders above them, by their paths in the tree.
 	places map[string]*place
 	owners owners
-	// symlinks belongs to the walk's review, once the disk is open.
+	// These belong to the walk's review, once the disk is open.
 	symlinks symlinks
+	census   census
 
 	snapshot *standIn // nil unless one is read in place of the named path
 
-	machineMounts mounts // when the backup began
-	mounts        mounts // the same, but see standIn.view
-	everyMount    mounts // with those that are bound on themselves, which no rename crosses either
-	boundFolders  func() boundFolders
+	machineMounts mounts              // when the backup began
+	mounts        mounts              // the same, but see standIn.view
+	everyMount    mounts              // with those that are bound on themselves, which no rename crosses either
 	mountParents  map[string]bool     // the real paths of the folders that have mount points in them
 	ownDevices    sync.Map            // see boundLate
 	filtered      sync.Map            // the points of the mounts on which a pattern has matched something
@@ -115,7 +115,6 @@ func OpenDisk(paths []string, filter Filter) (*Disk, error) { return openDisk(pa
 
 func openDisk(paths []string, filter Filter, snapshot *standIn) (_ *Disk, err error) {
 	d := &Disk{filter: filter, snapshot: snapshot, places: map[string]*place{}, boot: thisBoot(), sight: thisSight()}
-	d.boundFolders = sync.OnceValue(readBoundFolders)
 	if d.patterns, err = ParsePatterns(filter.Exclude); err != nil {
 		return nil, err
 	}

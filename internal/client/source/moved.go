@@ -31,6 +31,8 @@ type walkLog struct {
 	leftBy  map[zone]time.Time
 	lacking bool   // something has vanished from one of those
 	mounts  mounts // after the walk
+	// isLikeUnmet is set after the walk: see census.unmet.
+	isLikeUnmet func(*Node) bool
 	// entered has the folders that only a search has met, with their times as it entered them. That is zero if it was too recent to tell.
 	entered map[string]time.Time
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
@@ -44,8 +46,6 @@ type walkLog struct {
 type zone struct {
 	device uint32
 	mount  string
-	// bound is the folder around it that some process, such as a container's, has as a mount of its own, or "".
-	bound string
 }
 
 type listedFolder struct {
@@ -150,18 +150,29 @@ func (l *walkLog) add(n *Node, vanished bool) {
 	l.folders = append(l.folders, l.describe(n))
 }
 
-// findChanged returns the folders that may have changed since they were last looked at, and notes their times.
-// It calls found as soon as it meets each.
-func (l *walkLog) findChanged(ctx context.Context, d *Disk, first bool, missed func(path string, why error), found func(path string)) (changed []string) {
-	path, rest, began := "", string(l.paths), time.Now()
-	for i, was := range l.folders {
-		if ctx.Err() != nil {
-			return nil
-		}
+// folderPaths yields each folder's index and path.
+func (l *walkLog) folderPaths(yield func(int, string) bool) {
+	path, rest := "", string(l.paths)
+	for i := range l.folders {
 		shared, length := binary.Uvarint([]byte(rest[:min(len(rest), binary.MaxVarintLen32)]))
 		var name string
 		name, rest, _ = strings.Cut(rest[length:], "\x00")
 		path = path[:shared] + name
+		if !yield(i, path) {
+			return
+		}
+	}
+}
+
+// findChanged returns the folders that may have changed since they were last looked at, and notes their times.
+// It calls found as soon as it meets each.
+func (l *walkLog) findChanged(ctx context.Context, d *Disk, first bool, missed func(path string, why error), found func(path string)) (changed []string) {
+	began := time.Now()
+	for i, path := range l.folderPaths {
+		if ctx.Err() != nil {
+			return nil
+		}
+		was := l.folders[i]
 		n := Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}
 		there := d.restat(&n) == nil && n.Kind == tree.Dir
 		switch now := l.describe(&n); {
@@ -197,14 +208,7 @@ func (l *walkLog) noteChange(d *Disk, path string, was listedFolder) {
 }
 
 func (d *Disk) zoneOf(path string, device uint32) zone {
-	realPath := d.realPath(path)
-	point := d.everyMount.holding(realPath)
-	return zone{device, point, d.boundFolders().around(d.everyMount[point], realPath[len(point):])}
-}
-
-// isApartFrom reports whether a move from another zone into this one may make a copy.
-func (z zone) isApartFrom(from zone) bool {
-	return z.device != from.device || z.mount != from.mount || z.bound != "" && z.bound != from.bound
+	return zone{device, d.everyMount.holding(d.realPath(path))}
 }
 
 // timesMet counts the sightings of a node by one of its traits.
@@ -285,7 +289,7 @@ func (l *walkLog) wasThere(d *Disk, in handle, n *Node, taken time.Time, inodeMe
 	case l.predates(born):
 		return !inodeMet
 	default:
-		return l.predates(n.ModTime) && !l.hasMet(byLikeness, n) && l.mayHaveCrossed(d, in, n, born)
+		return l.predates(n.ModTime) && !l.hasMet(byLikeness, n) && (l.isLikeUnmet(n) || l.mayHaveCrossed(d, in, n, born))
 	}
 }
 
@@ -295,7 +299,7 @@ func (l *walkLog) mayHaveCrossed(d *Disk, in handle, n *Node, born time.Time) bo
 	here, v := d.zoneOf(n.Path, l.deviceOf(n)), in.volume()
 	copies := v.local && (v.mapping == overlaid || in.refusesRenames())
 	for from, until := range l.leftBy {
-		if (copies || here.isApartFrom(from)) && (!v.local || !born.After(until)) {
+		if (copies || here != from) && (!v.local || !born.After(until)) {
 			return true
 		}
 	}

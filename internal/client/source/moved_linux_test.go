@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -98,8 +99,7 @@ func TestC80_AFolderThatIsMadeDuringTheBackupIsSearchedAgain(t *testing.T) {
 	}
 }
 
-// On a starved machine the file can still elude every look by chance, in about one walk of a thousand. Two misses of ten are a fault.
-func TestKnownBug_C80_AFileKeepsMovingAmongManyFolders(t *testing.T) {
+func TestC80_AFileThatAnotherThreadKeepsMovingIsSavedOrNamed(t *testing.T) {
 	const folders = 3000
 	dir := t.TempDir()
 	folder := func(move int) string { return dir + "/" + strconv.Itoa(move*1237%folders) }
@@ -121,7 +121,6 @@ func TestKnownBug_C80_AFileKeepsMovingAmongManyFolders(t *testing.T) {
 		stopped <- err
 	}()
 	defer func() { stop.Store(true); require.NoError(t, <-stopped) }()
-	misses := 0
 	for range 10 {
 		d, err := OpenDisk([]string{dir}, Filter{})
 		require.NoError(t, err)
@@ -134,12 +133,8 @@ func TestKnownBug_C80_AFileKeepsMovingAmongManyFolders(t *testing.T) {
 		}))
 		r.Finish(t.Context(), nil, 1000, func(string, error) { kept = true })
 		d.Close()
-		if !kept {
-			misses++
-		}
+		require.True(t, kept)
 	}
-	require.LessOrEqual(t, misses, 1)
-	knowntest.Expect(t, misses == 0, "a file that moves during a backup is saved or named")
 }
 
 // stepping is a context that tells of each step of a review, which asks for its error before each folder and each entry.
@@ -153,7 +148,7 @@ func (s stepping) Err() error { s.step(); return nil }
 const roamedFolders = 300
 
 // namesRoamer reports whether a review names anything, if a file that the walk has missed is in another folder at each step.
-func namesRoamer(t *testing.T, folderAt func(step int) int) (named bool) {
+func namesRoamer(t *testing.T, rename func(from, to string) error, folderAt func(step int) int) (named bool) {
 	dir := t.TempDir()
 	folder := func(number int) string { return fmt.Sprintf("%s/in/%03d", dir, number) }
 	for i := range roamedFolders {
@@ -171,7 +166,7 @@ func namesRoamer(t *testing.T, folderAt func(step int) int) (named bool) {
 	require.NoError(t, Walk(t.Context(), d, func(n *Node) error { r.Add(n); return nil }))
 	move := func() {
 		if next := folder(folderAt(steps)) + "/record"; next != file {
-			require.NoError(t, os.Rename(file, next))
+			require.NoError(t, rename(file, next))
 			file = next
 		}
 		steps++
@@ -183,7 +178,7 @@ func namesRoamer(t *testing.T, folderAt func(step int) int) (named bool) {
 func TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed(t *testing.T) {
 	for _, stay := range []int{7, 31, 101} {
 		random, at := rand.New(rand.NewPCG(80, 0)), 0
-		require.True(t, namesRoamer(t, func(step int) int {
+		require.True(t, namesRoamer(t, os.Rename, func(step int) int {
 			if step%stay == 0 {
 				at = random.IntN(roamedFolders)
 			}
@@ -192,15 +187,62 @@ func TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed(t *testing.T) {
 	}
 }
 
-// In each look the file is first ahead of the review, and then behind it in a folder that it has not been in before.
-func TestKnownBug_C80_AFileMovesInStepWithEveryLook(t *testing.T) {
-	knowntest.Expect(t, namesRoamer(t, func(step int) int {
-		const lookSteps = 1 + roamedFolders // with the top
-		if step%lookSteps < roamedFolders/2 {
-			return roamedFolders - 1
+// inStep has the file first ahead of each look, and then behind it in a folder that it has not been in before.
+func inStep(step int) int {
+	const lookSteps = 1 + roamedFolders // with the top
+	if step%lookSteps < roamedFolders/2 {
+		return roamedFolders - 1
+	}
+	return step / lookSteps
+}
+
+func TestC80_AFileThatMovesInStepWithEveryLookIsNamed(t *testing.T) {
+	require.True(t, namesRoamer(t, os.Rename, inStep))
+}
+
+// A new link and an unlink stand for every move of which the kernel tells no rename.
+func TestKnownBug_C80a_AFileKeepsMovingWithoutARenameThatCanBeWatched(t *testing.T) {
+	relink := func(from, to string) error { return errors.Join(os.Link(from, to), os.Remove(from)) }
+	knowntest.Expect(t, namesRoamer(t, relink, inStep), "a file that moves during a backup is saved or named")
+}
+
+// namedBeside returns what the review of a walk of dir/in names, if change is called at every 61st of its steps.
+// That has the folders 0 to 99, and the old file 0/saved. The old file dir/record lies outside.
+func namedBeside(t *testing.T, dir string, change func(turn int)) (named []string) {
+	for i := range 100 {
+		require.NoError(t, os.MkdirAll(fmt.Sprint(dir, "/in/", i), 0o755))
+	}
+	require.NoError(t, os.WriteFile(dir+"/in/0/saved", nil, 0o644))
+	require.NoError(t, os.WriteFile(dir+"/record", nil, 0o644))
+	var n Node
+	require.NoError(t, statNamed(dir+"/record", &n))
+	time.Sleep(time.Until(Settled(&n.Entry)) + fineTick)
+	d, err := OpenDisk([]string{dir + "/in"}, Filter{})
+	require.NoError(t, err)
+	defer d.Close()
+	r, steps := d.Review(), 0
+	require.NoError(t, Walk(t.Context(), d, func(n *Node) error { r.Add(n); return nil }))
+	r.Finish(stepping{t.Context(), func() {
+		if steps%61 == 0 {
+			change(steps / 61)
 		}
-		return step / lookSteps
-	}), "a file that moves during a backup is saved or named")
+		steps++
+	}}, nil, 1000, func(path string, _ error) { named = append(named, path) })
+	return named
+}
+
+func TestC80_OrdinaryRenamesDuringEveryLookAreNoAlarm(t *testing.T) {
+	dir := t.TempDir()
+	require.Empty(t, namedBeside(t, dir, func(turn int) {
+		mail := fmt.Sprint("/mail", turn)
+		for _, way := range [][]string{{"/in/1/state.tmp", "/in/1/state"}, {"/in/2/job", "/in/3/job", "/done"}, {mail, "/in/4/last"}} {
+			require.NoError(t, os.WriteFile(dir+way[0], nil, 0o644))
+			for i := range way[1:] {
+				require.NoError(t, os.Rename(dir+way[i], dir+way[i+1]))
+			}
+		}
+		require.NoError(t, os.Rename(fmt.Sprint(dir, "/in/", turn%2*99, "/saved"), fmt.Sprint(dir, "/in/", (turn+1)%2*99, "/saved")))
+	}))
 }
 
 func TestACopyThatIsDeletedAsItIsExaminedIsNotTakenForAMovedFile(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 // "btrfs send" leaves out even the stubs of nested subvolumes. So for a copy that has come by it, only the live path can tell of them.
@@ -38,7 +40,7 @@ func (d *Disk) unsentIn(dir string, names []string) map[string]string {
 	}
 	defer live.Close()
 	unsent, sorted := map[string]string{}, slices.Sorted(slices.Values(names))
-	for name := range live.subfolders() {
+	for name, isFolder := range live.subfolders() {
 		_, isSent := slices.BinarySearch(sorted, name)
 		switch realPath := d.realPath(dir) + "/" + name; {
 		case isSent:
@@ -46,7 +48,10 @@ func (d *Disk) unsentIn(dir string, names []string) map[string]string {
 			if !isVolatile(d.machineMounts[realPath]) {
 				unsent[name] = ""
 			}
-		case !live.hasSubvolume(name) || live.subvolumeMade(name).After(d.snapshot.received):
+		case !isFolder:
+		case !live.hasSubvolume(name):
+			d.seekUnsent(tree.Join(dir, name))
+		case live.subvolumeMade(name).After(d.snapshot.received):
 		case realPath == d.snapshot.realPath || isPristineCopy(realPath, live):
 			unsent[name] = skippedSnapshot
 		default:
@@ -56,7 +61,32 @@ func (d *Disk) unsentIn(dir string, names []string) map[string]string {
 	return unsent
 }
 
-// unsentNode stands for one of those.
+// seekUnsent notes those that lie under a live folder which the copy lacks. That may have been renamed since the snapshot.
+func (d *Disk) seekUnsent(folder string) {
+	if _, excluded := d.patterns.Match(d.top, folder); excluded || d.filter.OneFileSystem {
+		return
+	}
+	for name, skipped := range d.unsentIn(folder, nil) {
+		path := tree.Join(folder, name)
+		if _, excluded := d.patterns.Match(d.top, path); !excluded && d.unsentNode(path, skipped).Err != nil {
+			d.snapshot.unsentBelow.Store(path, true)
+		}
+	}
+}
+
+// unsentPaths returns what seekUnsent has noted. s may be nil.
+func (s *standIn) unsentPaths() (paths []string) {
+	if s == nil {
+		return nil
+	}
+	for path := range s.unsentBelow.Range {
+		paths = append(paths, path.(string))
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// unsentNode stands for one that unsentIn has returned.
 func (d *Disk) unsentNode(path, skipped string) Node {
 	n := ImpliedFolder(path)
 	n.waypoint = true

@@ -26,6 +26,7 @@ type search struct {
 // recheck looks again at each folder, and searches those that have changed for what was missed.
 // A file can elude a search as it did the walk, so the looks go on until one finds no change, up to maxLooks.
 // If the tree is at rest in none of them, the folders that were restless in the last are named.
+// Otherwise a last look follows the renames.
 func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
 	l.leftBy = map[zone]time.Time{}
 	began := time.Now()
@@ -34,6 +35,7 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 		return
 	}
 	slices.Sort(l.met)
+	l.isLikeUnmet = d.census.unmet()
 	s := &search{l, ctx, d, missed, map[string]bool{}}
 	restless, rested := s.together(changed), false
 	for range maxLooks - 1 {
@@ -56,6 +58,11 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 	}
 	for i := 0; !rested && i < len(restless); i++ {
 		missed(restless[i], errRestless)
+	}
+	if rested {
+		for _, path := range s.followRenames(changed) {
+			missed(path, errRestless)
+		}
 	}
 }
 

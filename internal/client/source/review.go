@@ -93,6 +93,9 @@ func (r *Review) Add(n *Node) {
 		}
 	}
 	r.walked.add(n, vanished)
+	if !vanished {
+		r.disk.census.meet(n)
+	}
 	r.noteACLs(n)
 	r.noteMarked(n)
 	r.grounds.noteBlocks(r.disk, n)
@@ -149,6 +152,10 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 		late = append(late, path)
 		missed(d.Locate(path), why)
 	})
+	for _, path := range d.snapshot.unsentPaths() {
+		late = append(late, path)
+		missed(d.Locate(path), errNotInSnapshot)
+	}
 
 	keep := map[string]keptMount{}
 	for point, tally := range r.mounts {

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package source
-
-func readBoundFolders() boundFolders { return nil }

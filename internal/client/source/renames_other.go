@@ -1,0 +1,5 @@
+//go:build !linux
+
+package source
+
+func (*search) followRenames([]string) (restless []string) { return nil }
