@@ -55,6 +55,8 @@ type Listing struct {
 	Series uint32
 	// omits has a tag for each thing that it is known to leave out of those paths.
 	omits policy.Omissions
+	// replacedSince is as in api.Churn.ReplacedSince.
+	replacedSince time.Time
 	// Took is how long the source was read, if its program said. DatedEarly is set if the sites' clocks were over a day apart,
 	// so that the earlier gave Created, while the source's agreed with the later. Both rest on the source's clock.
 	Took, DatedEarly time.Duration
@@ -100,7 +102,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Created: dateOf(b.Created), LockedUntil: dateOf(b.LockedUntil), KeepUntil: dateOf(b.KeepUntil),
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
 		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, omits: b.Omits, seriesBefore: dateOf(b.Timing.GetSeriesBefore()),
-		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()),
+		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()), replacedSince: dateOf(b.Churn.ReplacedSince()),
 		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 	}
 	for _, h := range b.Holds {

@@ -38,12 +38,19 @@ func (n NormalBackups) With(l *Listing) NormalBackups {
 	if !l.Whole() {
 		return n
 	}
-	return append(slices.DeleteFunc(n, func(earlier *Listing) bool { return l.omits.Within(earlier.omits) }), l)
+	return append(slices.DeleteFunc(n, func(earlier *Listing) bool {
+		return l.omits.Within(earlier.omits) && earlier.Files <= l.Files
+	}), l)
 }
 
-// Before returns the one to go back to from a backup that is alarmed: the last, unless that left out much which
+// Before returns the one to go back to from a backup that is alarmed: the last, unless that lacks much which
 // both the alarmed one and an earlier one have. It may be nil, and so may alarmed.
 func (n NormalBackups) Before(alarmed *Listing) (last *Listing) {
+	for _, l := range n {
+		if alarmed != nil && !alarmed.replacedSince.IsZero() && l.Created.Equal(alarmed.replacedSince) {
+			return l
+		}
+	}
 	for _, l := range slices.Backward(n) {
 		if last = cmp.Or(last, l); alarmed == nil || l.omits.Within(alarmed.omits) {
 			if alarmed != nil && l.hasMuchMoreThan(last) && alarmed.hasMuchMoreThan(last) {

@@ -174,7 +174,7 @@ func (c *Client) parkedStream(ctx context.Context, request *api.ListRequest, opt
 func (c *Client) parkedNames(ctx context.Context, source string) (names []string, heardBoth bool, _ error) {
 	heard := 0
 	for _, there := range c.inReach(ctx, 0, 1) {
-		some, err := there.streamNames(ctx, &api.ListRequest{Source: source, Parked: true})
+		some, _, err := there.streamNames(ctx, &api.ListRequest{Source: source, Parked: true})
 		if err := there.unlessGone(ctx, err); err != nil {
 			return nil, false, err
 		}

@@ -43,7 +43,8 @@ type ReadOptions struct {
 	BytesPerSecond int64
 	// ParkedWAL lets WriteWAL read a file that is only parked. Without it, that fails as Unavailable.
 	ParkedWAL bool
-	// EndAtBranch lets WriteWAL end with the timeline that it is asked for, though the log goes on in another.
+	// EndAtBranch lets WriteWAL end with the timeline that it is asked for, though the log goes on in another,
+	// or may go on at a site that is away.
 	EndAtBranch bool
 	// AllWAL is for a recovery with no target. WriteWAL then also stops for the timeline of a recovery to an earlier moment.
 	AllWAL bool

@@ -30,7 +30,7 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 		return err
 	}
 	parked, heardBoth, parkedErr := c.parkedNames(ctx, source) // first, since they may be committed meanwhile
-	stored, listErr := c.streamNames(ctx, &api.ListRequest{Source: source})
+	stored, unparked, listErr := c.streamNames(ctx, &api.ListRequest{Source: source})
 	committed := stored
 	stored, listErr = append(stored, parked...), cmp.Or(listErr, parkedErr)
 	if listErr != nil {
@@ -42,6 +42,9 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	archive := c.walArchive(ctx, source, stored, options)
 	if options.ParkedWAL && !heardBoth {
 		if err := checkFollows(archive, name); err != nil {
+			return err
+		}
+		if err := checkNoTurns(archive, name, append(parked, unparked...)); err != nil && !options.EndAtBranch {
 			return err
 		}
 	}
@@ -81,6 +84,18 @@ func checkFollows(archive wal.Archive, name string) error {
 	case beyond:
 		return vault.Errorf(Unavailable, "WAL file %s and the one before it may be parked at the site that does not answer: "+
 			"to go on without that site, leave out --parked", name)
+	}
+	return nil
+}
+
+// checkNoTurns is for the same case. A hole before a segment that was parked shows that the sites took turns.
+func checkNoTurns(archive wal.Archive, name string, everParked []string) error {
+	switch after, err := archive.AfterHole(name); {
+	case err != nil:
+		return vault.Rekind(Unavailable, err)
+	case slices.Contains(everParked, after):
+		return vault.Errorf(Unavailable, "WAL file %s may be parked at the site that does not answer, like the one before %s: "+
+			"to end here all the same, give --end-at-branch", name, after)
 	}
 	return nil
 }
@@ -147,15 +162,19 @@ func (c *Client) writeOnce(ctx context.Context, to io.Writer, source, name strin
 	return err
 }
 
-// streamNames returns the names of all of a source's streams, or fails if one cannot be read.
-func (c *Client) streamNames(ctx context.Context, request *api.ListRequest) (names []string, _ error) {
+// streamNames returns the names of all of a source's streams, and of those that had been parked. It fails if one cannot be read.
+func (c *Client) streamNames(ctx context.Context, request *api.ListRequest) (names, unparked []string, _ error) {
 	for l, err := range c.merge(ctx, request, c.detailedPage(true)) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if l.Details != nil && len(l.Details.Paths) == 1 {
-			names = append(names, l.Details.Paths[0])
+		if l.Details == nil || len(l.Details.Paths) != 1 {
+			continue
+		}
+		names = append(names, l.Details.Paths[0])
+		if !l.Unparked.IsZero() {
+			unparked = append(unparked, l.Details.Paths[0])
 		}
 	}
-	return names, nil
+	return names, unparked, nil
 }

@@ -8,11 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
-func TestKnownBug_F61_AFullBackupWithCopiesIsUnusualAfterAQuickOne(t *testing.T) {
+func TestR30_AFullBackupWithCopiesIsNotUnusualAfterAQuickOne(t *testing.T) {
 	t.Parallel()
 	c, srv := e2e.StartCluster(t), t.TempDir()
 	for i := range uint64(30) {
@@ -28,5 +29,5 @@ func TestKnownBug_F61_AFullBackupWithCopiesIsUnusualAfterAQuickOne(t *testing.T)
 	c.Backup(srv, "ward")
 	var listed []struct{ Unusual bool }
 	c.JSON(&listed, "list")
-	knowntest.Expect(t, !listed[len(listed)-1].Unusual, "a backup of unchanged files raises no alarm")
+	require.False(t, listed[len(listed)-1].Unusual, "a backup of unchanged files raises no alarm")
 }

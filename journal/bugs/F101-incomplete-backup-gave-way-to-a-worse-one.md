@@ -10,6 +10,6 @@ Fixed. It needs level 3.
 
 **Fix.** An incomplete backup has a tag for each gap: a folder, a large file or many files that it could not read, and that an earlier backup has. See [the design](../what-a-backup-leaves-out.md).
 
-**Cost.** An incomplete backup looks each of its unread paths up in its predecessor. Fewer than 25 small files make no gap, so their last copy can still expire on such a machine, after exit 7 has named them.
+**Cost.** An incomplete backup looks each of its unread paths up in its predecessor. Fewer than 25 small files make no gap, which was [F202](F202-last-whole-copy-expired.md).
 
 **Tests.** `TestR17_AnIncompleteBackupIsNotDisplacedByOneThatLacksMore`.

@@ -1,13 +1,17 @@
-# F116: Files that vanish for a night and come back encrypted raise no alarm
+# F116: Files that vanished for a night and came back encrypted raised no alarm
 
-Open. No fix was tried.
+Fixed. It needs level 3, and for `last-normal` a new client.
 
 **Found by** a developer (a model), by reading.
 
-**How it shows.** A folder is empty for one backup, which exits 0. By the next its files are back, encrypted. No alarm is raised, so `last-normal` gives them. The good backup stays until it is 30 days old only if the one between had shrunk.
+**How it showed.** A folder was empty for one backup, which exited 0. By the next its files were back, encrypted. No alarm was raised, so `last-normal` gave them.
 
-**Cause.** That backup left nothing out, so the files count as deleted and then added.
+**Cause.** That backup left nothing out, so the files counted as deleted and then added.
 
-**Weighed.** `FullerThan` can look past a shrunk backup. Doing so always would raise alarms for each spool that empties and fills. Counting only the paths that have come back would tell the two apart.
+**Fix.** A backup that adds much is also held against the last one before its series lost much. Only the paths that have come back count, with or without a further extension, so a spool with new names raises no alarm. The record names that backup by its date, for policies and for `last-normal`.
 
-**Test.** `TestKnownBug_F116_FilesThatVanishAndComeBackEncryptedRaiseNoAlarm`.
+**Weighed.** Looking past each shrunk backup would raise alarms for every spool, and miss a folder that is under half of its source.
+
+**Cost.** Such a backup reads up to 256 records, and after a loss one more tree. A folder that empties and then gets other contents under the same names raises two alarms before that is its habit.
+
+**Tests.** `TestR30_FilesThatVanishAndComeBackEncryptedRaiseAnAlarm` and `TestR30_ASpoolThatEmptiesAndFillsRaisesNoAlarm`.

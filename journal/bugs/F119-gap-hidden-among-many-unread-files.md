@@ -1,13 +1,17 @@
-# F119: Among very many unreadable files, a missing share makes no gap
+# F119: Among very many unreadable files, a missing share made no gap
 
-Open. No fix was tried. It is what [F101](F101-incomplete-backup-gave-way-to-a-worse-one.md) left.
+Fixed. It needs level 3 and a new client. [F205](F205-unlisted-gap-is-hidden.md) is what it leaves.
 
 **Found by** a tester of the fixes (a model).
 
-**How it shows.** 1,500 files beside a share were unreadable every night. The share went missing, which exit 7 named, and a policy expired its last backup.
+**How it showed.** 1,500 files beside a share were unreadable every night. The share went missing, which exit 7 named, and a policy expired its last backup.
 
-**Cause.** Past 16 KiB of paths, a manifest lists their folder in their place. That one gap then stands for the share too.
+**Cause.** Past 16 KiB of paths, a manifest lists their folder in their place. That one gap then stood for the share too.
 
-**A way to fix it.** List missing mounts and unreadable folders apart from files.
+**Fix.** The manifest also has a digest of each path that it does not list, the missing mounts first and then the folders. The gateway looks for those where the earlier tree differs from the new one.
 
-**Test.** `TestKnownBug_F119_AGapIsHiddenInAFolderThatStandsForManyUnreadFiles`.
+**Weighed.** Taking all that has gone from such a folder for a gap needs no client, but each deletion would keep a backup for ever.
+
+**Cost.** Up to 32 KiB in the manifest of such a backup, and one more reading of the changed part of the earlier tree.
+
+**Tests.** `TestR17_AMissingMountIsListedAlthoughItsFolderStandsForAllThatIsLeftOut` for the client, and `TestR17_AGapCountsHoweverManyThereAreAlready` for the nodes.

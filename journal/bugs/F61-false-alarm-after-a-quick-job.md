@@ -1,13 +1,15 @@
-# F61: An unchanged full backup raises an alarm after a quick one
+# F61: An unchanged full backup raised an alarm after a quick one
 
-Open. E14's fix caused it, and stays, since E14 lost data.
+Fixed. E14's fix caused it, so no release had it.
 
 **Found by** a tester of the fixes to policies (a model).
 
-**How it showed.** A quick job excluded a folder with copies of files that it saved. The next full backup was marked unusual, although nothing had changed. That keeps backups for 30 days, and sends `last-normal` too far back.
+**How it showed.** A quick job excluded a folder with copies of files that it saved. The next full backup was marked unusual, although nothing had changed.
 
-**Cause, by reading.** `NewSince` knows only the keys of chunks whose refs the new tree lacks. The originals keep their refs, and the copies are read again and have none yet, so they count as new.
+**Cause.** `NewSince` knew only the keys of chunks whose refs the new tree lacks. In a small backup the originals keep their refs, and the copies are read again and have none yet, so they counted as new.
 
-**To try.** A key that the new tree has under a shared ref is not new. No fix has been tried.
+**Fix.** A key that a small backup has under a shared ref is not new.
 
-**Test.** `TestKnownBug_F61_AFullBackupWithCopiesIsUnusualAfterAQuickOne`.
+**Cost.** One more pass over a small backup's extents, in memory.
+
+**Tests.** `TestR30_AFullBackupWithCopiesIsNotUnusualAfterAQuickOne`.

@@ -34,8 +34,8 @@
 | A parked backup that has lost chunks answers for a repeat. | Fixed | [F114](../bugs/F114-broken-parked-backup-answered.md) |
 | `wal-fetch` may exit 4 if one of a name's two backups expires as it reads. | Cannot happen | `writeOnce` turns that into exit 5. |
 | A parked backup whose shards were deleted was not listed as damaged after 45 s. | Not settled | No check had run, and that is what sets the mark. |
-| A machine with a mount cannot park in a cut if its site has lost the last backup's key. | Not settled | Seen once. |
-| A share that returns after ten nights of ordinary change raises an alarm. | Not settled | Seen once. |
-| After an accepted empty quick job and a dump, an emptied full backup exits 0, where 0.6.0 refuses it. | Not settled | Seen once. `PrecedentIn` ignores filters. |
-| The WAL ends early if parked segments alternate between the sites, and one of those is down. | Not settled | Seen once. The hole would tell. |
-| A torn file is no gap, so a torn copy may displace the whole one on a machine that is always incomplete. | Not settled | By reading. |
+| A machine with a mount cannot park in a cut if its site has lost the last backup's key. | Fixed | [F204](../bugs/F204-machine-with-a-mount-could-not-park.md) |
+| A share that returns after ten nights of ordinary change raises an alarm. | Fixed | [F203](../bugs/F203-returning-share-raised-an-alarm.md) |
+| After an accepted empty quick job and a dump, an emptied full backup exits 0, where 0.6.0 refuses it. | Fixed | [F200](../bugs/F200-quick-job-accepted-an-emptied-folder.md) |
+| The WAL ends early if parked segments alternate between the sites, and one of those is down. | Fixed | [F201](../bugs/F201-wal-parked-in-turns-ended-early.md) |
+| A torn file is no gap, so a torn copy may displace the whole one on a machine that is always incomplete. | Fixed | [F202](../bugs/F202-last-whole-copy-expired.md) |

@@ -184,6 +184,8 @@ type run struct {
 	deferred  deferred
 	counts    Counts
 	firstLoss Note
+	unread    unreadList
+	mountsOf  []byte                   // as in a Coverage
 	deserted  [][]byte                 // as in a CommitRequest
 	review    *source.Review           // of a walk of the disk
 	links     map[[2]uint64]linkedFile // by device and inode
@@ -300,6 +302,7 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 		r.check(r.Image.failure(r.Image.Unchanged()))
 	}
 	r.finishReview(manifest)
+	r.listUnread(manifest)
 	if r.CheckInput != nil {
 		if err := r.CheckInput(); err != nil {
 			return nil, vault.Errorf(vault.Failed, "no backup was made: %v", err)

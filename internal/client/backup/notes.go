@@ -104,6 +104,7 @@ func (r *run) record(n *source.Node) error {
 		r.review.Vanished(n.Path)
 	} else if note.Kind != 0 {
 		r.tell(note)
+		r.unread.add(n, note.Kind)
 	}
 	if r.review != nil {
 		r.review.Add(n)
@@ -150,6 +151,7 @@ func (r *run) expectMounts(ofSeries *api.Coverage) {
 		r.review.AcceptMissing()
 		return
 	}
+	r.mountsOf = ofSeries.GetMountsOf()
 	r.check(cmp.Or(r.review.CheckSnapshot(r.parent.coverage), r.review.CheckSnapshot(ofSeries)))
 }
 
@@ -220,7 +222,7 @@ func (r *run) finishReview(manifest *api.Manifest) {
 	})
 	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), missed)
 	if r.Cluster.Map().Level() >= vault.GuardLevel {
-		manifest.Coverage.Switches = r.review.Switches(manifest.Coverage)
+		manifest.Coverage.Switches, manifest.Coverage.MountsOf = r.review.Switches(manifest.Coverage), r.mountsOf
 	}
 	r.review.Keep(r.Cache, time.Unix(0, manifest.ScanStarted))
 }

@@ -34,6 +34,7 @@ type Review struct {
 	walked   walkLog
 	grounds  grounds
 	vanished []string
+	missed   []string
 	accounts []*api.Account // see noteACLs
 	inACLs   map[account]bool
 
@@ -193,8 +194,13 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 		}
 	}
 	r.leftOut.set(append(r.leftOut.paths, late...))
+	slices.Reverse(late)
+	r.missed = late
 	return r.coverage(keep, room)
 }
+
+// Missed returns the paths in the tree of all that Finish has told of, the mounts first.
+func (r *Review) Missed() []string { return r.missed }
 
 // LacksMount reports whether a named folder that is empty was on one of the expected mounts, and that is missing.
 // Finish then tells of it. This may be called during Add.

@@ -60,17 +60,37 @@ func (a Archive) EndsShortOf(missing string) (bool, error) {
 	if !IsSegment(missing) {
 		return false, nil
 	}
-	place, _ := strconv.ParseUint(placeOf(missing), 16, 64) // its pattern has matched
+	least, err := a.placeBefore(missing)
+	return !slices.ContainsFunc(a.Names, func(name string) bool { return IsSegment(name) && placeOf(name) >= least }), err
+}
+
+// AfterHole returns the segment that follows the last hole before a missing one, or "" if there is no hole.
+// Any timeline's segment fills a place.
+func (a Archive) AfterHole(missing string) (string, error) {
+	if !IsSegment(missing) {
+		return "", nil
+	}
+	earlier := slices.DeleteFunc(slices.Clone(a.Names), func(name string) bool { return !IsSegment(name) || placeOf(name) >= placeOf(missing) })
+	slices.SortFunc(earlier, func(x, y string) int { return cmp.Compare(placeOf(y), placeOf(x)) })
+	for i := 1; i < len(earlier); i++ {
+		if wanted, err := a.placeBefore(earlier[i-1]); err != nil || placeOf(earlier[i]) < wanted {
+			return earlier[i-1], err
+		}
+	}
+	return "", nil
+}
+
+func (a Archive) placeBefore(segment string) (string, error) {
+	place, _ := strconv.ParseUint(placeOf(segment), 16, 64) // its pattern has matched
 	before := place - 1
 	if uint32(place) == 0 { // the low half counts the segments in 4 GiB
 		size, err := a.segmentBytes()
 		if err != nil {
-			return false, err
+			return "", err
 		}
 		before = place - 1<<32 + 1<<32/size - 1
 	}
-	least := fmt.Sprintf("%016X", before)
-	return !slices.ContainsFunc(a.Names, func(name string) bool { return IsSegment(name) && placeOf(name) >= least }), nil
+	return fmt.Sprintf("%016X", before), nil
 }
 
 // After returns what follows a missing segment or history file.

@@ -20,6 +20,34 @@ func (b Backup) covers(other Backup) bool {
 	return b.Series != other.Series || other.OmitsUnknown || b.Omits.Within(other.Omits)
 }
 
+// spareLastCopies keeps a backup if all that could stand in for it lack the same file, and it does not.
+func spareLastCopies(backups []Backup, fates []Fate) {
+	if !slices.ContainsFunc(backups, func(b Backup) bool { return len(b.Lacks) > 0 }) {
+		return
+	}
+	for i, b := range backups {
+		fates[i].Expire = fates[i].Expire && !b.hasLastCopy(backups[i+1:])
+	}
+}
+
+func (b Backup) hasLastCopy(later []Backup) bool {
+	var only Omissions
+	for _, l := range later {
+		switch {
+		case !l.Supersedes(b):
+			continue
+		case only == nil:
+			only = slices.DeleteFunc(slices.Clone(l.Lacks), func(tag uint32) bool { return slices.Contains(b.Lacks, tag) })
+		default:
+			only = slices.DeleteFunc(only, func(tag uint32) bool { return !slices.Contains(l.Lacks, tag) })
+		}
+		if len(only) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // companions returns, for each period's first backup, the others of that period for which it cannot stand in.
 func companions(backups []Backup, holders []int, read reading, slotOf func(int) slot) map[int][]int {
 	if !slices.ContainsFunc(holders, func(i int) bool { return len(backups[i].Omits) > 0 }) {

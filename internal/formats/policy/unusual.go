@@ -25,7 +25,7 @@ func spareNormal(backups []Backup, fates []Fate) {
 		}
 		if alarm, raised := b.alarmSince(lastSeen); raised {
 			window := AlarmWindow - max(b.Created.Sub(alarm), 0)
-			for _, at := range append(slices.Clip(last), i) {
+			for _, at := range slices.Concat(last, b.replaced(backups[:i]), []int{i}) {
 				earlier := backups[at]
 				fates[at].Age = max(fates[at].Age, window+max(b.Created.Sub(earlier.Created), earlier.Counted-b.Counted, 0))
 			}
@@ -34,6 +34,16 @@ func spareNormal(backups []Backup, fates []Fate) {
 			last = append(slices.DeleteFunc(last, func(at int) bool { return b.Supersedes(backups[at]) }), i)
 		}
 	}
+}
+
+// replaced returns the places of the earlier backups whose files have come back in b with other contents.
+func (b Backup) replaced(earlier []Backup) (places []int) {
+	for i := 0; i < len(earlier) && !b.ReplacedSince.IsZero(); i++ {
+		if earlier[i].Series == b.Series && earlier[i].Created.Equal(b.ReplacedSince) {
+			places = append(places, i)
+		}
+	}
+	return places
 }
 
 // alarmSince returns the date of an alarm that b has raised, or that it carries on from a backup which came after

@@ -55,6 +55,11 @@ func (t Surveyed) Chunks() int {
 
 // NewSince counts what a tree has that none of some earlier ones has.
 func (t Surveyed) NewSince(ctx context.Context, earlier ...Surveyed) (Novelty, error) {
+	return t.NewAmong(ctx, nil, earlier...)
+}
+
+// NewAmong is NewSince for only those files whose paths count. It asks about one path at a time. With nil, all count.
+func (t Surveyed) NewAmong(ctx context.Context, counts func(path string) (bool, error), earlier ...Surveyed) (Novelty, error) {
 	known := &keySample{keys: map[uint64]struct{}{}, highest: math.MaxUint64, most: maxComparedKeys}
 	for _, one := range earlier {
 		gone := &difference{ctx: ctx, Surveyed: one, shared: t.Refs.Has, isNew: known.add}
@@ -65,7 +70,16 @@ func (t Surveyed) NewSince(ctx context.Context, earlier ...Surveyed) (Novelty, e
 	inAny := func(ref vault.Ref) bool {
 		return slices.ContainsFunc(earlier, func(one Surveyed) bool { return one.Refs.Has(ref) })
 	}
-	added := &difference{ctx: ctx, Surveyed: t, shared: inAny, isNew: known.lacks}
+	if t.Draft != nil { // its new chunks have no refs yet, and may be copies of those that it shares
+		for i := range t.Draft.entries {
+			for _, x := range t.Draft.entries[i].Content.Extents {
+				if !x.IsHole() && inAny(x.Ref) {
+					known.add(x.ChunkKey())
+				}
+			}
+		}
+	}
+	added := &difference{ctx: ctx, Surveyed: t, shared: inAny, isNew: known.lacks, counts: counts}
 	return added.count()
 }
 
@@ -102,6 +116,7 @@ type difference struct {
 	Surveyed
 	ctx    context.Context
 	shared func(vault.Ref) bool
+	counts func(path string) (bool, error) // may be nil
 
 	mu sync.Mutex // guards the rest
 	// isNew is asked about each chunk there. If it says so of a split one, it is asked about the fragments.
@@ -115,6 +130,10 @@ func (d *difference) count() (Novelty, error) {
 	d.under = map[vault.Ref]uint64{}
 	if d.Draft != nil {
 		err := d.files(d.Draft.entries)
+		return d.total, err
+	}
+	if d.counts != nil {
+		err := d.Unshared(d.ctx, d.shared, d.file)
 		return d.total, err
 	}
 	root, err := loadRoot(d.ctx, d.Fetch, d.Root)
@@ -154,17 +173,26 @@ func (d *difference) descend(work workers, n *node) error {
 
 func (d *difference) files(entries []Entry) error {
 	for i := range entries {
-		bytes, err := d.newBytes(entries[i].Content)
-		if err != nil {
+		if err := d.file(&entries[i]); err != nil {
 			return err
-		}
-		if bytes > 0 {
-			d.mu.Lock()
-			d.total.Bytes, d.total.Files = d.total.Bytes+bytes, d.total.Files+1
-			d.mu.Unlock()
 		}
 	}
 	return nil
+}
+
+func (d *difference) file(e *Entry) error {
+	if d.counts != nil {
+		if counts, err := d.counts(e.Path); !counts || err != nil {
+			return err
+		}
+	}
+	bytes, err := d.newBytes(e.Content)
+	if bytes > 0 {
+		d.mu.Lock()
+		d.total.Bytes, d.total.Files = d.total.Bytes+bytes, d.total.Files+1
+		d.mu.Unlock()
+	}
+	return err
 }
 
 func (d *difference) newBytes(c Content) (uint64, error) {

@@ -91,7 +91,6 @@ var notForObjects = map[wayIn]string{
 // guards run in this order. The quota comes last, since it completes the record's charge.
 var guards = []guard{
 	{"emptiness", (*machine).checkNotEmptied, needsNothing, map[wayIn]string{
-		byGroup:     "a member has no upload to note its parent's files, so its gateway judges it",
 		byUnparking: judgedWhenParked, byRedaction: "an officer may take every file out", byRepeat: addsNoBackup,
 	}},
 	{"key holders", (*machine).checkKeyHolders, needsNothing, map[wayIn]string{
@@ -134,10 +133,6 @@ func (m *machine) admitChange(b *Backup, in *Intent) error {
 		return m.admission(&applicant{way: byRepeat, upload: &Upload{Id: b.Id, Source: b.Source}, commit: &Commit{Backup: b}})
 	}
 	return nil
-}
-
-func (*machine) checkNotEmptied(a *applicant) error {
-	return a.upload.CheckEmpty(a.commit.Backup.Files, a.commit.AllowEmpty)
 }
 
 func (m *machine) checkKeyHolders(a *applicant) error {

@@ -64,7 +64,7 @@ func (w *world) groupOfOne(alone bool) *Command {
 func TestEveryWayInMeetsEveryGuardThatIsNotWaivedByName(t *testing.T) {
 	// The columns are: upload, group, parking, unparking, redaction, repeat.
 	applies := map[string]string{
-		"emptiness":        "y-y---",
+		"emptiness":        "yyy---",
 		"key holders":      "yyy-y-",
 		"lost chunks":      "yyyy--",
 		"bucket":           "yy----",

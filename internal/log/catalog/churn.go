@@ -18,6 +18,8 @@ const (
 	// A share is unusual if it is at least leastShare, and its odds are oddsFactor times those of the habit.
 	leastShare = 100
 	oddsFactor = 8
+	// Ordinary change adds up while files are in no backup, but is never taken to explain more than this.
+	mostDrift = 666
 )
 
 // Comparison is what a new backup has that the last one of its series lacks.
@@ -27,9 +29,14 @@ type Comparison struct {
 	// Fuller are the earlier backups that may hold what Last has left out. Unseen is what they and Last all lack.
 	Fuller                   []*Backup
 	UnseenBytes, UnseenFiles uint64
-	// Suspect and Gaps are as in a Backup.
-	Suspect bool
-	Gaps    policy.Omissions
+	// Former, if set, has files that those all lack. Returned is what is new in the ones that have come back.
+	Former                       *Backup
+	ReturnedBytes, ReturnedFiles uint64
+	// Suspect, Gaps and Lacks are as in a Backup.
+	Suspect     bool
+	Gaps, Lacks policy.Omissions
+	// Vague says that it may have further gaps.
+	Vague bool
 	// richer are those of the earlier backups that have over twice its chunks.
 	richer []*Backup
 }
@@ -44,7 +51,14 @@ func (c *Comparison) Weigh(earlier *Backup, itsChunks, chunks int) {
 // suspects reports whether b may be bad although no mark says so. A disk that was wiped into holes has lost
 // its chunks, but has kept its size and has nothing new. So has one that was only trimmed, which is why that is no alarm.
 func (c Comparison) suspects(b *Backup) bool {
-	return c.Suspect || slices.ContainsFunc(c.richer, func(earlier *Backup) bool {
+	if c.Last == nil {
+		return c.Suspect
+	}
+	if last := c.lastAsFull(b.Filters); c.Vague && (last.Files >= b.Files+policy.LeastFiles || last.LogicalBytes >= b.LogicalBytes+policy.LeastBytes) {
+		return true
+	}
+	_, excused := c.widerChurn(b)
+	return c.Suspect || excused || slices.ContainsFunc(c.richer, func(earlier *Backup) bool {
 		return b.LogicalBytes >= earlier.LogicalBytes/2 && policy.Omissions(b.Filters).Within(earlier.Filters)
 	})
 }
@@ -53,7 +67,7 @@ func (c Comparison) suspects(b *Backup) bool {
 func (c Comparison) Mark(b *Backup) {
 	b.Churn, b.Suspect = c.Churn(b), c.suspects(b) && b.Tracked
 	if b.Tracked && b.Churn != nil {
-		b.ComparedWith, b.Gaps = c.Last.firstOrder(), c.Gaps
+		b.ComparedWith, b.Gaps, b.Lacks = c.Last.firstOrder(), c.Gaps, c.Lacks
 	}
 }
 
@@ -63,11 +77,12 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 		return nil
 	}
 	before := c.Last.Churn
-	churn := churnSince(c.Last, b, c.NewBytes, c.ChangedFiles)
-	wider := c.widerChurn(b)
-	if churn.Unusual = churn.Unusual || wider.GetUnusual(); b.Tracked {
-		churn.Wider = wider
+	churn, _ := churnSince(c.Last, b, c.NewBytes, c.ChangedFiles, 1)
+	wider, _ := c.widerChurn(b)
+	if b.Tracked {
+		churn.Wider, churn.Returned, churn.Turn = wider, c.returnedChurn(b), c.turn(b)
 	}
+	churn.Unusual = churn.Unusual || wider.GetUnusual() || churn.ReplacedSince() != 0
 	switch {
 	case churn.Unusual:
 		churn.Alarmed = b.Created
@@ -77,24 +92,45 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	return churn
 }
 
+// lastAsFull returns the latest of the earlier backups that has no filters but some, or else the last.
+func (c Comparison) lastAsFull(filters policy.Omissions) *Backup {
+	for _, b := range slices.Concat([]*Backup{c.Last}, c.Fuller) {
+		if policy.Omissions(b.Filters).Within(filters) {
+			return b
+		}
+	}
+	return c.Last
+}
+
+func (c Comparison) turn(b *Backup) uint32 { return c.lastAsFull(b.Filters).Churn.GetTurn() + 1 }
+
+// turnsSince returns how many backups' worth of change lie between an earlier one and b. Those between may have expired.
+func (c Comparison) turnsSince(earlier, b *Backup) uint32 {
+	return c.turn(b) - min(earlier.Churn.GetTurn(), c.turn(b)-1)
+}
+
+// habit returns the churn that says how much the backup's job usually replaces. It may be nil.
+func (b *Backup) habit() *api.Churn { return cmp.Or(b.Churn.GetWider(), b.Churn) }
+
 // widerChurn has a habit of its own, since a weekly job replaces more than the hourly one that runs in between.
-func (c Comparison) widerChurn(b *Backup) *api.Churn {
+func (c Comparison) widerChurn(b *Backup) (_ *api.Churn, excused bool) {
 	if len(c.Fuller) == 0 {
 		if policy.Omissions(c.Last.Filters).Within(b.Filters) {
-			return nil
+			return nil, false
 		}
-		return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}
+		return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}, false
 	}
 	fullest := c.Fuller[len(c.Fuller)-1]
-	all := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: cmp.Or(fullest.Churn.GetWider(), fullest.Churn)}
+	all := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: fullest.habit()}
 	for _, earlier := range c.Fuller {
 		all.LogicalBytes, all.Files = max(all.LogicalBytes, earlier.LogicalBytes), max(all.Files, earlier.Files)
 	}
-	return churnSince(all, b, c.UnseenBytes, c.UnseenFiles)
+	return churnSince(all, b, c.UnseenBytes, c.UnseenFiles, c.turnsSince(fullest, b))
 }
 
-// churnSince judges what is new in b by the size and the habit of an earlier backup.
-func churnSince(last, b *Backup, newBytes, changedFiles uint64) *api.Churn {
+// churnSince judges what is new in b by the size and the habit of an earlier backup, which is so many turns back.
+// excused says that it would be unusual after one turn.
+func churnSince(last, b *Backup, newBytes, changedFiles uint64, turns uint32) (_ *api.Churn, excused bool) {
 	bytes := replacedOf(last.LogicalBytes, b.LogicalBytes, newBytes)
 	files := replacedOf(last.Files, b.Files, changedFiles)
 	before := last.Churn
@@ -105,11 +141,14 @@ func churnSince(last, b *Backup, newBytes, changedFiles uint64) *api.Churn {
 		}
 	}
 	churn := &api.Churn{NewBytes: newBytes, ChangedFiles: changedFiles, UsualBytes: before.UsualBytes, UsualFiles: before.UsualFiles}
-	churn.Unusual = bytes.farAbove(before.UsualBytes, policy.LeastBytes) || files.farAbove(before.UsualFiles, policy.LeastFiles)
-	if !churn.Unusual || before.Unusual { // one odd night is no habit, and two in a row are
+	unusualAfter := func(turns uint32) bool {
+		return bytes.farAbove(before.UsualBytes, policy.LeastBytes, turns) || files.farAbove(before.UsualFiles, policy.LeastFiles, turns)
+	}
+	churn.Unusual = unusualAfter(turns)
+	if !unusualAfter(1) || before.Unusual { // one odd night is no habit, and two in a row are
 		churn.UsualBytes, churn.UsualFiles = bytes.habitAfter(before.UsualBytes), files.habitAfter(before.UsualFiles)
 	}
-	return churn
+	return churn, !churn.Unusual && unusualAfter(1)
 }
 
 // replaced is how many of a backup's bytes, or files, have given way to new ones.
@@ -124,9 +163,10 @@ func replacedOf(before, now, fresh uint64) replaced {
 	return replaced{count, uint32(wholeShare * float64(count) / float64(max(before, 1)))}
 }
 
-func (r replaced) farAbove(habit uint32, leastCount uint64) bool {
+func (r replaced) farAbove(habit uint32, leastCount uint64, turns uint32) bool {
+	drift := min(uint64(habit+1)*uint64(turns), mostDrift)                                      // a habit is rounded down
 	odds := func(share uint32) float64 { return float64(share) / float64(wholeShare+10-share) } // finite for a whole one
-	return r.count >= leastCount && r.share >= leastShare && odds(r.share) >= oddsFactor*odds(habit)
+	return r.count >= leastCount && r.share >= leastShare && uint64(r.share) > drift && odds(r.share) >= oddsFactor*odds(habit)
 }
 
 // habitAfter returns the highest share so far, less an eighth for each backup since.

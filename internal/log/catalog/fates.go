@@ -106,7 +106,7 @@ func (b *Backup) facts(r rsm.Reader) policy.Backup {
 		Unusual: b.Churn.GetUnusual(), Alarmed: dateIfAny(b.Churn.GetAlarmed()),
 		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series, Unparked: dateIfAny(b.Unparked),
 		Strand: b.Strand, Site: b.ID().Home(), Leeway: time.Duration(b.Placing.GetLeeway()) * time.Millisecond,
-		Omits: b.Omits(), OmitsUnknown: !b.Tracked,
+		Omits: b.Omits(), OmitsUnknown: !b.Tracked, Lacks: b.Lacks, ReplacedSince: dateIfAny(b.Churn.ReplacedSince()),
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 	}

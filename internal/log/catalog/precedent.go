@@ -28,6 +28,9 @@ func PrecedentIn(r rsm.Reader, source string, series uint32) *Precedent {
 		last, series = newest, 0
 	}
 	p.Files, p.LogicalBytes = last.Files, last.LogicalBytes
+	if last.Files == 0 && !last.Tracked { // its record does not say whether it was another job's, which left everything out
+		p.Files = newest.Files
+	}
 	p.Baseline = baselineAfter(r, last, series)
 	return p
 }

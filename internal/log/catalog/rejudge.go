@@ -99,7 +99,7 @@ func ToCompare(r rsm.Reader, id vault.BackupID) (b, last *Backup) {
 // ToMark returns the intent that gives a misjudged backup the outcome of a new comparison.
 func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
 	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1, Suspect: c.suspects(b)}
-	marks.Gaps = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Gaps, []uint32(c.Gaps)))))
+	marks.Gaps, marks.Lacks = unionOf(b.Gaps, c.Gaps), unionOf(b.Lacks, c.Lacks)
 	// A flawed predecessor alone withdraws no alarm: it may lack the very files that were replaced.
 	if b.Churn.GetUnusual() && len(c.Fuller) == 0 && (c.Last.Incomplete || c.Last.ShrunkFrom != nil || c.Suspect) {
 		marks.Churn = b.Churn
@@ -112,9 +112,13 @@ func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
 	return &Intent{Action: Action_MARK, Marks: marks}
 }
 
+func unionOf(some, others []uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(some, others))))
+}
+
 func (b *Backup) copyMarks(from *Backup) {
 	b.Churn, b.ShrunkFrom, b.ComparedWith = from.Churn, from.ShrunkFrom, from.ComparedWith
-	b.Rejudged, b.Suspect, b.Gaps = from.Rejudged, from.Suspect, from.Gaps
+	b.Rejudged, b.Suspect, b.Gaps, b.Lacks = from.Rejudged, from.Suspect, from.Gaps, from.Lacks
 }
 
 // takeMarks gives a backup later marks than its own, and ends no protection. The caller stores it.
@@ -130,7 +134,7 @@ func (m *machine) takeMarks(b, marks *Backup) {
 	m.review(b)
 	m.at.Emit(reorderEvent)
 	// The next backup carries on this one's habit, alarm, baseline and gaps.
-	if carried(was.Churn) != carried(b.Churn) || was.ShrunkFrom != b.ShrunkFrom || len(was.Gaps) != len(b.Gaps) {
+	if carried(was.Churn) != carried(b.Churn) || was.ShrunkFrom != b.ShrunkFrom || len(was.Gaps)+len(was.Lacks) != len(b.Gaps)+len(b.Lacks) {
 		next := b.nextInSeries(m)
 		m.setMisjudged(next, true)
 		m.setMisjudged(b.nextAsFull(m, next), true)

@@ -19,6 +19,7 @@ const maxCopyBytes = 64<<10 - 512
 // later cases find their way, unless all of the backup lies in one of the paths.
 func forget(manifest *api.Manifest, paths []string) {
 	manifest.Object = nil // it describes the only file
+	manifest.Unread = nil // a guess of a name could be checked against them
 	before, detours := manifest.Origin(), manifest.Detours()
 	gone := slices.Clone(paths)
 	for _, path := range paths {

@@ -75,9 +75,9 @@ func (g *Gateway) latest(source string, series uint32) iter.Seq[*catalog.Backup]
 
 // compareWith also returns which of the deserted folders had contents, or -1.
 func (g *Gateway) compareWith(ctx context.Context, n newcomer, last *catalog.Backup) (compared catalog.Comparison, emptied int, err error) {
-	unread := g.unreadTags(n)
+	unread := g.unread(n)
 	state, release := g.Log.Snapshot()
-	fuller := catalog.FullerThan(state, last, slices.Concat(n.filters, unread), n.wasUnusual)
+	fuller := catalog.FullerThan(state, last, slices.Concat(n.filters, unread.tags()), n.wasUnusual)
 	release()
 	compared, emptied, err = g.compareWithAll(ctx, n, unread, last, fuller)
 	if err != nil && len(fuller) > 0 {
@@ -89,11 +89,10 @@ func (g *Gateway) compareWith(ctx context.Context, n newcomer, last *catalog.Bac
 }
 
 func (g *Gateway) compareWithAll(
-	ctx context.Context, n newcomer, unread policy.Omissions, last *catalog.Backup, fuller []*catalog.Backup,
+	ctx context.Context, n newcomer, unread unreadPaths, last *catalog.Backup, fuller []*catalog.Backup,
 ) (compared catalog.Comparison, emptied int, err error) {
-	compared = catalog.Comparison{Last: last, Fuller: fuller}
+	compared = catalog.Comparison{Last: last, Fuller: fuller, Suspect: n.manifest.Coverage.GetMountsOf() != nil}
 	var earlier []*openBackup
-	var trees []tree.Surveyed
 	for _, record := range slices.Insert(slices.Clone(fuller), 0, last) {
 		b := &openBackup{Backup: record}
 		if b.tree.Refs, err = g.Twin.Refs(b.ID()); err != nil {
@@ -106,24 +105,57 @@ func (g *Gateway) compareWithAll(
 		if err := g.openTree(ctx, b); err != nil {
 			return compared, -1, err
 		}
-		switch emptied, err := b.firstWithContents(n.deserted); {
-		case err != nil, emptied >= 0 && (record == last || last.MayHaveGaps()):
+		if emptied, err := g.emptiedSince(ctx, n, b, &compared); err != nil || emptied >= 0 {
 			return compared, emptied, err
-		case emptied >= 0: // the last one has either accepted that, or excluded all that the folder holds
-			compared.Suspect = true
 		}
-		earlier, trees = append(earlier, b), append(trees, b.tree)
+		earlier = append(earlier, b)
 	}
-	if compared.Gaps, err = gapsAmong(n.unread(), unread, earlier); err != nil {
+	if compared.Gaps, compared.Lacks, err = lossesAmong(ctx, n, unread, earlier); err != nil {
 		return compared, -1, err
 	}
-	fresh, err := n.NewSince(ctx, trees[0])
+	compared.Vague = n.isVague(compared.Gaps)
+	fresh, err := n.NewSince(ctx, earlier[0].tree)
 	compared.NewBytes, compared.ChangedFiles = fresh.Bytes, fresh.Files
 	if err == nil && len(fuller) > 0 {
-		fresh, err = n.NewSince(ctx, trees...)
+		fresh, err = n.NewSince(ctx, treesOf(earlier)...)
 		compared.UnseenBytes, compared.UnseenFiles = fresh.Bytes, fresh.Files
 	}
+	if err == nil && g.countReturned(ctx, n, fresh, earlier, &compared) != nil {
+		compared.Former, compared.Suspect = nil, true
+	}
 	return compared, -1, err
+}
+
+// emptiedSince returns which of the deserted folders had contents in an earlier backup, if nobody has accepted that, or -1.
+func (g *Gateway) emptiedSince(ctx context.Context, n newcomer, b *openBackup, c *catalog.Comparison) (int, error) {
+	for i, folder := range n.deserted {
+		switch had, err := b.reader.HasContents(string(folder)); {
+		case err != nil:
+			return -1, err
+		case !had:
+			continue
+		case b.Backup == c.Last || c.Last.MayHaveGaps():
+			return i, nil
+		}
+		c.Suspect = true // the last one has either accepted that, or excluded all that the folder holds
+		state, release := g.Log.Snapshot()
+		own, next := catalog.LastOfJob(state, c.Last, c.Fuller, n.filters)
+		release()
+		if own != b.Backup {
+			continue
+		}
+		other, err := g.openWhole(ctx, next)
+		if err != nil {
+			return -1, err
+		}
+		switch saw, err := other.reader.HasContents(string(folder)); {
+		case err != nil:
+			return -1, err
+		case !saw:
+			return i, nil
+		}
+	}
+	return -1, nil
 }
 
 // openBackup is a backup, perhaps a parked one, whose tree is being read.
@@ -151,16 +183,18 @@ func (g *Gateway) openTree(ctx context.Context, b *openBackup) (err error) {
 	return err
 }
 
-// firstWithContents returns -1 if all the folders are empty or absent.
-func (b *openBackup) firstWithContents(folders [][]byte) (int, error) {
-	for i, folder := range folders {
-		had, err := b.reader.HasContents(string(folder))
-		if err != nil {
-			return -1, err
-		}
-		if had {
-			return i, nil
-		}
+// openWhole is openTree with the refs.
+func (g *Gateway) openWhole(ctx context.Context, record *catalog.Backup) (b *openBackup, err error) {
+	b = &openBackup{Backup: record}
+	if b.tree.Refs, err = g.Twin.Refs(b.ID()); err != nil {
+		return nil, err
 	}
-	return -1, nil
+	return b, g.openTree(ctx, b)
+}
+
+func treesOf(backups []*openBackup) (trees []tree.Surveyed) {
+	for _, b := range backups {
+		trees = append(trees, b.tree)
+	}
+	return trees
 }

@@ -1,75 +1,163 @@
 package gateway
 
 import (
+	"context"
+	"maps"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // A gap is something that an incomplete backup could not read, and that an earlier backup of its series has. Many a
 // machine has an unreadable file every night, so that all of its backups are incomplete. Only gaps tell them apart.
+//
+// Torn files and a few small ones make no gap. They may differ each night, and no backup would then stand in for
+// another. The backup only lacks them, which keeps the last whole copy of each.
 
-// mostGaps bounds what they add to a record.
+// mostGaps bounds what either kind adds to a record.
 const mostGaps = 64
 
-// unread returns the paths that an incomplete backup has left out. If it does not say, its root stands for them.
-func (n newcomer) unread() [][]byte {
-	switch c := n.manifest.Coverage; {
-	case !n.incomplete:
-		return nil
-	case c == nil || c.Partial && len(c.LeftOut) == 0:
-		return [][]byte{nil}
-	default:
-		return c.LeftOut
-	}
+// unreadPath is one that a backup has not saved whole.
+type unreadPath struct {
+	tag uint32
+	// path is known only if listed is set.
+	path         string
+	listed, torn bool
 }
 
-// unreadTags returns a tag for each of those.
-func (g *Gateway) unreadTags(n newcomer) (tags policy.Omissions) {
-	for _, path := range n.unread() {
-		tags = append(tags, g.Keys.Gap(n.source, path))
+// unreadPaths has them by their api.PathDigest.
+type unreadPaths map[uint64]unreadPath
+
+// unread returns those of a backup. If an incomplete one does not say, its root stands for them.
+func (g *Gateway) unread(n newcomer) unreadPaths {
+	if !n.incomplete {
+		return nil
+	}
+	unread, c := unreadPaths{}, n.manifest.Coverage
+	for _, marked := range n.manifest.Unread {
+		digest := marked &^ api.TornBit
+		unread[digest] = unreadPath{tag: g.Keys.Gap(n.source, digest), torn: marked != digest}
+	}
+	listed := c.GetLeftOut()
+	if (c == nil || c.Partial) && len(listed)+len(unread) == 0 {
+		listed = [][]byte{nil}
+	}
+	for _, path := range listed {
+		digest := api.PathDigest(string(path))
+		unread[digest] = unreadPath{tag: g.Keys.Gap(n.source, digest), path: string(path), listed: true}
+	}
+	return unread
+}
+
+// isVague reports whether the backup may not have named all that it could not read. Clients up to 0.6.0 do not say.
+func (n newcomer) isVague(gaps policy.Omissions) bool {
+	c := n.manifest.Coverage
+	return n.manifest.MoreUnread || len(gaps) > 0 && c != nil && c.Switches == nil
+}
+
+func (u unreadPaths) tags() (tags policy.Omissions) {
+	for _, p := range u {
+		tags = append(tags, p.tag)
 	}
 	return tags
 }
 
-// gapsAmong returns the tags of those left-out paths that are gaps. A few small files make none: they may differ each
-// night, and then no backup would ever expire. Many make one, which has the tag of one of them.
-func gapsAmong(paths [][]byte, tags policy.Omissions, earlier []*openBackup) (gaps policy.Omissions, _ error) {
-	smallFiles := 0
-	for i, tag := range tags {
-		isGap := slices.ContainsFunc(earlier, func(b *openBackup) bool { return slices.Contains(b.Gaps, tag) })
-		isFile := false
-		for at := 0; at < len(earlier) && !isGap && !isFile; at++ {
-			var err error
-			if isGap, isFile, err = weigh(earlier[at].reader, string(paths[i])); err != nil {
-				return nil, err
-			}
-		}
-		if isFile && !isGap {
-			smallFiles++
-			isGap = smallFiles == policy.LeastFiles
-		}
-		if isGap && len(gaps) < mostGaps {
-			gaps = append(gaps, tag)
-		}
-	}
-	return gaps, nil
+// losses sorts the tags of the unread paths that earlier backups have.
+type losses struct {
+	gaps, lacks, torn, smallFiles policy.Omissions
+	// open holds the paths that none has been found to have yet.
+	open unreadPaths
 }
 
-// weigh reports whether a tree has a large file at a path or a folder with contents, and whether it has any file there.
-func weigh(reader *tree.Reader, path string) (much, isFile bool, _ error) {
+// lossesAmong returns a new backup's gaps, and the files that it lacks.
+func lossesAmong(ctx context.Context, n newcomer, unread unreadPaths, earlier []*openBackup) (gaps, lacks policy.Omissions, _ error) {
+	l := losses{open: maps.Clone(unread)}
+	maps.DeleteFunc(l.open, func(_ uint64, p unreadPath) bool { return l.carryOn(p.tag, earlier) })
+	for _, b := range earlier {
+		if err := l.seekIn(ctx, b, n); err != nil {
+			return nil, nil, err
+		}
+	}
+	// Many small files make a gap, and so do more than there is room for. It has the tag of one of them.
+	fresh := slices.Concat(l.torn, l.smallFiles)
+	if len(l.smallFiles) >= policy.LeastFiles || len(fresh) > max(0, mostGaps-len(l.lacks)) {
+		l.gaps = append(l.gaps, slices.Max(fresh))
+	}
+	for _, tags := range []policy.Omissions{l.gaps, l.lacks, fresh} {
+		slices.Sort(tags)
+	}
+	for ; len(l.gaps) > mostGaps; l.gaps = l.gaps[:len(l.gaps)-1] { // the last tag changes with any of the rest
+		l.gaps[mostGaps-1] += l.gaps[len(l.gaps)-1]
+	}
+	lacks = slices.Concat(l.lacks, fresh)
+	return l.gaps, lacks[:min(len(lacks), mostGaps)], nil
+}
+
+// carryOn takes over a tag that an earlier backup has, and reports whether one does.
+func (l *losses) carryOn(tag uint32, earlier []*openBackup) bool {
+	for _, b := range earlier {
+		switch {
+		case slices.Contains(b.Gaps, tag):
+			l.gaps = append(l.gaps, tag)
+		case slices.Contains(b.Lacks, tag):
+			l.lacks = append(l.lacks, tag)
+		default:
+			continue
+		}
+		return true
+	}
+	return false
+}
+
+// seekIn looks the listed paths up in an earlier backup. The others can only be where its tree differs from the new one.
+func (l *losses) seekIn(ctx context.Context, b *openBackup, n newcomer) error {
+	var listed []string
+	for _, p := range l.open {
+		if p.listed {
+			listed = append(listed, p.path)
+		}
+	}
+	if len(listed) < len(l.open) {
+		if err := b.tree.Unshared(ctx, n.Refs.Has, func(e *tree.Entry) error { return l.weigh(b.reader, e.Path) }); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(listed, tree.Compare)
+	for _, path := range listed {
+		if err := l.weigh(b.reader, path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// weigh settles a path that is open, if a tree has a file there or a folder with contents.
+func (l *losses) weigh(reader *tree.Reader, path string) error {
+	digest := api.PathDigest(path)
+	p, isOpen := l.open[digest]
+	if !isOpen {
+		return nil
+	}
 	for entry, err := range reader.Under(path) {
 		switch {
 		case vault.KindOf(err) == vault.NotFound:
+			continue
 		case err != nil:
-			return false, false, err
-		case entry.Path == path && entry.Kind != tree.Dir:
-			return entry.Size >= policy.LeastBytes, true, nil
-		case entry.Kind != tree.Dir && entry.Path != tree.Join(path, "CACHEDIR.TAG"): // a cache that is skipped keeps its tag
-			return true, false, nil
+			return err
+		case entry.Kind == tree.Dir, entry.Torn && p.torn, entry.Path == tree.Join(path, "CACHEDIR.TAG"): // a cache that is skipped keeps its tag
+			continue
+		case p.torn:
+			l.torn = append(l.torn, p.tag)
+		case entry.Path == path && entry.Size < policy.LeastBytes:
+			l.smallFiles = append(l.smallFiles, p.tag)
+		default:
+			l.gaps = append(l.gaps, p.tag)
 		}
+		delete(l.open, digest)
+		break
 	}
-	return false, false, nil
+	return nil
 }

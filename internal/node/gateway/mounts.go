@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -47,25 +49,66 @@ func (g *Gateway) sourceMounts(ctx context.Context, source string) *api.Manifest
 // seriesMounts returns the mounts of the last backup of the same paths. The parent may lack those: its job may have
 // run at the same time as that one, or while that one could not be opened.
 //
-// It fails while they are only out of reach. A key that is lost must not stop the source's backups.
+// It fails while they are only out of reach, unless the backup is to be parked: it then names the backup that has them,
+// and each later one does so until that can be opened. A key that is lost must not stop the source's backups.
 func (g *Gateway) seriesMounts(ctx context.Context, request *api.BeginRequest, reply *api.BeginReply) (*api.Coverage, error) {
 	series, _ := g.Keys.Series(request.Source, request.Outline, g.Clock.Now())
 	for last := range g.latest(request.Source, series) {
-		if reply.ParentManifest != nil && bytes.Equal(last.Id, reply.Parent) {
+		if parent := reply.ParentManifest; parent != nil && bytes.Equal(last.Id, reply.Parent) && parent.Coverage.GetMountsOf() == nil {
 			break
 		}
 		if last.Tracked && !last.HasMounts {
 			return new(api.Coverage), nil
 		}
-		manifest, err := g.manifestForMounts(ctx, last)
-		if err == nil {
-			return &api.Coverage{Mounts: manifest.Coverage.GetMounts(), SnapshotMount: manifest.Coverage.GetSnapshotMount()}, nil
+		own, err := g.mountsOf(ctx, request, last)
+		if err != nil {
+			return nil, err
 		}
-		if last.HasMounts && !last.Damaged && vault.KindOf(err) != vault.Damaged {
-			return nil, vault.Errorf(vault.Unavailable, "a missing mount would go unnoticed, since the last backup cannot be opened now: %v", err.Error())
+		if own == nil {
+			continue
 		}
+		tried := last.Id
+		for tries := 0; tries < mostTries && own.MountsOf != nil && !bytes.Equal(own.MountsOf, tried) && err == nil; tries++ {
+			tried = own.MountsOf
+			err = g.addAwaitedMounts(ctx, request, own)
+		}
+		return own, err
 	}
 	return nil, nil
+}
+
+// mountsOf returns nil for a backup that is not worth waiting for.
+func (g *Gateway) mountsOf(ctx context.Context, request *api.BeginRequest, b *catalog.Backup) (*api.Coverage, error) {
+	switch manifest, err := g.manifestForMounts(ctx, b); {
+	case err == nil:
+		c := manifest.Coverage
+		return &api.Coverage{Mounts: c.GetMounts(), SnapshotMount: c.GetSnapshotMount(), MountsOf: c.GetMountsOf()}, nil
+	case !b.HasMounts || b.Damaged || vault.KindOf(err) == vault.Damaged:
+		return nil, nil
+	case request.Park && g.Twin.TwinAway(ctx):
+		return &api.Coverage{MountsOf: b.Id}, nil
+	default:
+		return nil, vault.Errorf(vault.Unavailable, "a missing mount would go unnoticed, since the last backup cannot be opened now: %v", err.Error())
+	}
+}
+
+// addAwaitedMounts adds those of the backup that a record names, if that is still there.
+func (g *Gateway) addAwaitedMounts(ctx context.Context, request *api.BeginRequest, to *api.Coverage) error {
+	var awaited *catalog.Backup
+	if id, err := vault.ID16[vault.BackupID](to.MountsOf); err == nil {
+		g.Log.View(func(state rsm.Reader) { awaited = catalog.GetReadable(state, id) })
+	}
+	if to.MountsOf = nil; awaited.GetSource() != request.Source {
+		return nil
+	}
+	more, err := g.mountsOf(ctx, request, awaited)
+	for _, m := range more.GetMounts() {
+		if !slices.ContainsFunc(to.Mounts, func(known *api.Mount) bool { return bytes.Equal(known.Point, m.Point) }) {
+			to.Mounts = append(to.Mounts, m)
+		}
+	}
+	to.MountsOf = more.GetMountsOf()
+	return err
 }
 
 // manifestForMounts troubles the other site only for a backup that is known to have mounts.
@@ -77,5 +120,5 @@ func (g *Gateway) manifestForMounts(ctx context.Context, b *catalog.Backup) (*ap
 }
 
 func hasMounts(manifest *api.Manifest) bool {
-	return manifest.Coverage.OfMounts() != nil || len(manifest.Coverage.GetSnapshotMount()) > 0
+	return manifest.Coverage.OfMounts() != nil || len(manifest.Coverage.GetSnapshotMount())+len(manifest.Coverage.GetMountsOf()) > 0
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/guard"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -62,9 +61,8 @@ func (g *Gateway) rejudge(ctx context.Context, id vault.BackupID) error {
 	if last == nil {
 		return nil
 	}
-	refs, err := g.Twin.Refs(id)
-	now := &openBackup{Backup: b, tree: tree.Surveyed{Refs: refs}}
-	if err := cmp.Or(err, g.openTree(ctx, now)); err != nil {
+	now, err := g.openWhole(ctx, b)
+	if err != nil {
 		return err
 	}
 	compared, _, err := g.compareWith(ctx, newcomer{

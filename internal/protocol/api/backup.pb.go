@@ -500,7 +500,11 @@ type Manifest struct {
 	// Absent unless the backup is of a whole disk.
 	Image *Image `protobuf:"bytes,520,opt,name=image,proto3" json:"image,omitempty"`
 	// Absent unless the backup is an object of a bucket. Its one path is then that of its file in the tree.
-	Object        *Object `protobuf:"bytes,490,opt,name=object,proto3" json:"object,omitempty"`
+	Object *Object `protobuf:"bytes,490,opt,name=object,proto3" json:"object,omitempty"`
+	// Level 3: a PathDigest for each path that is torn, with TornBit, and for each unread one that the coverage does not list.
+	Unread []uint64 `protobuf:"fixed64,821,rep,packed,name=unread,proto3" json:"unread,omitempty"`
+	// Some of those had no room.
+	MoreUnread    bool `protobuf:"varint,822,opt,name=more_unread,json=moreUnread,proto3" json:"more_unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +602,20 @@ func (x *Manifest) GetObject() *Object {
 	return nil
 }
 
+func (x *Manifest) GetUnread() []uint64 {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
+}
+
+func (x *Manifest) GetMoreUnread() bool {
+	if x != nil {
+		return x.MoreUnread
+	}
+	return false
+}
+
 // Coverage says what a backup of paths has left out, and which mounts it has files from.
 type Coverage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +656,9 @@ type Coverage struct {
 	// If a snapshot was read in place of the path, the real path of the mount that held it.
 	SnapshotMount []byte `protobuf:"bytes,521,opt,name=snapshot_mount,json=snapshotMount,proto3" json:"snapshot_mount,omitempty"`
 	// Level 3. Present even if none is set.
-	Switches      *Switches `protobuf:"bytes,820,opt,name=switches,proto3" json:"switches,omitempty"`
+	Switches *Switches `protobuf:"bytes,820,opt,name=switches,proto3" json:"switches,omitempty"`
+	// Level 3: the ID of an earlier backup of the same paths, whose mounts are still expected and could not be read.
+	MountsOf      []byte `protobuf:"bytes,821,opt,name=mounts_of,json=mountsOf,proto3" json:"mounts_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +815,13 @@ func (x *Coverage) GetSnapshotMount() []byte {
 func (x *Coverage) GetSwitches() *Switches {
 	if x != nil {
 		return x.Switches
+	}
+	return nil
+}
+
+func (x *Coverage) GetMountsOf() []byte {
+	if x != nil {
+		return x.MountsOf
 	}
 	return nil
 }
@@ -1285,7 +1312,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
 	"\asources\x18\x05 \x01(\tR\asources\x12\x1b\n" +
-	"\bdistinct\x18\xc8\x06 \x01(\bR\bdistinct\"\xa3\x03\n" +
+	"\bdistinct\x18\xc8\x06 \x01(\bR\bdistinct\"\xde\x03\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +
@@ -1298,10 +1325,13 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\bcoverage\x18\n" +
 	" \x01(\v2\x17.lockvault.api.CoverageR\bcoverage\x12+\n" +
 	"\x05image\x18\x88\x04 \x01(\v2\x14.lockvault.api.ImageR\x05image\x12.\n" +
-	"\x06object\x18\xea\x03 \x01(\v2\x15.lockvault.api.ObjectR\x06object\x1a9\n" +
+	"\x06object\x18\xea\x03 \x01(\v2\x15.lockvault.api.ObjectR\x06object\x12\x17\n" +
+	"\x06unread\x18\xb5\x06 \x03(\x06R\x06unread\x12 \n" +
+	"\vmore_unread\x18\xb6\x06 \x01(\bR\n" +
+	"moreUnread\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x05\n" +
 	"\bCoverage\x12\x1b\n" +
 	"\ttop_bytes\x18\x01 \x01(\rR\btopBytes\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\fR\aexclude\x12\x19\n" +
@@ -1322,7 +1352,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\tround_end\x18\xad\x02 \x01(\aR\broundEnd\x12;\n" +
 	"\thistories\x18\x88\x04 \x03(\v2\x1c.lockvault.api.VolumeHistoryR\thistories\x12&\n" +
 	"\x0esnapshot_mount\x18\x89\x04 \x01(\fR\rsnapshotMount\x124\n" +
-	"\bswitches\x18\xb4\x06 \x01(\v2\x17.lockvault.api.SwitchesR\bswitches\"\x86\x01\n" +
+	"\bswitches\x18\xb4\x06 \x01(\v2\x17.lockvault.api.SwitchesR\bswitches\x12\x1c\n" +
+	"\tmounts_of\x18\xb5\x06 \x01(\fR\bmountsOf\"\x86\x01\n" +
 	"\bSwitches\x12&\n" +
 	"\x0fone_file_system\x18\x01 \x01(\bR\roneFileSystem\x12%\n" +
 	"\x0eexclude_caches\x18\x02 \x01(\bR\rexcludeCaches\x12+\n" +

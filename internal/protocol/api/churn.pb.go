@@ -35,7 +35,13 @@ type Churn struct {
 	// The date of the series' last unusual backup, which may be this one or may have gone. It is 0 after 30 days.
 	Alarmed int64 `protobuf:"varint,6,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
 	// Level 3, if that one left out something which this one has: the same counts against it and the earlier backups that had that.
-	Wider         *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
+	Wider *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
+	// Level 3: how many backups of the series have come before it, but for those that leave out more.
+	Turn uint32 `protobuf:"varint,821,opt,name=turn,proto3" json:"turn,omitempty"`
+	// Level 3: the same counts for the files that were gone and have come back. Later backups carry its habit on.
+	Returned *Churn `protobuf:"bytes,822,opt,name=returned,proto3" json:"returned,omitempty"`
+	// Only in returned: the date of the backup that had those files.
+	Since         int64 `protobuf:"varint,823,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,11 +125,32 @@ func (x *Churn) GetWider() *Churn {
 	return nil
 }
 
+func (x *Churn) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Churn) GetReturned() *Churn {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
+func (x *Churn) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 var File_internal_protocol_api_churn_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xec\x01\n" +
+	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xcb\x02\n" +
 	"\x05Churn\x12\x1b\n" +
 	"\tnew_bytes\x18\x01 \x01(\x04R\bnewBytes\x12#\n" +
 	"\rchanged_files\x18\x02 \x01(\x04R\fchangedFiles\x12\x1f\n" +
@@ -133,7 +160,10 @@ const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"usualFiles\x12\x18\n" +
 	"\aunusual\x18\x05 \x01(\bR\aunusual\x12\x18\n" +
 	"\aalarmed\x18\x06 \x01(\x03R\aalarmed\x12+\n" +
-	"\x05wider\x18\xb4\x06 \x01(\v2\x14.lockvault.api.ChurnR\x05widerB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05wider\x18\xb4\x06 \x01(\v2\x14.lockvault.api.ChurnR\x05wider\x12\x13\n" +
+	"\x04turn\x18\xb5\x06 \x01(\rR\x04turn\x121\n" +
+	"\breturned\x18\xb6\x06 \x01(\v2\x14.lockvault.api.ChurnR\breturned\x12\x15\n" +
+	"\x05since\x18\xb7\x06 \x01(\x03R\x05sinceB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_churn_proto_rawDescOnce sync.Once
@@ -153,11 +183,12 @@ var file_internal_protocol_api_churn_proto_goTypes = []any{
 }
 var file_internal_protocol_api_churn_proto_depIdxs = []int32{
 	0, // 0: lockvault.api.Churn.wider:type_name -> lockvault.api.Churn
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // 1: lockvault.api.Churn.returned:type_name -> lockvault.api.Churn
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_churn_proto_init() }

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -48,7 +49,7 @@ func (s *Service) Filters(source string, manifest *api.Manifest, now time.Time) 
 	return tags
 }
 
-// Gap returns the tag of a path that a backup could not read.
-func (s *Service) Gap(source string, path []byte) uint32 {
-	return s.seriesTag(source, slices.Concat([]byte("\x00gap"), path))
+// Gap returns the tag of a path that a backup could not read whole, given its api.PathDigest.
+func (s *Service) Gap(source string, digest uint64) uint32 {
+	return s.seriesTag(source, binary.BigEndian.AppendUint64([]byte("\x00gap"), digest))
 }

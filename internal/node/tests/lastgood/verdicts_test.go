@@ -273,6 +273,28 @@ func TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach(t *testing.T) {
 	})
 }
 
+func TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey(t *testing.T) {
+	srv := t.TempDir()
+	withMounts(t, func(c nodetest.TwoSites, h *nodetest.ByHand, _ func()) {
+		outline := &api.Manifest{Paths: [][]byte{[]byte(srv)}}
+		h.Begin()
+		record := &api.Coverage{Mounts: []*api.Mount{{Point: []byte(srv + "/share")}}}
+		_, err := h.Commit(&api.Manifest{Paths: outline.Paths, Coverage: record}, nodetest.FileOf("scan", 0))
+		require.NoError(c.T, err)
+		chartsFrom(0, 1).writeTo(t, srv)
+		c.Cut()
+		allow := c.RefuseCalls("keys.fetch")
+		c.Park("east", client.Paths(srv), ofWard)
+		c.Park("east", client.Paths(srv), ofWard)
+		allow()
+		c.Heal()
+		begun, err := api.Begin.Call(h.Ctx, h.Route, &api.BeginRequest{Source: "ward", Outline: outline})
+		require.NoError(c.T, err)
+		require.Contains(c.T, begun.SeriesMounts.String(), srv+"/share", "the mount is still expected")
+		require.Empty(c.T, begun.SeriesMounts.MountsOf)
+	})
+}
+
 func TestR17_APolicyCanBeUndoneAfterTheSitesWereApartForAllOfItsDelay(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.PolicyDelay = int64(20 * time.Second) }, func(t *testing.T, s *nodetest.Steered) {

@@ -238,6 +238,27 @@ func TestQ4_ASiteThatGoesInTheMiddleOfItsParkedWALDoesNotEndIt(t *testing.T) {
 	})
 }
 
+func TestQ4_ASiteThatGoesDoesNotEndWALThatBothSitesParkedInTurn(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		segment := func(n int) string { return fmt.Sprintf("00000001%016X", n) }
+		once, options := client.BackupOptions{Source: "wal", Once: true}, client.ReadOptions{ParkedWAL: true}
+		for _, n := range []int{2, 3} {
+			_, err := c.Client("").Backup(c.Ctx, nodetest.Text(segment(n)), once)
+			require.NoError(t, err)
+		}
+		c.Cut()
+		for i, at := range []string{"west", "east", "west", "west", "east"} {
+			c.Park(at, nodetest.Text(segment(4+i)), once)
+		}
+		c.Park("west", nodetest.Text(segment(7)), client.BackupOptions{Source: "new", Once: true})
+		c.StopSite(nodetest.East)
+		require.ErrorIs(t, c.Client("").WriteWAL(c.Ctx, io.Discard, "wal", segment(8), options), client.Unavailable)
+		require.ErrorIs(t, c.Client("").WriteWAL(c.Ctx, io.Discard, "new", segment(8), options), client.NotFound)
+		options.EndAtBranch = true
+		require.ErrorIs(t, c.Client("").WriteWAL(c.Ctx, io.Discard, "wal", segment(8), options), client.NotFound)
+	})
+}
+
 func TestR19_AParkedBackupThatLacksAChunkAnswersForNoRepeat(t *testing.T) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		c.Cut()

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+)
+
+// countReturned counts the files that were gone, and have come back with other contents (R30). fresh is what none of
+// the earlier backups has. Only the paths tell such files from those of a spool that has emptied and filled again.
+func (g *Gateway) countReturned(ctx context.Context, n newcomer, fresh tree.Novelty, earlier []*openBackup, c *catalog.Comparison) error {
+	state, release := g.Log.Snapshot()
+	c.Former = c.BeforeLoss(state, n.filters, fresh.Bytes, fresh.Files)
+	release()
+	if c.Former == nil {
+		return nil
+	}
+	former, err := g.openWhole(ctx, c.Former)
+	if err != nil {
+		return err
+	}
+	returned, err := n.NewAmong(ctx, func(file string) (bool, error) {
+		// Ransomware often adds an extension.
+		for _, name := range slices.Compact([]string{strings.TrimSuffix(file, path.Ext(file)), file}) {
+			if gone, err := wasGone(name, former, earlier); gone || err != nil {
+				return gone, err
+			}
+		}
+		return false, nil
+	}, append(treesOf(earlier), former.tree)...)
+	c.ReturnedBytes, c.ReturnedFiles = returned.Bytes, returned.Files
+	return err
+}
+
+// wasGone reports whether one backup has a file that all of some later ones lack.
+func wasGone(file string, former *openBackup, later []*openBackup) (bool, error) {
+	gone, err := former.hasFile(file)
+	for i := 0; i < len(later) && gone && err == nil; i++ {
+		var has bool
+		has, err = later[i].hasFile(file)
+		gone = !has
+	}
+	return gone, err
+}
+
+func (b *openBackup) hasFile(path string) (bool, error) {
+	entry, err := b.reader.Lookup(path)
+	if vault.KindOf(err) == vault.NotFound {
+		return false, nil
+	}
+	return err == nil && entry.Kind == tree.File, err
+}
