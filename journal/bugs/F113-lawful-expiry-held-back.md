@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** The last guard held the keep against today's date, which had gone back.
 
-**Fix.** A tombstone names the keep that had ended, as it does the lock. Only the records of level 3 get that, so one from before the upgrade can still be held back in this way, until an officer reinstates it.
+**Fix.** A tombstone names the keep that had ended, as it does the lock. Records from before the upgrade have got that since [F207](F207-old-record-held-an-expiry-back.md).
 
 **Cost.** About eight bytes in such a tombstone.
 

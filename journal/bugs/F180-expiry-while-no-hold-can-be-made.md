@@ -16,7 +16,7 @@ Fixed. Two of its three parts need a new client.
 
 **Options that were dropped.** Passing on cell 0's own pause misses the first case, since a cell that is off at both sites counts nothing. Counting only while an expiry is due gives the officer no time if it falls due just after the outage.
 
-**What is left.** The count starts only once a call has failed, so by reading the pause can be up to 12 s shorter than the outage.
+**What it left.** [F206](F206-pause-was-shorter-than-the-outage.md), which is fixed.
 
 **Cost.** Two calls to cell 0 every 4 s from each other catalog cell. Expiry waits for as long again as cell 0 was away, up to a day.
 

@@ -29,7 +29,7 @@
 | A first officer's `issue` that exits 6 may leave an officer who has no credential. | Not settled. | It would err towards refusing. An officer from the secrets file can approve the next. |
 | `status` is healthy before the other site's marks cover a lone hold. | Not settled. | The site that took the hold still has it, and each removal needs both. |
 | A report waits 10 s for a site that has no leader. | True. It is a cost of the fix. | [V12](../bugs/V12-dashboard-says-none-in-an-outage.md) |
-| After both cells 0 were paused for 37 s, two backups were gone 30 s later. | Not settled. | Seen once. It fits what [F180](../bugs/F180-expiry-while-no-hold-can-be-made.md) has left. Counting from the last answer is the fix to try. |
+| After both cells 0 were paused for 37 s, two backups were gone 30 s later. | Fixed. | [F206](../bugs/F206-pause-was-shorter-than-the-outage.md) |
 | In a cut, the report's `parked` counts one site with `--site`, and `partial` is empty. | Not settled. | Seen by a tester. That figure still comes from `status`, and the dashboard's list from both sites. |
 | A script that repeats its holds adds a placing in each cut, and so nears the limits. | True. It is a cost of the fix. | [F181](../bugs/F181-standing-hold-was-released-elsewhere.md). One release ends them all. |
 | A node with an emptied state folder counts as having shown its copies of lone holds. | Not settled. | By reading it is so. It matters if every other node with a copy is silent, and the log is old. |

@@ -29,11 +29,11 @@
 | `wal-fetch` exits 4 for a segment whose parking site is out of reach. | Fixed where it can be known | [F112](../bugs/F112-wal-ended-when-its-site-restarted.md) |
 | A parked backup was listed out of order with one cell. | Fixed | [Y11](../bugs/Y11-parked-row-after-a-newer-one.md) |
 | An exit 6 lacked the backup's ID. | Fixed | [Y13](../bugs/Y13-exit-6-named-no-backup.md) |
-| An exit 6 quoted a clash of policies that had no rival. | Not settled | [Y13](../bugs/Y13-exit-6-named-no-backup.md) |
+| An exit 6 quoted a clash of policies that had no rival. | Shown with a true clash; that run is not traced | [Y13](../bugs/Y13-exit-6-named-no-backup.md) |
 | Expiry was put off a little too long on starved nodes. | No loss, but not traced | Each silence of over 4 s adds to the pause, and starved nodes have those. A longer pause only keeps backups. |
 | A parked backup that has lost chunks answers for a repeat. | Fixed | [F114](../bugs/F114-broken-parked-backup-answered.md) |
 | `wal-fetch` may exit 4 if one of a name's two backups expires as it reads. | Cannot happen | `writeOnce` turns that into exit 5. |
-| A parked backup whose shards were deleted was not listed as damaged after 45 s. | Not settled | No check had run, and that is what sets the mark. |
+| A parked backup whose shards were deleted was not listed as damaged after 45 s. | No promise is broken | Nothing reads a parked backup during a cut but a restore, a check or a scrub. Its commit finds the damage: `TestR24_AParkedBackupWhoseShardsAreDeletedIsFoundDamagedWithoutACheck`. |
 | A machine with a mount cannot park in a cut if its site has lost the last backup's key. | Fixed | [F204](../bugs/F204-machine-with-a-mount-could-not-park.md) |
 | A share that returns after ten nights of ordinary change raises an alarm. | Fixed | [F203](../bugs/F203-returning-share-raised-an-alarm.md) |
 | After an accepted empty quick job and a dump, an emptied full backup exits 0, where 0.6.0 refuses it. | Fixed | [F200](../bugs/F200-quick-job-accepted-an-emptied-folder.md) |

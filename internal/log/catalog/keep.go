@@ -24,8 +24,8 @@ func (b *Backup) keptPast(date int64) bool {
 }
 
 // keepJudged returns what the backup's tombstone is to say. copied is the twin's tombstone, if the removal comes from there.
-func (b *Backup) keepJudged(copied *Tombstone) int64 {
-	if copied != nil || !b.Tracked {
+func (b *Backup) keepJudged(removal *Intent, copied *Tombstone) int64 {
+	if copied != nil || !b.Tracked && !removal.NamesKeep {
 		return copied.GetKeepJudged()
 	}
 	return b.Keep.GetUntil()

@@ -86,7 +86,7 @@ func (s *Service) ChangePolicy(ctx context.Context, from *vault.Identity, change
 			m.Policies = new(policy.Set)
 		}
 		if m.Policies.EditedSince(change.Revision, change.LastEdit) {
-			return vault.Errorf(vault.Failed, "the policies have changed meanwhile: look at them, and try again")
+			return vault.Errorf(vault.Failed, "the policies have changed meanwhile, by another change or an earlier one whose outcome was unknown: look at them, and try again")
 		}
 		if !change.Undo && m.Policies.KeepsLess(change.Name, change.Rules) {
 			if err := s.config.Guard.Check(ctx, keepingLess(from, request, m.Policies.Named(change.Name), change)); err != nil {

@@ -56,6 +56,7 @@ func (s *Service) Drive(ctx context.Context, id vault.BackupID, in *catalog.Inte
 		case refusal != nil:
 		case progress.Step == catalog.StepIntend:
 			in.Sequence, in.EventAtTwin = progress.Sequence, in.Marks == nil
+			in.NamesKeep = in.Action == catalog.Action_EXPIRE && s.config.Peers.Map().Level() >= vault.GuardLevel
 			_, err = s.propose(ctx, &catalog.Command{Id: id[:], Op: &catalog.Command_Intend{Intend: in}})
 		case progress.Step == catalog.StepDecide:
 			refusal, err = s.Decide(ctx, id, progress.Sequence, false)

@@ -54,6 +54,19 @@ func (p *separation) heard() {
 	p.counted, p.silent = now, false
 }
 
+// silentSince counts the time since a moment as time apart, although it was taken for time in touch.
+func (p *separation) silentSince(moment time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.silent || !moment.Before(p.counted) {
+		return
+	}
+	if p.pause > 0 { // that time has also worn an earlier pause down
+		moment = moment.Add(moment.Sub(p.counted))
+	}
+	p.counted, p.silent = moment, true
+}
+
 // countSilence counts the present silence as time apart, if it is a long one. The caller holds mu.
 func (p *separation) countSilence(now time.Time) {
 	silence := now.Sub(p.counted)
@@ -108,12 +121,17 @@ func (l *leader) logSeparation(ctx context.Context) (time.Duration, error) {
 // watchCellZero has the time in which no cell 0 answers count as time apart. Nobody can then hold this cell's sources
 // or change their policies, while its countdowns run on.
 func (l *leader) watchCellZero(ctx context.Context) {
+	answered := time.Now()
 	for gap := touchGap; l.cell != 0 && pace.Sleep(ctx, gap); {
+		asked := time.Now()
 		away := l.hasCatalog() && l.config.ConfirmMap(ctx) != nil
-		l.cellZeroAway.Store(away)
-		gap = inTouchFor
-		if away {
-			gap = touchGap
+		wasAway := l.cellZeroAway.Swap(away)
+		if ctx.Err() == nil && !wasAway && (away || time.Since(asked) > inTouchFor) {
+			l.separation.silentSince(answered)
+		}
+		gap = touchGap
+		if !away {
+			gap, answered = inTouchFor, time.Now()
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -38,13 +40,23 @@ func TestF41_AnExtendedKeepSurvivesAnExpiryInAnotherHistory(t *testing.T) {
 }
 
 func TestAnExpiryUnderFastClocksIsNotHeldBackByOldDisks(t *testing.T) {
+	expireUnderFastClocks(t, uint32(vault.GuardLevel))
+}
+
+func TestAnExpiryUnderFastClocksIsNotHeldBackForARecordFromBeforeTheUpgrade(t *testing.T) {
+	expireUnderFastClocks(t, uint32(vault.GuardLevel-1))
+}
+
+func expireUnderFastClocks(t *testing.T, savedAt uint32) {
 	t.Parallel()
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.FormatLevel = savedAt }, func(t *testing.T, s *nodetest.Steered) {
 		s.Skew(s.Machines, time.Hour)
 		time.Sleep(nodetest.SettleTime)
 		for range 2 {
 			succeeds[*client.BackupResult](t)(saveOnce(s, "east", 1, client.Span{Duration: time.Minute}))
 		}
+		_, err := s.Client("").FinishUpgrade(t.Context())
+		require.NoError(t, err)
 		rollBack := s.Snapshot(s.Site(east))
 		time.Sleep(4 * time.Minute)
 		require.Empty(t, s.ListedAt(east))

@@ -211,6 +211,25 @@ func TestR24_ParkedBackupsAreCommittedToASiteThatWasReplaced(t *testing.T) {
 	})
 }
 
+func TestR24_AParkedBackupWhoseShardsAreDeletedIsFoundDamagedWithoutACheck(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
+		c.Park("east", nodetest.Noise(1, 8<<20), client.BackupOptions{Source: "records"})
+		for _, m := range c.At(nodetest.East)[3:] {
+			require.NoError(t, m.Disk.RemoveAll(nodetest.ShardDir))
+			require.NoError(t, m.Disk.MkdirAll(nodetest.ShardDir, 0o700))
+		}
+		nodetest.Join(c.At(nodetest.East), c.At(nodetest.West))
+		admin := c.Client("")
+		c.Await("it is listed as damaged", func() bool {
+			for l, err := range admin.Backups(c.Ctx, client.ListOptions{Parked: true}) {
+				return err == nil && l.Damaged
+			}
+			return false
+		})
+	})
+}
+
 func TestR24_ADamagedParkedBackupHasAWayOut(t *testing.T) {
 	const size = 8 << 20 // so that it is kept as shards
 	for _, way := range []string{"erased", "mended", "released and erased"} {

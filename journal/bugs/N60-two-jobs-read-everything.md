@@ -1,0 +1,13 @@
+# N60: A source that saves two things in turn reads all its files each time
+
+Open. No fix was built. Only time is lost.
+
+**Found by** a tester of the jobs (a model).
+
+**How it shows.** After a dump, the next backup of a folder of the same source reads every file. It stores nothing twice.
+
+**Cause.** A backup's parent is its source's last backup, and not its series'.
+
+**Weighed.** No mark rests on the parent now, and a `Begin` names its series. But the log picks the parent itself, for uploads, groups and parked backups, and a quota charges a backup for what its parent lacks. Only the source's last backup hands on the mounts that its other jobs have seen, and a stream names no series. [The design of jobs](../jobs.md#what-a-tester-found) has the options.
+
+**Test.** `TestKnownBug_N60_AnotherJobInBetweenHasEveryFileReadAgain`.
