@@ -47,7 +47,18 @@ func (c *Client) Hold(ctx context.Context, id BackupID, name, reason string) (he
 
 // Release lifts the named hold.
 func (c *Client) Release(ctx context.Context, id BackupID, name, reason string) (*Listing, error) {
-	return changed(c.change(ctx, api.Release, id, &api.ChangeRequest{Hold: name, Reason: reason}))
+	if err := c.cluster.KnowCell(ctx, id); err != nil {
+		return nil, err
+	}
+	page, err := c.page(ctx, id.Cell(), &api.ListRequest{IdPrefix: id.String()})
+	if err != nil && KindOf(err) != Denied { // the release's own refusal belongs in the audit trail
+		return nil, err
+	}
+	request := &api.ChangeRequest{Hold: name, Reason: reason}
+	if err == nil && len(page.Backups) > 0 {
+		request.Seen = c.seenByRelease(page.Backups[0].Holds, "", name)
+	}
+	return changed(c.change(ctx, api.Release, id, request))
 }
 
 // Erase destroys a backup's key at both sites. Once it returns nil, no restore of

@@ -49,7 +49,26 @@ func (c *Client) holdSources(ctx context.Context, sources, name, reason string) 
 
 // ReleaseSources lifts a hold that HoldSources placed.
 func (c *Client) ReleaseSources(ctx context.Context, sources, name, reason string) ([]Hold, error) {
-	return c.changeHolds(ctx, &api.SourceHoldChange{Sources: sources, Name: name, Reason: reason, Release: true})
+	standing, err := api.SourceHolds.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
+	if err != nil && KindOf(err) != Denied { // the release's own refusal belongs in the audit trail
+		return nil, err
+	}
+	seen := c.seenByRelease(standing.GetHolds(), sources, name)
+	return c.changeHolds(ctx, &api.SourceHoldChange{Sources: sources, Name: name, Reason: reason, Release: true, Seen: seen})
+}
+
+// seenByRelease returns the holds that a release names, so that it ends no later one however long it waits (R26).
+func (c *Client) seenByRelease(standing []*api.Hold, sources, name string) (seen []*api.Hold) {
+	if c.cluster.Map().Level() < vault.GuardLevel {
+		return nil
+	}
+	for _, hold := range standing {
+		if hold.Sources == sources && hold.Name == name {
+			hold.Reason = ""
+			seen = append(seen, hold)
+		}
+	}
+	return seen
 }
 
 func (c *Client) changeHolds(ctx context.Context, change *api.SourceHoldChange) ([]Hold, error) {

@@ -1,6 +1,6 @@
 # F122: A redacted copy outlived another history's erasure
 
-Fixed, but for [F122a](F122a-other-historys-copy-has-gone.md).
+Fixed. It left [F122a](F122a-other-historys-copy-has-gone.md).
 
 **Found by** a tester (a model), by reading. The test below then showed it.
 
@@ -12,6 +12,6 @@ Fixed, but for [F122a](F122a-other-historys-copy-has-gone.md).
 
 Removing the copy while the records are adopted was rejected. It would need its own checks of locks and leases, and a state machine cannot compare trees.
 
-**Cost.** It needs level 3. A leader reads its cell's records once more after each comparison, and once when it takes over a cell that has had one. Two redactions leave two equal copies. If the other history's copy has gone before they meet, nothing tells what it lacked; a case that was closed over it is reopened all the same.
+**Cost.** It needs level 3. A leader reads its cell's records once more after each comparison, and once when it takes over a cell that has had one. Two redactions leave two equal copies.
 
 **Test.** `TestF122_ACopyKeepsNothingThatAnotherHistoryErased`.

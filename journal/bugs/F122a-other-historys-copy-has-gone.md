@@ -1,13 +1,22 @@
-# F122a: A file returns if one history redacted it and then erased the copy
+# F122a: A file returned if one history redacted it and then erased the copy
 
-Open.
+Fixed, but for [F221](F221-protected-copy-outlives-the-other.md). It needs format level 3.
 
 **Found by** a tester of the fix of F122 (a model).
 
-**How it shows.** Both sites go back to images of whole machines. One history redacts a file, and then erases the copy. The other redacts another file. After they meet, its copy restores the first file. The nodes log a warning.
+**How it showed.** Both sites went back to images of whole machines. One history redacted a file, and then erased the copy. The other redacted another file. After they met, its copy restored the first file.
 
-**Cause.** The first copy has gone, so nothing tells what it lacked.
+**Cause.** The first copy had gone, so nothing told what it lacked, and the second was left as it was.
 
-**What was weighed.** Erasing the other copy whenever the first was erased would be right here. But after two redactions there are two equal copies, and an officer who erased one of them would lose both. A fix must know that the erasure came before the meeting. No record keeps that, and the two histories' dates prove nothing. It needs a mark in the tombstone that a site adopts without ever having listed the backup. None was built.
+**Fix.** A history that has removed its own copy has removed the whole backup, so the other's copy is erased too. A site notes the log index at which it removes a copy, and at which it first hears of a record from its twin.
+The copy goes only if the twin removed its own before it heard of this one, and this site took no part in that removal (`cases/forks.go`).
 
-**Test.** `TestKnownBug_F122a_AnErasedCopyComesBackAsTheOtherHistorys`.
+| Option | Why it was dropped |
+| --- | --- |
+| Erase the other copy whenever the first was erased | An officer who erased one of two equal copies would lose both. |
+| Mark the tombstones that a site adopts without having listed the backup | A site on disks from before the meeting adopts that officer's erasure in the same way. |
+| Compare dates | Those of two histories prove nothing. |
+
+**Cost.** Up to a dozen bytes in such records, and one field in each intent. The time was not measured. A copy that was removed below level 3 leaves only the warning.
+
+**Tests.** `TestF122a_ACopyGoesIfTheOtherHistoryHadErasedItsOwn` fails without the fix. `TestF122a_ErasingOneOfTwoListedCopiesLeavesTheOther` guards against the first two options.

@@ -12,6 +12,6 @@ Fixed. F181's fix caused it, and no release had it.
 
 **Options.** To spare holds by their dates would let a fast clock make one that cannot be released.
 
-**Cost.** Such a release is refused even if the other site's hold was older, since it cannot tell. The note is in one node's memory, so a release that moves to another node during the cut can still end the later hold. Releases of holds on sources have no such note.
+**Cost.** Such a release is refused even if the other site's hold was older, since it cannot tell. The note is in one node's memory, which left [F220](F220-moved-release-ended-a-later-hold.md).
 
 **Test.** `TestF59_AReleaseThatWaitsOutACutEndsNoHoldPlacedMeanwhile`.

@@ -35,4 +35,4 @@
 | A node with an emptied state folder counts as having shown its copies of lone holds. | Not settled. | By reading it is so. It matters if every other node with a copy is silent, and the log is old. |
 | At a restarted site alone, `job list` and `approval list` take 10 s to exit 5, and `report` takes 21 s. | Not settled. | The answers are right. |
 | A node vanished once under load, with no line in its log. | Not settled. | The same seed passed in a PID namespace of its own. |
-| A release of a hold on sources, or one that moves to another node during a cut, may end a hold that was placed while it waited. | Not settled | By reading: see F59. |
+| A release of a hold on sources, or one that moves to another node during a cut, may end a hold that was placed while it waited. | Shown, and fixed. | [F220](../bugs/F220-moved-release-ended-a-later-hold.md) |

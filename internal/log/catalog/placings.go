@@ -30,6 +30,11 @@ func StandsAmong(hold *api.Hold, holds []*api.Hold) bool {
 	})
 }
 
+// AnyUnseen reports whether some holds include one that is not among those seen.
+func AnyUnseen(holds, seen []*api.Hold) bool {
+	return slices.ContainsFunc(holds, func(hold *api.Hold) bool { return !StandsAmong(hold, seen) })
+}
+
 // Namesakes returns those of some holds that have the name and the sources of another.
 func Namesakes(holds []*api.Hold, of *api.Hold) []*api.Hold {
 	return slices.DeleteFunc(slices.Clone(holds), func(hold *api.Hold) bool {

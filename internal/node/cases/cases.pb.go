@@ -1358,9 +1358,13 @@ func (x *Erasures) GetErasures() []*Erasures_Erasure {
 type Erasures_Erasure struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	// After a redaction.
-	Replacement   []byte `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	By            string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	// After a redaction. In a request, it is the asking site's copy.
+	Replacement []byte `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	By          string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	// The site had erased its copy, or let it expire, before it heard of the asking site's.
+	EndedFirst bool `protobuf:"varint,4,opt,name=ended_first,json=endedFirst,proto3" json:"ended_first,omitempty"`
+	// It has yet to hear of that.
+	Lacks         bool `protobuf:"varint,5,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1418,20 @@ func (x *Erasures_Erasure) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *Erasures_Erasure) GetEndedFirst() bool {
+	if x != nil {
+		return x.EndedFirst
+	}
+	return false
+}
+
+func (x *Erasures_Erasure) GetLacks() bool {
+	if x != nil {
+		return x.Lacks
+	}
+	return false
 }
 
 var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
@@ -1517,13 +1535,16 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x04date\x18\x02 \x01(\x03R\x04date\"e\n" +
 	"\x0fStandingRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x124\n" +
-	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\"\x9e\x01\n" +
+	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\"\xd6\x01\n" +
 	"\bErasures\x12=\n" +
-	"\berasures\x18\x01 \x03(\v2!.lockvault.cases.Erasures.ErasureR\berasures\x1aS\n" +
+	"\berasures\x18\x01 \x03(\v2!.lockvault.cases.Erasures.ErasureR\berasures\x1a\x8a\x01\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12 \n" +
 	"\vreplacement\x18\x02 \x01(\fR\vreplacement\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02byB4Z2github.com/lockvault/lockvault/internal/node/casesb\x06proto3"
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x1f\n" +
+	"\vended_first\x18\x04 \x01(\bR\n" +
+	"endedFirst\x12\x14\n" +
+	"\x05lacks\x18\x05 \x01(\bR\x05lacksB4Z2github.com/lockvault/lockvault/internal/node/casesb\x06proto3"
 
 var (
 	file_internal_node_cases_cases_proto_rawDescOnce sync.Once

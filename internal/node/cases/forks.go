@@ -25,6 +25,9 @@ import (
 // site keeps its own tombstone, and both list the copy. So each site asks the other how it removed the backups that it
 // has redacted itself, and does the same to its copy: it erases that, or redacts from it all that the other's copy lacks.
 // These are ordinary changes, which wait for a copy's locks and holds to end.
+//
+// A history that has removed its own copy too has removed the whole backup. But once both copies are listed, an officer may
+// erase one to keep the other. Each site tells these apart by the order of its own log, and the copy goes only if both agree.
 
 var (
 	erasuresCall    = wire.NewMethod[Erasures, Erasures]("cases.erasures", vault.RoleNode, wire.NeedsLeader)
@@ -79,7 +82,7 @@ func (s *service) findForks(ctx context.Context) (forks []fork, _ error) {
 	var redacted []*Erasures_Erasure
 	copies := map[string]vault.BackupID{}
 	for original, copied := range catalog.Redactions(state) {
-		redacted, copies[string(original[:])] = append(redacted, &Erasures_Erasure{Backup: original[:]}), copied
+		redacted, copies[string(original[:])] = append(redacted, &Erasures_Erasure{Backup: original[:], Replacement: copied[:]}), copied
 	}
 	release()
 	for some := range slices.Chunk(redacted, maxBackupsPerVouch) {
@@ -108,9 +111,17 @@ func (s *service) listErasures(ctx context.Context, _ *vault.Identity, request *
 		if err != nil {
 			return nil, err
 		}
-		if e := catalog.FinalErasure(state, id); e != nil {
-			reply.Erasures = append(reply.Erasures, &Erasures_Erasure{Backup: id[:], Replacement: slices.Clone(e.Replacement), By: strings.Clone(e.By)})
+		e := catalog.FinalErasure(state, id)
+		if e == nil {
+			continue
 		}
+		answer := &Erasures_Erasure{Backup: id[:], Replacement: slices.Clone(e.Replacement), By: strings.Clone(e.By)}
+		if len(e.Replacement) == len(id) && len(asked.Replacement) == len(id) {
+			theirs := vault.BackupID(asked.Replacement)
+			answer.EndedFirst = catalog.EndOfCopy(state, vault.BackupID(e.Replacement)).CameBefore(state, theirs)
+			answer.Lacks = !catalog.Ended(state, theirs)
+		}
+		reply.Erasures = append(reply.Erasures, answer)
 	}
 	return reply, nil
 }
@@ -147,9 +158,15 @@ func (s *service) mendOnce(ctx context.Context, f fork) (done bool, _ error) {
 		if paths, err = s.surplus(ctx, own, other); err != nil || len(paths) == 0 {
 			return true, err
 		}
-	case len(f.theirs.Replacement) > 0: // nothing tells any more what that copy lacked
-		s.Logger.Warn("a redacted copy still has files that another history may have erased, whose own copy has gone", "backup", own.ID())
-		return true, nil
+	case len(f.theirs.Replacement) > 0:
+		ended, err := s.endedApart(ctx, f)
+		if err != nil {
+			return false, err
+		}
+		if !ended { // nothing tells any more what that copy lacked
+			s.Logger.Warn("a redacted copy still has files that another history may have erased, whose own copy has gone", "backup", own.ID())
+			return true, nil
+		}
 	}
 	if refusal := protection(own); refusal != nil { // asking would put a refusal in the audit trail each time
 		return false, vault.Errorf(vault.Locked, "%s", refusal.Reason)
@@ -159,6 +176,31 @@ func (s *service) mendOnce(ctx context.Context, f fork) (done bool, _ error) {
 		err = cmp.Or(err, vault.Errorf(vault.Kind(reply.Refused), "%s", reply.Reason))
 	}
 	return false, err
+}
+
+// endedApart reports whether the twin's copy, which is not listed here, was removed before the histories met.
+func (s *service) endedApart(ctx context.Context, f fork) (bool, error) {
+	var removed, tookPart bool
+	s.Log.View(func(r rsm.Reader) {
+		theirs := vault.BackupID(f.theirs.Replacement)
+		removed, tookPart = catalog.WasRemoved(r, theirs), catalog.EndOfCopy(r, theirs) != nil
+	})
+	if !removed {
+		return false, vault.Errorf(vault.Unavailable, "the other site's copy has yet to arrive")
+	}
+	if tookPart {
+		return false, nil
+	}
+	// The twin is asked anew, since it may not have had this site's copy when the fork was found.
+	asked := &Erasures_Erasure{Backup: f.theirs.Backup, Replacement: f.ownCopy[:]}
+	reply, err := erasuresCall.Call(ctx, s.twinCell(), &Erasures{Erasures: []*Erasures_Erasure{asked}})
+	if err != nil || len(reply.Erasures) == 0 {
+		return false, err
+	}
+	if reply.Erasures[0].Lacks {
+		return false, vault.Errorf(vault.Unavailable, "the other site has yet to get this one's copy")
+	}
+	return reply.Erasures[0].EndedFirst, nil
 }
 
 // surplus returns paths that one copy has and another lacks, as many as a redaction takes.

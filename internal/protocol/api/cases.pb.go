@@ -1707,10 +1707,12 @@ func (x *Match) GetMinor() uint32 {
 type SourceHoldChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A source's name, or the start of several followed by *.
-	Sources       string  `protobuf:"bytes,1,opt,name=sources,proto3" json:"sources,omitempty"`
-	Name          string  `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Reason        string  `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Release       bool    `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	Sources string `protobuf:"bytes,1,opt,name=sources,proto3" json:"sources,omitempty"`
+	Name    string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Release bool   `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	// As in ChangeRequest.
+	Seen          []*Hold `protobuf:"bytes,940,rep,name=seen,proto3" json:"seen,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1772,6 +1774,13 @@ func (x *SourceHoldChange) GetRelease() bool {
 		return x.Release
 	}
 	return false
+}
+
+func (x *SourceHoldChange) GetSeen() []*Hold {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 func (x *SourceHoldChange) GetTicket() *Ticket {
@@ -2116,12 +2125,13 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x04torn\x18\f \x01(\bR\x04torn\x12\x18\n" +
 	"\aimplied\x18\r \x01(\bR\aimplied\x12\x14\n" +
 	"\x05major\x18\x0e \x01(\rR\x05major\x12\x14\n" +
-	"\x05minor\x18\x0f \x01(\rR\x05minor\"\xa8\x01\n" +
+	"\x05minor\x18\x0f \x01(\rR\x05minor\"\xd2\x01\n" +
 	"\x10SourceHoldChange\x12\x18\n" +
 	"\asources\x18\x01 \x01(\tR\asources\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\bR\arelease\x12.\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\x12(\n" +
+	"\x04seen\x18\xac\a \x03(\v2\x13.lockvault.api.HoldR\x04seen\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"S\n" +
 	"\x10SourceHoldsReply\x12)\n" +
 	"\x05holds\x18\x01 \x03(\v2\x13.lockvault.api.HoldR\x05holds\x12\x14\n" +
@@ -2196,15 +2206,16 @@ var file_internal_protocol_api_cases_proto_depIdxs = []int32{
 	2,  // 12: lockvault.api.RedactRequest.links:type_name -> lockvault.api.Link
 	22, // 13: lockvault.api.RedactRequest.ticket:type_name -> lockvault.api.Ticket
 	17, // 14: lockvault.api.FindReply.matches:type_name -> lockvault.api.Match
-	22, // 15: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
-	25, // 16: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
-	0,  // 17: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
-	26, // 18: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 15: lockvault.api.SourceHoldChange.seen:type_name -> lockvault.api.Hold
+	22, // 16: lockvault.api.SourceHoldChange.ticket:type_name -> lockvault.api.Ticket
+	25, // 17: lockvault.api.SourceHoldsReply.holds:type_name -> lockvault.api.Hold
+	0,  // 18: lockvault.api.CaseExport.case:type_name -> lockvault.api.Case
+	26, // 19: lockvault.api.CaseExport.signatures:type_name -> lockvault.api.Signature
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_cases_proto_init() }

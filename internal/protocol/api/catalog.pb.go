@@ -237,12 +237,15 @@ func (x *ListReply) GetAlone() bool {
 
 // ChangeRequest locks, holds, releases or erases. Any node takes it.
 type ChangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	Lock          *Span                  `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
-	Hold          string                 `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
-	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	Ticket        *Ticket                `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Lock   *Span                  `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	Hold   string                 `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
+	Reason string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Level 3, for a release: the holds of its name that the client saw as it began, without their reasons.
+	// If there are any, it is refused when it would end another.
+	Seen          []*Hold `protobuf:"bytes,940,rep,name=seen,proto3" json:"seen,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +306,13 @@ func (x *ChangeRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ChangeRequest) GetSeen() []*Hold {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 func (x *ChangeRequest) GetTicket() *Ticket {
@@ -725,12 +735,13 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12\x14\n" +
-	"\x05alone\x18\x14 \x01(\bR\x05alone\"\xb2\x01\n" +
+	"\x05alone\x18\x14 \x01(\bR\x05alone\"\xdc\x01\n" +
 	"\rChangeRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12'\n" +
 	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x12\n" +
 	"\x04hold\x18\x04 \x01(\tR\x04hold\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\x12.\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12(\n" +
+	"\x04seen\x18\xac\a \x03(\v2\x13.lockvault.api.HoldR\x04seen\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03\"\xa0\x01\n" +
 	"\vChangeReply\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\rR\arefused\x12\x16\n" +
@@ -789,20 +800,22 @@ var file_internal_protocol_api_catalog_proto_goTypes = []any{
 	(*TrailReply)(nil),     // 8: lockvault.api.TrailReply
 	(*Backup)(nil),         // 9: lockvault.api.Backup
 	(*Span)(nil),           // 10: lockvault.api.Span
-	(*Ticket)(nil),         // 11: lockvault.api.Ticket
+	(*Hold)(nil),           // 11: lockvault.api.Hold
+	(*Ticket)(nil),         // 12: lockvault.api.Ticket
 }
 var file_internal_protocol_api_catalog_proto_depIdxs = []int32{
 	9,  // 0: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
 	10, // 1: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
-	11, // 2: lockvault.api.ChangeRequest.ticket:type_name -> lockvault.api.Ticket
-	9,  // 3: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
-	5,  // 4: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
-	6,  // 5: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 2: lockvault.api.ChangeRequest.seen:type_name -> lockvault.api.Hold
+	12, // 3: lockvault.api.ChangeRequest.ticket:type_name -> lockvault.api.Ticket
+	9,  // 4: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
+	5,  // 5: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
+	6,  // 6: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_catalog_proto_init() }

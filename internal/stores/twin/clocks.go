@@ -182,6 +182,7 @@ func (s *Service) stamp(in *catalog.Intent, here, there *Reading) {
 	skew := time.Duration(s.settings().MaxSkew) + time.Millisecond - 1
 	in.Date, in.HoldsRevision = catalog.AgreedDate(here.Date, there.Date), s.config.Peers.Map().HoldsRevision
 	in.Strict, in.Passed = true, make([]int64, vault.Sites)
+	in.NotesIndex = s.config.Peers.Map().Level() >= vault.GuardLevel
 	in.Passed[s.site], in.Passed[s.site.Other()] = here.Reached-skew.Milliseconds(), there.Reached-skew.Milliseconds()
 }
 

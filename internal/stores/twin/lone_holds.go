@@ -217,6 +217,7 @@ func (l *leader) handOverHolds(ctx context.Context) (time.Duration, error) {
 }
 
 // outage has the holds that stood on a backup when its release first found the twin away.
+// Those that its client saw take their place, since they hold at whichever node the release is tried.
 type outage struct {
 	met      bool
 	standing []*api.Hold
@@ -238,8 +239,7 @@ func (r request) wasOvertaken(in *catalog.Intent, b *catalog.Backup) bool {
 	if len(stood) == 0 {
 		return false
 	}
-	ending := view(r.Service, func(state rsm.Reader) []*api.Hold { return catalog.ReleasedBy(state, b, in) })
-	return slices.ContainsFunc(ending, func(hold *api.Hold) bool { return !catalog.StandsAmong(hold, stood) })
+	return view(r.Service, func(state rsm.Reader) bool { return catalog.AnyUnseen(catalog.ReleasedBy(state, b, in), stood) })
 }
 
 // listHoldsToEnd gives a release the holds that it is to end. That must include all of its name which were acknowledged

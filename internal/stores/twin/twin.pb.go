@@ -432,7 +432,9 @@ type Change struct {
 	// Level 3: as in api.ObjectChange.
 	UnlessVersioned bool `protobuf:"varint,860,opt,name=unless_versioned,json=unlessVersioned,proto3" json:"unless_versioned,omitempty"`
 	// An officer asks for it, and not an S3 endpoint, so it may need a second person (R29).
-	ByOfficer     bool        `protobuf:"varint,700,opt,name=by_officer,json=byOfficer,proto3" json:"by_officer,omitempty"`
+	ByOfficer bool `protobuf:"varint,700,opt,name=by_officer,json=byOfficer,proto3" json:"by_officer,omitempty"`
+	// Level 3: as in api.ChangeRequest.
+	Seen          []*api.Hold `protobuf:"bytes,940,rep,name=seen,proto3" json:"seen,omitempty"`
 	Ticket        *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -531,6 +533,13 @@ func (x *Change) GetByOfficer() bool {
 	return false
 }
 
+func (x *Change) GetSeen() []*api.Hold {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 func (x *Change) GetTicket() *api.Ticket {
 	if x != nil {
 		return x.Ticket
@@ -567,7 +576,7 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\aUploads\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\" \n" +
 	"\x06Behind\x12\x16\n" +
-	"\x06behind\x18\x01 \x03(\bR\x06behind\"\xa3\x03\n" +
+	"\x06behind\x18\x01 \x03(\bR\x06behind\"\xcd\x03\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06intent\x18\x02 \x01(\v2\x19.lockvault.catalog.IntentR\x06intent\x12'\n" +
@@ -578,7 +587,8 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\voverwritten\x18\xea\x03 \x01(\bR\voverwritten\x12*\n" +
 	"\x10unless_versioned\x18\xdc\x06 \x01(\bR\x0funlessVersioned\x12\x1e\n" +
 	"\n" +
-	"by_officer\x18\xbc\x05 \x01(\bR\tbyOfficer\x12.\n" +
+	"by_officer\x18\xbc\x05 \x01(\bR\tbyOfficer\x12(\n" +
+	"\x04seen\x18\xac\a \x03(\v2\x13.lockvault.api.HoldR\x04seen\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketB5Z3github.com/lockvault/lockvault/internal/stores/twinb\x06proto3"
 
 var (
@@ -608,7 +618,8 @@ var file_internal_stores_twin_twin_proto_goTypes = []any{
 	(*api.Span)(nil),         // 10: lockvault.api.Span
 	(*catalog.Refusal)(nil),  // 11: lockvault.catalog.Refusal
 	(*api.Caller)(nil),       // 12: lockvault.api.Caller
-	(*api.Ticket)(nil),       // 13: lockvault.api.Ticket
+	(*api.Hold)(nil),         // 13: lockvault.api.Hold
+	(*api.Ticket)(nil),       // 14: lockvault.api.Ticket
 }
 var file_internal_stores_twin_twin_proto_depIdxs = []int32{
 	8,  // 0: lockvault.twin.Reading.uncopied_holds:type_name -> lockvault.catalog.LoneHold
@@ -617,12 +628,13 @@ var file_internal_stores_twin_twin_proto_depIdxs = []int32{
 	10, // 3: lockvault.twin.Change.keep:type_name -> lockvault.api.Span
 	11, // 4: lockvault.twin.Change.refusal:type_name -> lockvault.catalog.Refusal
 	12, // 5: lockvault.twin.Change.caller:type_name -> lockvault.api.Caller
-	13, // 6: lockvault.twin.Change.ticket:type_name -> lockvault.api.Ticket
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 6: lockvault.twin.Change.seen:type_name -> lockvault.api.Hold
+	14, // 7: lockvault.twin.Change.ticket:type_name -> lockvault.api.Ticket
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_twin_twin_proto_init() }

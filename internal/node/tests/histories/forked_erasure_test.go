@@ -59,20 +59,93 @@ func TestF122_ACopyKeepsNothingThatAnotherHistoryErased(t *testing.T) {
 	}
 }
 
-func TestKnownBug_F122a_AnErasedCopyComesBackAsTheOtherHistorys(t *testing.T) {
-	var left int
+func redactChart(s *nodetest.Steered, id client.BackupID) client.BackupID {
+	copied, _, err := s.Client("").Redact(s.T.Context(), id, []string{"chart"})
+	require.NoError(s.T, err)
+	return copied.ID
+}
+
+func TestF122a_ACopyGoesIfTheOtherHistoryHadErasedItsOwn(t *testing.T) {
+	for _, returning := range []string{"the erasure", "the copy"} {
+		t.Run(returning, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				id := saveChart(s)
+				keeps := func() { redactChart(s, id) }
+				erases := func() {
+					_, err := s.Client("").Erase(t.Context(), redactChart(s, id))
+					require.NoError(t, err)
+				}
+				if returning == "the copy" {
+					partHistories(s, keeps, erases)
+				} else {
+					partHistories(s, erases, keeps)
+				}
+				time.Sleep(time.Minute)
+				for _, site := range nodetest.SiteNames {
+					require.Empty(t, nodetest.Collect(t, s.Client(site).List(t.Context(), "ward")), site)
+				}
+			})
+		})
+	}
+}
+
+// A site that misses the erasure copies its tombstone, just as it would one of another history.
+func TestF122a_ErasingOneOfTwoListedCopiesLeavesTheOther(t *testing.T) {
+	for erased, site := range nodetest.SiteNames {
+		t.Run(site+"'s", func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				id, west := saveChart(s), s.Site(1)
+				var copies [2]client.BackupID
+				var goBack func()
+				partHistories(s, func() {
+					copies[1] = redactChart(s, id)
+					time.Sleep(10 * time.Second)
+					apart := s.CopyDisks(west)
+					goBack = func() { s.PutBack(west, apart) }
+				}, func() { copies[0] = redactChart(s, id) })
+				_, err := s.Client("").Erase(t.Context(), copies[erased])
+				require.NoError(t, err)
+				goBack()
+				s.Boot(west)
+				time.Sleep(4 * time.Minute)
+				s.Healthy()
+				left := nodetest.Collect(t, s.Client("").List(t.Context(), "ward"))
+				require.Len(t, left, 1)
+				require.Equal(t, copies[1-erased], left[0].ID)
+			})
+		})
+	}
+}
+
+func TestKnownBug_F221_AHeldCopyKeepsAFileIfTheOtherCopyGoesFirst(t *testing.T) {
+	var left []string
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		ctx, id := t.Context(), saveChart(s)
-		redact := func() client.BackupID {
-			copied, _, err := s.Client("").Redact(ctx, id, []string{"chart"})
+		ctx, top := t.Context(), t.TempDir()
+		require.NoError(t, os.CopyFS(top, fstest.MapFS{"ann": {}, "bob/scan": {}, "rota": {}}))
+		saved, err := s.Client("east").Backup(ctx, client.Paths(top), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		redact := func(path string) client.BackupID {
+			copied, _, err := s.Client("").Redact(ctx, saved.ID, []string{path})
 			require.NoError(t, err)
 			return copied.ID
 		}
-		partHistories(s, func() {
-			_, err := s.Client("").Erase(ctx, redact())
+		var erased, held client.BackupID
+		partHistories(s, func() { erased = redact("bob") }, func() {
+			held = redact("ann")
+			_, err := s.Client("").Hold(ctx, held, "court", "an order")
 			require.NoError(t, err)
-		}, func() { redact() })
-		left = len(nodetest.Collect(t, s.Client("").List(ctx, "ward")))
+		})
+		_, err = s.Client("").Erase(ctx, erased)
+		require.NoError(t, err)
+		_, err = s.Client("").Release(ctx, held, "court", "settled")
+		require.NoError(t, err)
+		time.Sleep(3 * time.Minute)
+		listed, dest := nodetest.Collect(t, s.Client("").List(ctx, "ward")), t.TempDir()
+		require.Len(t, listed, 1)
+		_, err = s.Client("").Restore(ctx, listed[0].ID, dest, client.RestoreOptions{})
+		require.NoError(t, err)
+		left, err = fs.Glob(os.DirFS(dest), "*")
+		require.NoError(t, err)
 	})
-	knowntest.Expect(t, left == 0, "no copy outlives the erasure of another copy of its backup")
+	knowntest.Expect(t, len(left) == 1, "a copy loses what another history redacted, once its hold is released")
 }

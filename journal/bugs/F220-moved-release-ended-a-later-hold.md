@@ -1,0 +1,18 @@
+# F220: A release that was held up ended a hold that was placed meanwhile
+
+Fixed. It needs format level 3.
+
+**Found by** the developer of [F59](F59-waiting-release-ended-a-later-hold.md)'s fix (a model), by reading. The test below then showed it.
+
+**How it showed.** A release was on its way when the link failed. A hold of that name exited 9, the link came back, and the release ended both. That happened on a backup and on sources, at either site.
+
+**Cause.** F59's note of the holds that stood was in one node's memory. A release that moved to another node lost it, and one on sources had none.
+
+**Fix.** Only the client outlasts all tries of a release. So it first reads the holds of that name, and sends them with each try. A release that would end any other exits 5 and changes nothing.
+
+**Options.** A mark in the ticket would cover old clients too, but each hold would need the log index of its arrival, and a renewed ticket would lose the mark.
+
+**Cost.** One more read for each release, whose time was not measured. One that begins just before the other site's hold of its name arrives exits 5, and works when it is repeated.
+A release that saw no hold of its name, or comes from a client of 0.6.0, names no placing. It ends those that stand when it takes effect, but for F59's note.
+
+**Test.** `TestF220_AReleaseEndsNoHoldThatWasPlacedSinceItBegan`.

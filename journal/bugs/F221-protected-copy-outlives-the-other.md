@@ -1,0 +1,11 @@
+# F221: A protected copy keeps a file if the other history's copy goes first
+
+Open.
+
+**Found by** the developer of [F122a](F122a-other-historys-copy-has-gone.md)'s fix (a model).
+
+**How it shows.** Two histories redact different files from one backup, and meet. One copy is held, so it cannot lose the other's files yet. The other copy is then erased or expires. After the release, the first still has those files, and the nodes log a warning.
+
+**Cause.** Only the other copy tells what it lacks.
+
+**Test.** `TestKnownBug_F221_AHeldCopyKeepsAFileIfTheOtherCopyGoesFirst`.
