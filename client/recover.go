@@ -273,12 +273,17 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	restored, err := c.Restore(ctx, t.Backup.ID, t.Dest, options)
 	if errors.Is(err, restore.ErrNotEmpty) {
 		// An earlier try may have placed all of it without noting that, or all but what it could not read.
-		switch found, would := c.preview(ctx, t.Backup.ID, t.Dest, options.ReadOptions); {
+		found, would := c.preview(ctx, t.Backup.ID, t.Dest, options)
+		hasAll := !would[Replaced] && !would[Added] && found.Files > 0
+		toAdjust := hasAll && r.Restart && r.Only != nil && (would[Adjusted] || would[folderAdjusted])
+		switch {
 		case mayBeInUse && would[Adjusted]: // to adjust a file is to replace it
-		case !would[Replaced] && (t.earlier == recovery.Begun || mayBeInUse):
+		case !would[Replaced] && (t.earlier == recovery.Begun || mayBeInUse), toAdjust:
 			options.Overwrite, options.onlyAlike, options.onlyAdd = true, true, mayBeInUse
 			restored, err = c.Restore(ctx, t.Backup.ID, t.Dest, options)
-		case !would[Replaced] && !would[Added] && found.Files > 0:
+		case hasAll && would[Adjusted] && os.Geteuid() == 0: // another user's restore never gives files their owners
+			err = fmt.Errorf("%s has its files, but with other owners, modes, times or attributes: %s", t.Dest, startAfresh)
+		case hasAll:
 			r.locked(func() { t.Earlier = true })
 			restored, err = found, nil
 		}
@@ -296,15 +301,21 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	return restored, err
 }
 
-// preview returns what a restore over dest would do, but for adjusting folders. Unless it can tell, that is to replace.
-func (c *Client) preview(ctx context.Context, id BackupID, dest string, options ReadOptions) (Restored, map[Action]bool) {
+// folderAdjusted is Adjusted for a folder, whose time any use of it moves.
+const folderAdjusted Action = "folder's metadata"
+
+// preview returns what a restore over dest would do. Unless it can tell, that is to replace.
+func (c *Client) preview(ctx context.Context, id BackupID, dest string, options RestoreOptions) (Restored, map[Action]bool) {
 	would := map[Action]bool{}
 	note := func(action Action, path string) {
-		if info, err := os.Lstat(filepath.Join(dest, path)); action != Adjusted || path != "" && (err != nil || !info.IsDir()) {
-			would[action] = true
+		if info, err := os.Lstat(filepath.Join(dest, path)); action == Adjusted && (path == "" || err == nil && info.IsDir()) {
+			action = folderAdjusted
 		}
+		would[action] = true
 	}
-	found, err := c.Restore(ctx, id, dest, RestoreOptions{ReadOptions: options, Overwrite: true, DryRun: true, Changed: note})
+	found, err := c.Restore(ctx, id, dest, RestoreOptions{
+		ReadOptions: options.ReadOptions, NumericOwners: options.NumericOwners, Overwrite: true, DryRun: true, Changed: note,
+	})
 	would[Replaced] = would[Replaced] || err != nil
 	return found, would
 }

@@ -60,6 +60,20 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		require.FileExists(t, out+"/db/a/admissions")
 	})
 
+	t.Run("F247 files with other modes are not back", func(t *testing.T) {
+		out, run := begin(t)
+		run("sources: db")
+		for _, path := range []string{"/db/a/file", "/db/b"} {
+			require.NoError(t, os.Chmod(out+path, 0o777))
+			require.Contains(t, run("sources: db", "--restart", "--only", "db"), "1 of 1")
+			require.Equal(t, e2e.DescribeTree(t, trees["db"]), e2e.DescribeTree(t, out+"/db"))
+		}
+		require.NoError(t, os.Chmod(out+"/db/a/file", 0o777))
+		before := e2e.DescribeTree(t, out)
+		require.Equal(t, os.Geteuid() == 0, strings.Contains(run("sources: db", "--restart"), "other owners, modes"))
+		require.Equal(t, before, e2e.DescribeTree(t, out))
+	})
+
 	t.Run("a source that another has half restored is no longer back", func(t *testing.T) {
 		out, run := begin(t)
 		const step = "sources: db, delete: true"

@@ -2,6 +2,7 @@ package browse
 
 import (
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -149,5 +150,62 @@ func TestI3_TheRecipeRefusesADiskThatTheMachineHasLeft(t *testing.T) {
 			require.Len(t, h.List(), 1)
 			require.Contains(t, output, "does not write to disk0")
 		})
+	}
+}
+
+// Each clone has the disk's path, inode number and birth time, or lacks a birth time as the disk does.
+func TestN37_ACloneWithTheDisksInodeGetsItsOwnBytes(t *testing.T) {
+	for name, way := range map[string]struct{ volume, clone, swap string }{
+		"btrfs snapshot": {
+			`truncate -s 300M volume; mkfs.btrfs -q volume; mount -o loop volume m; btrfs subvolume create m/vm`,
+			`btrfs subvolume snapshot m/vm m/clone`, `mv m/vm m/old; mv m/clone m/vm`,
+		},
+		"copied volume": {
+			`truncate -s 99M volume; mkfs.ext4 -q volume; mount -o loop volume m; mkdir m/vm`,
+			`umount m; cp volume copy; mount -o loop volume m`, `umount m; mount -o loop copy m`,
+		},
+		"reused inode": {
+			`truncate -s 99M volume; mkfs.ext4 -q -I 128 volume; mount -o loop volume m; mkdir m/vm`,
+			`cp m/vm/disk clone`, `rm m/vm/disk; cp clone m/vm/disk`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			defer func() { _, _ = h.operate(`umount -l m`) }()
+			if output, err := h.operate(`mkdir m; ` + way.volume); err != nil {
+				t.Skipf("this needs root, loop devices and the file systems' tools: %s", output)
+			}
+			h.sh(`qemu-img bitmap --add disk.qcow2 nightly; mv disk.qcow2 m/vm/disk; ln -s m/vm/disk disk.qcow2; %s`, way.clone)
+			h.sh(`qemu-io -c 'write -P 1 5M 1' disk.qcow2`)
+			first := h.night("")
+			h.sh(`umount m; mount -o loop volume m`)
+			same := h.night(first.ID)
+			require.Less(t, int(same.ReadBytes), diskDataBytes/2)
+			h.sh(`%s`, way.swap)
+			clone := h.night(same.ID)
+			require.Equal(t, first.ReadBytes, clone.ReadBytes)
+			h.restores(clone.ID, "first.img")
+		})
+	}
+}
+
+func TestTheRecipeSavesTwoDisksOfAMachineInTurn(t *testing.T) {
+	needtest.Programs(t, "qemu-img")
+	second := e2e.ShortTempDir(t) + "/second.qcow2"
+	require.NoError(t, exec.CommandContext(t.Context(), "qemu-img", "create", "-f", "qcow2", second, "8M").Run())
+	h := newMachine(t, asTheManual+" -drive file="+second+",format=qcow2,if=virtio,node-name=disk1")
+	recipe := strings.NewReplacer("disk0", "disk1", "--source pacs-vm", "--source pacs-data").
+		Replace(e2e.Recipe(t, "images.md", "coproc", "/var/lib/pacs-vm", h.dir))
+	for night := 1; night <= 2; night++ {
+		write := fmt.Sprintf(`truncate -s 8M second.img; line='write -P %d %[1]dM 64K'; guest $line; qemu-io -f raw -c "$line" second.img
+			line="qemu-io virtio1 \"$line\"" ask human-monitor-command '{"command-line": env.line}'`, night)
+		output, err := h.runRecipe("{ " + write + "; } >&2")
+		require.NoError(t, err, output)
+		require.Equal(t, night == 1, strings.Contains(output, "all of it is read"), output)
+		output, err = h.operate("flock lock true\n" + recipe)
+		require.NoError(t, err, output)
+		require.Equal(t, night == 1, strings.Contains(output, "all of it is read"), output)
+		h.restores("latest --source pacs-vm", "moment.img")
+		h.restores("latest --source pacs-data", "second.img")
 	}
 }

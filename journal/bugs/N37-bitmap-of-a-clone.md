@@ -5,11 +5,15 @@ Partly fixed. Outside the manual's recipe, a clone that is copied over the disk'
 A tester (a model) also attached a raw clone in the disk's place, in the same process. Raw files now have an identity too, and one file of the disk's size must be known (`TestAnExportIsKnownByTheFilesThatStoreItsBitmaps`).
 If the disk or an old scratch file stays open beside such a clone, nothing tells the clone from a new scratch file, so that is open too.
 
+Three more clones had the disk's path, inode and birth time: a btrfs snapshot that was renamed into its place, a copy of its volume that was mounted there, and a new file that got its inode on a volume without birth times.
+A file's identity now has its generation, its volume's or subvolume's ID, and the lasting name of a mapped or loop device (`TestN37_ACloneWithTheDisksInodeGetsItsOwnBytes`, which needs root). Device numbers are left out, since a restart changes them for the same disk.
+
 | Tried for a copy in place | Result |
 | --- | --- |
 | Trust no bitmap without the parent's ID in its name, or `--trust-bitmap` | It fixes the bug, and was built and tested. It was undone, since the command line's contract says that a bitmap of any name spares the reading. It is one condition in `mayUseBitmap`. |
 | Look for a trace in the qcow2 file | A disk and its clone, each written once and with its bitmap cleared, differed in that one byte of data alone. |
 | Compare the file's extents | On ext4, `dd conv=notrunc` moved no block of data, and one of two runs of `cp` got the very blocks back that it had freed, as far as they were compared. |
+| Compare the device, inode, birth time and generation | Built, and kept for the clones above. `cp` over a file changes none of them. |
 | Take more samples | Not built. One byte eludes any share short of all. |
 
 So the contract and the fix exclude each other, as the last section proves. `TestKnownBug_N37ACloneThatIsCopiedInPlaceGetsTheOtherDisksBytes` shows the bug.

@@ -24,10 +24,13 @@
 | A true copy of an empty mount, under the same names, is refused with `--as`. | True, and safe | Nothing tells it from a placeholder, and it has nothing to save. |
 | A disk that shrinks and grows back gets sound backups flagged. | True, and safe | The bitmap did miss a change, and a sample cannot tell in which night. |
 | An older QEMU may go back to an internal snapshot without marking the bitmap. | Not settled | Only 7.2 was at hand, and it refuses. The samples would find it within 30 backups. |
-| The recipe on other releases of QEMU, with two disks, or with a full scratch volume. | Not settled | Not run. |
+| The recipe with two disks. | It holds | `TestTheRecipeSavesTwoDisksOfAMachineInTurn` |
+| The recipe with a full scratch volume. | The backups are right | It was run with 1 MiB of room and a write of 4 MiB. That backup and the next matched the disk. QEMU failed the write, and images.md says so. |
+| The recipe on other releases of QEMU. | Not settled | Not run. |
 | A job reaches `/etc/lockvault` through a bind mount or a link. | Shown and fixed | I11 |
 | A dump that fails under cron is hidden by its source's other backups. | A limit | Nothing tells the cluster that it was due. jobs.md says to give it a source of its own. |
-| The timer under a real systemd, and an agent whose machine changes its zone. | Not settled | Not run. |
+| An agent whose machine changes its zone. | Shown and fixed | F251 |
+| The timer under a real systemd. | Not settled | Not run. |
 | N66's test lacks a mount, and C80's helper waits before each rename. | Mended | `TestN66_AJobThatKeepsToOneFileSystemDoesNotCoverAMountUnderIt`. The wait is gone. |
 | A backup of many attributes took 424 MB. | Shown and fixed | Y18 |
 | A wrong `--source`, or a `pg_upgrade`, gives a clean end of the WAL. | Shown and fixed | F149. Only the wrong source was run. |

@@ -76,7 +76,7 @@ func otherEnd(conn net.Conn) string {
 	return ""
 }
 
-// imageAt looks at one of a process's open files. A copy has another inode and birth time, and a snapshot another path.
+// imageAt looks at one of a process's open files.
 func imageAt(link string) (image serverImage, found bool) {
 	if info, err := os.Stat(link); err != nil || !info.Mode().IsRegular() && info.Mode().Type() != fs.ModeDevice {
 		return image, false
@@ -94,13 +94,49 @@ func imageAt(link string) (image serverImage, found bool) {
 		_                 [56]byte
 		AutoclearFeatures uint64
 	}
-	var stat unix.Statx_t
-	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat) // the path still tells
-	path, _ := os.Readlink(link)
-	identity := fmt.Sprintf("%d %d.%d %s", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec, path)
+	identity := identityOf(file, link)
 	if binary.Read(file, binary.BigEndian, &header) != nil || header.Magic != qcow2Magic {
 		size, err := file.Seek(0, io.SeekEnd)
 		return serverImage{identity: identity, size: size}, err == nil && size > 0
 	}
 	return serverImage{identity, true, header.Size, header.Version >= 3 && header.AutoclearFeatures&bitmapsFeature != 0}, true
+}
+
+// identityOf tells a file from its clones, and lasts through a restart, as device numbers do not. A copy has another inode,
+// birth time or generation. A snapshot has another path, or lies on another subvolume or device.
+func identityOf(file *os.File, link string) string {
+	// Whatever the system does not tell stays zero.
+	fd := int(file.Fd())
+	var stat unix.Statx_t
+	_ = unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_TYPE|unix.STATX_INO|unix.STATX_BTIME, &stat)
+	path, _ := os.Readlink(link)
+	identity := fmt.Sprintf("%d %d.%d %q ", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec, path)
+	if stat.Mode&unix.S_IFMT == unix.S_IFBLK {
+		return identity + deviceName(stat.Rdev_major, stat.Rdev_minor)
+	}
+	var volume unix.Statfs_t
+	_ = unix.Fstatfs(fd, &volume)
+	switch uint32(volume.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsMagic:
+	case unix.XFS_SUPER_MAGIC:
+		volume.Fsid = unix.Fsid{} // it is the device's number
+	default:
+		return identity
+	}
+	generation, _ := unix.IoctlGetInt(fd, getVersionRequest)
+	return identity + fmt.Sprint(generation, volume.Fsid, deviceName(stat.Dev_major, stat.Dev_minor))
+}
+
+const (
+	zfsMagic = 0x2fc12fc1
+	// getVersionRequest is the kernel's FS_IOC_GETVERSION, which differs from FS_IOC_GETFLAGS only in its letter.
+	getVersionRequest = unix.FS_IOC_GETFLAGS + ('v'-'f')<<8
+)
+
+// deviceName returns the lasting name of a mapped or loop device, and "" for any other.
+func deviceName(major, minor uint32) string {
+	folder := fmt.Sprintf("/sys/dev/block/%d:%d/", major, minor)
+	mapped, _ := os.ReadFile(folder + "dm/uuid")
+	backing, _ := os.ReadFile(folder + "loop/backing_file")
+	return string(mapped) + string(backing)
 }

@@ -82,3 +82,20 @@ func TestADiskThatFillsAfterTheRenamesIsSaidToHaveChanged(t *testing.T) {
 	require.ErrorContains(t, err, "part of the backup is in place")
 	require.Equal(t, map[string]string{"f": "f"}, contents(t, dest))
 }
+
+func TestF250_AUserRestoresUnderADefaultACLThatGivesNoSearchRight(t *testing.T) {
+	if !asUserWhoMounts(t) {
+		return
+	}
+	g := newGateways(t)
+	id := g.save(folder("a", 0o755), g.file("a/f", []byte("f")))
+	for _, rights := range []string{"\x06", "\x05", "\x00"} {
+		dest, rest := t.TempDir(), "\x00"+rights+"\x00\xff\xff\xff\xff"
+		if unix.Setxattr(dest, "system.posix_acl_default", []byte("\x02\x00\x00\x00\x01"+rest+"\x04"+rest+"\x20"+rest), 0) != nil {
+			t.Skip("no ACLs here")
+		}
+		_, err := g.client("").Restore(t.Context(), id, dest, client.RestoreOptions{Overwrite: true})
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"a": "/", "a/f": "f"}, contents(t, dest))
+	}
+}

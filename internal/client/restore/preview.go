@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -34,7 +36,7 @@ func (j *job) preview(path string) (err error) {
 		return err
 	}
 	j.readOnly = cmp.Or(j.readOnly, j.checkUnlockable(path))
-	missed, names := "", &linkedNames{map[tree.LinkKey]fileID{}, map[fileID]bool{}}
+	missed, names := "", &linkedNames{map[tree.LinkKey]fileID{}, map[fileID]bool{}, map[fileID]*unmetNames{}}
 	err = j.walk(m, func(e *tree.Entry, t twin) error {
 		if missed != "" && tree.Within(e.Path, missed) {
 			return nil
@@ -51,6 +53,11 @@ func (j *job) preview(path string) (err error) {
 		}
 		return err
 	})
+	if err == nil {
+		for _, path := range names.parted() {
+			j.tell(Adjusted, path)
+		}
+	}
 	if err == nil && j.Delete && j.merging {
 		p := &pruner{job: j}
 		if err = p.readOutline(); err == nil {
@@ -130,6 +137,7 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedN
 		if !names.fit(key, linked, t.status) && action == "" {
 			action = Adjusted
 		}
+		names.meet(e.Path, t.status, action != "")
 	}
 	if action != "" {
 		j.tell(action, e.Path)
@@ -146,6 +154,34 @@ type fileID struct{ device, inode uint64 }
 type linkedNames struct {
 	onDisk map[tree.LinkKey]fileID
 	taken  map[fileID]bool
+	unmet  map[fileID]*unmetNames
+}
+
+// unmetNames counts the names of a file in the destination that the restore has not come to.
+type unmetNames struct {
+	count  uint64
+	first  string // that it has come to
+	listed bool   // one of those has an action
+}
+
+func (l *linkedNames) meet(path string, found status, listed bool) {
+	id := fileID{found.device, found.inode}
+	names := cmp.Or(l.unmet[id], &unmetNames{count: max(found.links, 1), first: strings.Clone(path)})
+	names.count, names.listed, l.unmet[id] = names.count-1, names.listed || listed, names
+	if names.count == 0 {
+		delete(l.unmet, id)
+	}
+}
+
+// parted follows the walk. It returns a name of each file that would only lose names which are not restored.
+func (l *linkedNames) parted() (paths []string) {
+	for _, names := range l.unmet {
+		if !names.listed {
+			paths = append(paths, names.first)
+		}
+	}
+	slices.SortFunc(paths, tree.Compare)
+	return paths
 }
 
 // fit reports whether what stands at an entry's path shares its file with just the earlier names that the entry does.

@@ -118,6 +118,12 @@ func (j *job) survey() error {
 
 func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 	exact, err := s.checkSpelling(e, t)
+	if err == nil && exact && s.isSameSymlink(e, t) {
+		s.lock.Lock()
+		defer s.lock.Unlock()
+		s.present[keyOf(e.Path)] = match{kept: t.changed}
+		return nil
+	}
 	if err != nil || e.Kind != tree.File || t.kind != tree.File {
 		return err
 	}
@@ -128,6 +134,11 @@ func (s *surveyor) findPresent(e *tree.Entry, t twin) error {
 		s.compare(&comparison{entry: e, file: file, found: t.status, into: s.present, alike: alike, keep: alike && alone})
 	}
 	return nil
+}
+
+func (s *surveyor) isSameSymlink(e *tree.Entry, t twin) bool {
+	return e.Kind == tree.Symlink && t.kind == tree.Symlink && !e.Linked && t.links == 1 &&
+		t.in.folder.readLink(t.name) == e.Target && s.sameMetadata(e, t.status, &target{in: *t.in.folder, name: t.name})
 }
 
 func (s *surveyor) findStaged(e *tree.Entry, staged *mirror, present *level) {

@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // wallClock has no monotonic reading, which would stand still while the machine sleeps.
-func wallClock() time.Time { return time.Now().Round(0) }
+func wallClock() time.Time { return time.Now().Round(0).In(machineZone()) }
 
 func (a *agent) nextDue() (due *task) {
 	a.mu.Lock()
