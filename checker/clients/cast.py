@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, objects, officers, once
 from checker.clients import one_site, own_case, patients, policies, restores, settings, snapshots, streams, views
-from checker.clients import approvals, jobs, ransomware, rivals, watchers
+from checker.clients import approvals, jobs, logs, ransomware, rivals, watchers
 from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -13,7 +13,8 @@ from checker.rig.source import Source
 CROWD = 12
 # --no-removals leaves these out: the last three only for their size.
 REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late images
-    objects ransomware lookalikes mounted exported limited governed repeated large_tree big resumed database""".split()
+    objects ransomware lookalikes mounted exported limited governed repeated large_tree big resumed database
+    logs""".split()
 
 
 class Client(NamedTuple):
@@ -115,6 +116,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(streams.twice)
     add(images.images)
     add(once.archivers, count=2)
+    add(logs.logs, count=2)
     add(settings.quota_race)
     add(settings.quota_register, settings.Register(run, "M1-quota"))
     add(settings.policy_register, settings.Register(run, "M1-policy"))
@@ -138,5 +140,5 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
         add(objects.locked_objects, store)
         for rival in (rivals.shared_key, rivals.changed_bucket, rivals.held_object):
             add(rival, store)
-        run.tidy_up = lambda: objects.serve(run, store.endpoints[0], lambda: objects.abort_uploads(store))
+        run.tidy_up = lambda: objects.serve(run, store.endpoints[0], lambda _: objects.abort_uploads(store))
     return clients, names

@@ -1,4 +1,4 @@
-"""Solo clients of S3. Each request goes to the endpoint of either site, and those are killed again and again."""
+"""Solo clients of S3. Each request goes to the endpoint of either site, and those are often frozen and killed."""
 import base64
 import datetime
 import hashlib
@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from checker.rig.mishaps import Process
+from checker.rig.mishaps import Process, freeze
 from checker.rig.record import SITES, UNIT, now
 from checker.rig.run import HUNG, Run
 from checker.rig.s3 import Answer, Endpoint, query
@@ -44,7 +44,7 @@ class Store:
         self.run.persist(lambda: self.send(rng, "DELETE", path, changes_nothing=True).event)
 
 
-def serve(run: Run, own: Endpoint, meanwhile: Callable[[], object]) -> None:
+def serve(run: Run, own: Endpoint, meanwhile: Callable[[Process], object]) -> None:
     """Runs an endpoint, and then kills it."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
@@ -56,7 +56,7 @@ def serve(run: Run, own: Endpoint, meanwhile: Callable[[], object]) -> None:
             with socket.socket() as probe:
                 own.port = 0 if probe.connect_ex(("127.0.0.1", port)) else port
         if own.port:
-            meanwhile()
+            meanwhile(process)
         own.port, own.kills = 0, own.kills + 1
         process.kill()
 
@@ -66,7 +66,13 @@ def serve(run: Run, own: Endpoint, meanwhile: Callable[[], object]) -> None:
 
 
 def endpoint(run: Run, rng: random.Random, own: Endpoint) -> float:
-    serve(run, own, lambda: run.stop.wait(rng.choice((3, 10, 40))))
+    def live(process: Process) -> None:
+        run.stop.wait(rng.choice((3, 10, 40)))
+        while rng.random() < 0.6 and not run.stop.is_set():
+            freeze(0, rng.choice((1, 3, 8)))["during"](process)
+            run.stop.wait(3)
+
+    serve(run, own, live)
     return 0.1
 
 

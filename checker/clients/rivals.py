@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from checker.clients.objects import LOCKED, PLAIN, Store, checksum
-from checker.judge.linear import Request, linearizable
+from checker.judge.linear import Request
 from checker.rig.record import Event
 from checker.rig.run import Run
 from checker.rig.s3 import Answer, query
@@ -28,7 +28,7 @@ def begin_upload(send: Send, path: str, part: bytes, headers: dict[str, str]) ->
 
 
 def shared_key(run: Run, rng: random.Random, store: Store) -> float:
-    """Three writers use one key and one upload at once. Their answers must fit one order."""
+    """Three writers use one key and one upload at once. judge/linear.py weighs their answers."""
     send, path = partial(store.send, rng), f"{PLAIN}/shared-{rng.getrandbits(32):08x}"
     begun = store.make_bucket(rng, PLAIN) and begin_upload(send, path, b"in parts", {})
     if not begun:
@@ -36,7 +36,7 @@ def shared_key(run: Run, rng: random.Random, store: Store) -> float:
     upload, completion = begun
     history: list[Request] = []
 
-    def ask(kind: str) -> Answer:
+    def ask(kind: str) -> None:
         fresh, pause = f"{rng.getrandbits(48):x}", partial(time.sleep, rng.choice((0, 0, 0.3)))
         requests: dict[str, tuple[str | None, Callable[[], Answer]]] = {
             "put": (fresh, partial(send, "PUT", path, fresh.encode(), meanwhile=pause)),
@@ -51,7 +51,6 @@ def shared_key(run: Run, rng: random.Random, store: Store) -> float:
         if kind == "get" and answer.rc == 0:
             value = answer.body.decode(errors="replace")
         history.append(Request(kind, value, answer.rc, answer.event["t0"], answer.event["t1"]))
-        return answer
 
     def write(first: str) -> None:
         for kind in (first, rng.choice(("put", "put", "create", "delete", "complete")), "get"):
@@ -59,8 +58,8 @@ def shared_key(run: Run, rng: random.Random, store: Store) -> float:
             ask(kind)
 
     for_each(["complete", rng.choice(("complete", "abort")), rng.choice(("put", "create"))], write)
-    last = ask("get")
-    run.demand(linearizable(history), "s3-not-linearizable", last.event, [r[:3] for r in history])
+    ask("get")
+    run.record.note("s3-history", t0=min(request.t0 for request in history), key=path, requests=history)
     store.clear(rng, path)
     return 2
 

@@ -84,7 +84,7 @@ def status(h: History) -> None:
 
 
 def changes_need_both_sites(h: History) -> None:
-    new_names = [e for e in done(h.by["once"]) if not e["out"]["already_saved"]]
+    new_names = [e for e in done(h.ops("once", "log")) if not e["out"]["already_saved"]]
     objects = [e for e in done(h.by["s3-write"]) if not e.get("changes_nothing")]
     for e in done(h.ops(*CHANGES)) + new_names + objects:
         if not e.get("alone") and any(cut["t0"] < e["t0"] and e["t1"] < cut["t1"] for cut in h.by["cut"]):

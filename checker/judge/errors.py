@@ -1,10 +1,11 @@
 """No client sees an error while each cell lacks two nodes at most, and one whole site answers every read: M67, M79."""
 from checker.judge.daily_limit import is_over_limit
 from checker.judge.history import History, command, done, is_original, may_have_acted, stands_during, unknown
+from checker.judge.logs import awaits_commit
 from checker.rig.record import ONE_SITE, SITES, Event
 
 ONE_SITE_OPS = "restore list parked latest find recover holds use probe recovery-issue serve view".split()
-BACKUP_OPS = ("backup", "save", "twice", "once")
+BACKUP_OPS = ("backup", "save", "twice", "once", "log")
 POLICY_OPS = ("policy-set", "policy-remove", "policy-reg")
 SETTLED = 180  # seconds after which docs/promises.md calls an unknown outcome settled
 # The reasons for which exit 1 is an answer.
@@ -64,7 +65,7 @@ def lost_while_parked(h: History, e: Event) -> bool:
 def expected(h: History, e: Event) -> bool:
     """Whether the checker asked for this error, or another check judges it."""
     op, err = e["op"], e["err"]
-    if e.get("doomed") or e.get("struck") or lost_while_parked(h, e) or is_over_limit(h, e):
+    if e.get("doomed") or e.get("struck") or lost_while_parked(h, e) or is_over_limit(h, e) or awaits_commit(h, e):
         return True
     if op in ("must", "heal", "reshape") or "since" in e or e.get("final"):
         return True

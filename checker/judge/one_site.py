@@ -45,8 +45,11 @@ def lone_site_approves_recovery(h: History) -> None:
     for e in h.ops("recovery-issue", "lone-grant"):
         if e.get("unapproved") and e["rc"] == 0 and h.separations_around(e):
             h.violation("acted-without-approval", e, command(e))
-        if f"Only {e['site']} has the request" in e["err"] and h.only_mild_during(e):
+        asks_alone = f"Only {e['site']} has the request" in e["err"]
+        if asks_alone and h.only_mild_during(e):
             h.violation("needless-error", e, command(e))
+        if e["rc"] == 8 and "approval grant" in e["err"] and not asks_alone and h.separations_around(e):
+            h.violation("refused-by-lone-site", e, command(e))
         if "asked_alone" in e and e["rc"] != 0:
             span = {**e, "t0": e["asked_alone"]}
             if h.separations_around(span) and all(e["site"] in f["spared"] for f in h.during(span)):

@@ -26,12 +26,17 @@ def sent_once(h: History) -> None:
             h.violation("M12-sent-twice", e, e["out"]["new_bytes"])
 
 
+def is_dated_by_wrong_clock(h: History, id: str) -> bool:
+    """Whether a clock was wrong between a backup's start and its commit. Its keep may then end on a far date."""
+    return any(h.origin[id]["t0"] < f["t1"] for f in h.skews_before(h.saved.get(id, NEVER)))
+
+
 def retention(h: History, end: Event, rows: list[Row]) -> None:
     """M42, M45: what was due has expired, and the policy has locked each source's first backup."""
     for row in rows:
         made = h.origin[row.id]
         guarded = row.locked_until or row.holds
-        if made["keep"] and made["keep"] <= 8 and not guarded and not h.skews_before(NEVER):
+        if made["keep"] and made["keep"] <= 8 and not guarded and not is_dated_by_wrong_clock(h, row.id):
             h.violation("not-expired", end, row.id)
         if made["source"].startswith("pol-") and made["serial"] == 1 and h.expires(made) == NEVER:
             if not row.locked_until:
@@ -70,7 +75,7 @@ def chunks(h: History, end: Event, site: SiteStatus, rows: list[Row], solo: list
 
 def keys(h: History, end: Event, site: SiteStatus, live: set[str]) -> None:
     name, on_disk = site["name"], end["keys"][site["name"]]
-    saved = set(h.saved) | {e["out"]["id"] for e in done(h.ops("save", "twice", "once"))}
+    saved = set(h.saved) | {e["out"]["id"] for e in done(h.ops("save", "twice", "once", "log"))}
     for id in (on_disk.keys() & saved) - live:
         h.violation("erased-key-left", end, f"{id}: {on_disk[id]}")
     spare = {id: shards for id, shards in on_disk.items() if id not in live or len(shards) > KEY_SHARDS}

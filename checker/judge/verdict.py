@@ -2,12 +2,12 @@
 import collections
 
 from checker.judge import answers, credentials, errors, holds, listings, lives, locks, once, pauses, redactions
-from checker.judge import daily_limit, evidence, one_site, restores, space, stalls, trail, upgrades
+from checker.judge import daily_limit, evidence, linear, logs, one_site, restores, space, stalls, trail, upgrades
 from checker.judge.history import History
 from checker.rig import record
 
 TOPICS = [lives, locks, holds, pauses, once, redactions, restores, listings, answers, errors, credentials, trail, space]
-TOPICS += [one_site, upgrades, daily_limit]
+TOPICS += [one_site, upgrades, daily_limit, linear, logs]
 
 
 def judge(events: list[record.Event], stall_limit: float) -> History:

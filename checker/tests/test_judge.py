@@ -133,6 +133,8 @@ class Errors(unittest.TestCase):
         cut = {"op": "cut", "t0": 0, "t1": 20}
         unapproved = request("recovery-issue", 5, site="east", unapproved=True)
         self.assertEqual(kinds(cut, unapproved), {"acted-without-approval"})
+        by_both = request("recovery-issue", 5, 8, site="east", refusable=True, err="lockvault approval grant 1f")
+        self.assertEqual(kinds(cut, by_both), {"refused-by-lone-site"})
         for op in "lone-grant", "recovery-issue":
             for rc, found in (0, set()), (8, {"refused-by-lone-site"}):
                 self.assertEqual(kinds(cut, request(op, 5, rc, site="east", asked_alone=4, refusable=True)), found)
@@ -178,6 +180,32 @@ class Once(unittest.TestCase):
         empty = request("use", 12, once="list", source="s", out=[])
         self.assertEqual(kinds(once(0, "x", "A"), empty), set())
         self.assertEqual(kinds(once(0, "x", "A"), once(5, "x", "A"), empty), {"saved-backup-missing"})
+
+
+def log(t0, content="A", rc=0, lock=0):
+    facts = {"source": "s", "name": "w", "content": content, "lock": lock, "site": "east", "argv": ["--park"]}
+    return request("log", t0, rc, out={"id": ID, "already_saved": False}, **facts)
+
+
+def about_log(op, verb, t0, rc=0, **facts):
+    return request(op, t0, rc, log=verb, source="s", name="w", **facts)
+
+
+class Logs(unittest.TestCase):
+    def parked(self):
+        return fault("cut", 0, 5, spared=()), log(1, rc=9), request("heal", 5)
+
+    def test_a_parked_name_outlasts_the_policy(self):
+        self.assertEqual(kinds(*self.parked(), about_log("use", "cat", 20, out="A")), set())
+        self.assertEqual(kinds(*self.parked(), about_log("use", "cat", 20, 4, out="")), {"once-read-wrongly"})
+
+    def test_a_parked_name_takes_no_other_bytes(self):
+        self.assertEqual(kinds(*self.parked(), log(2, "B", 3)), set())
+        self.assertEqual(kinds(*self.parked(), log(2, "B", 9)), {"once-accepted-other-bytes"})
+
+    def test_a_repeat_locks(self):
+        self.assertEqual(kinds(log(0), log(1, lock=9), about_log("change", "erase", 5, id=ID)), {"lock-broken"})
+        self.assertEqual(kinds(log(0), log(1, lock=9), about_log("change", "erase", 11, id=ID)), set())
 
 
 class Pauses(unittest.TestCase):

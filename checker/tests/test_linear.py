@@ -10,7 +10,7 @@ def in_turn(*requests: tuple[str, str | None, int]) -> list[Request]:
 
 class Linear(unittest.TestCase):
     def test_a_repeated_completion_changes_nothing(self) -> None:
-        start = ("complete", "parts", 0), ("put", "newer", 0), ("complete", "parts", 0)
+        start = ("complete", "parts", 0), ("put", "newer", 0), ("complete", "parts", 4)
         self.assertTrue(linearizable(in_turn(*start, ("get", "newer", 0))))
         self.assertFalse(linearizable(in_turn(*start, ("get", "parts", 0))))
 
@@ -28,3 +28,22 @@ class Linear(unittest.TestCase):
         for exits, allowed in (((0, 3), True), ((0, 0), False), ((3, 3), False)):
             history = [Request("create", value, rc, 0, 1) for value, rc in zip("ab", exits)]
             self.assertEqual(linearizable(history), allowed)
+
+    def test_a_repeated_completion_succeeds_just_while_its_version_is_the_newest(self) -> None:
+        first, newer = ("complete", "parts", 0), ("put", "newer", 0)
+        self.assertTrue(linearizable(in_turn(first, first)))
+        self.assertFalse(linearizable(in_turn(first, ("complete", "parts", 4))))
+        self.assertFalse(linearizable(in_turn(first, newer, first)))
+
+    def test_only_sites_that_are_apart_differ_about_an_unknown_outcome(self) -> None:
+        history = in_turn(("put", "a", 0), ("put", "b", 6), ("get", "b", 0), ("get", "a", 0))
+        self.assertTrue(linearizable(history, apart=True))
+        self.assertFalse(linearizable(history))
+
+    def test_a_write_that_was_seen_does_not_come_back_after_the_next(self) -> None:
+        history = in_turn(("put", "a", 6), ("get", "a", 0), ("put", "b", 0), ("get", "a", 0))
+        self.assertFalse(linearizable(history, apart=True))
+
+    def test_an_unknown_outcome_excuses_only_the_refusals_that_it_explains(self) -> None:
+        self.assertTrue(linearizable(in_turn(("put", "a", 6), ("create", "b", 3)), apart=True))
+        self.assertFalse(linearizable(in_turn(("delete", None, 6), ("create", "b", 3)), apart=True))
