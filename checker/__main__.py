@@ -58,14 +58,14 @@ def make_record(args: argparse.Namespace, work: str) -> None:
 def main() -> int:
     args = options.parse()
     if args.judge:
-        return int(report(args.judge, args.show, args.stall_limit) > 0)
+        return int(report(args.judge, args) > 0)
     if not os.path.isabs(os.environ.get("LOCKVAULT_BIN", "")):
         sys.exit("set LOCKVAULT_BIN to the absolute path of the lockvault program")
     work = tempfile.mkdtemp(prefix=f"check-{args.seed}-")
     print(f"the record and the nodes' logs are kept in {work} if there is a violation", flush=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     make_record(args, work)
-    violations = report(f"{work}/record.jsonl", args.show, args.stall_limit)
+    violations = report(f"{work}/record.jsonl", args)
     if not violations and not args.keep:
         shutil.rmtree(work)
     return int(violations > 0)

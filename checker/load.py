@@ -7,7 +7,7 @@ from checker.clients import cast
 from checker.faults import deck, mounts
 from checker.faults.dealer import Dealer
 from checker.rig import cores, network
-from checker.rig.record import KEEP_ALL, MAX_SKEW, QUOTA, now
+from checker.rig.record import KEEP_ALL, MAX_SKEW, QUOTA, UPLOAD_TIMEOUT, now
 from checker.rig.run import ROLES, SECOND_OFFICER, Run
 from checker.rig.source import Source
 
@@ -21,7 +21,7 @@ def start_cluster(run: Run) -> None:
     if args.network:
         network.set_up()
     flags = ["--nodes", str(args.nodes), "--chunk-size", args.chunk_size, "--wan-rtt", args.wan_rtt]
-    flags += ["--max-skew", f"{MAX_SKEW}s", "--policy-delay", "1s", "--upload-timeout", "6s"]
+    flags += ["--max-skew", f"{MAX_SKEW}s", "--policy-delay", "1s", "--upload-timeout", f"{UPLOAD_TIMEOUT}s"]
     flags += ["--cleanup-interval", args.cleanup_interval]
     if "approvals" in args.without.split(","):
         flags += ["--erasures-per-day", "65535"]  # they are all counted, but none waits for an approval

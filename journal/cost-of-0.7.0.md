@@ -24,4 +24,18 @@ The same method gave these figures. Every answer was right. The large backup is 
 | The next one | 2.17, 2.35 and 2.20 s | 2.53, 1.80 and 2.23 s | 1.02 |
 | Its restore | 6.18, 6.30 and 6.23 s | 5.96, 5.22 and 5.91 s | 0.95 |
 
-The host was busy during the first runs. Pair by pair, the night is 29%, 15% and 31% longer, so the ratio shows no gain over the first table. The large backups and restores show no cost. The night on 1,000 nodes has yet to be timed.
+The host was busy during the first runs. Pair by pair, the night is 29%, 15% and 31% longer, so the ratio shows no gain over the first table. The large backups and restores show no cost.
+
+## On 1,000 nodes
+
+`lockvault bench night --nodes 1000 --nights 2`, by the same method. Both listings and 108,160 restores were right in all six runs.
+
+| | e991509c | 669fe39e | Ratio of medians |
+| --- | --- | --- | --- |
+| The first night's window | 27.5, 20.6 and 19.5 s | 22.2, 23.0 and 25.1 s | 1.12 |
+| The second night's window | 14.0, 11.4 and 11.4 s | 15.0, 17.4 and 17.8 s | 1.53 |
+| Its nodes' CPU | 226, 180 and 189 s | 261, 297 and 298 s | 1.57 |
+| Its p99 | 1.72, 0.93 and 0.97 s | 1.16, 1.67 and 1.55 s | 1.60 |
+| The run's wait for its host's processors | 76, 80 and 66 s | 72, 168 and 193 s | |
+
+The host was busier in the last two runs of 669fe39e, so the ratios may overstate the cost. In the one pair with equal waits, the second night was 7% longer and took 15% more CPU.

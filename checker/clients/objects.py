@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from checker.rig.mishaps import Process, freeze
-from checker.rig.record import SITES, UNIT, now
+from checker.rig.record import SITES, UNIT, UPLOAD_TIMEOUT, now
 from checker.rig.run import HUNG, Run
 from checker.rig.s3 import Answer, Endpoint, query
 from checker.rig.threads import for_each
@@ -69,7 +69,10 @@ def endpoint(run: Run, rng: random.Random, own: Endpoint) -> float:
     def live(process: Process) -> None:
         run.stop.wait(rng.choice((3, 10, 40)))
         while rng.random() < 0.6 and not run.stop.is_set():
-            freeze(0, rng.choice((1, 3, 8)))["during"](process)
+            length = rng.choice((1, 2, UPLOAD_TIMEOUT + 2))
+            if length > UPLOAD_TIMEOUT:
+                own.thaws = now() + length
+            freeze(0, length)["during"](process)
             run.stop.wait(3)
 
     serve(run, own, live)

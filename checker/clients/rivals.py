@@ -9,7 +9,7 @@ from checker.judge.linear import Request
 from checker.rig.record import Event
 from checker.rig.run import Run
 from checker.rig.s3 import Answer, query
-from checker.rig.threads import for_each
+from checker.rig.threads import for_each, together
 
 Send = Callable[..., Answer]
 
@@ -86,15 +86,28 @@ def changed_bucket(run: Run, rng: random.Random, store: Store) -> float:
 
 
 def held_object(run: Run, rng: random.Random, store: Store) -> float:
-    """A completion asks for a legal hold, and is repeated until it gets 200. No repeat may succeed during a cut."""
+    """A completion asks for a legal hold, and is repeated until it gets 200.
+
+    The object never shows without its hold, and no repeat succeeds during a cut.
+    """
     send, path = partial(store.send, rng), f"{LOCKED}/held-{rng.getrandbits(32):08x}"
     asked = {"x-amz-object-lock-legal-hold": "ON"}
     begun = store.make_bucket(rng, LOCKED) and begin_upload(send, path, b"evidence", asked)
     if not begun:
         return 1
-    made = send("POST", *begun)
+    complete, answers = partial(send, "POST", *begun), list[Answer]()
+
+    def watch() -> None:
+        while not answers and not run.stop.wait(0.01):
+            seen = send("HEAD", path)
+            if seen.rc == 0:
+                run.demand(asked.items() <= seen.headers.items(), "hold-forgotten", seen.event, seen.headers)
+                return
+
+    together([lambda: answers.append(complete()), watch])
+    made = answers[0]
     while made.rc in (5, 6) and not run.stop.wait(1):
-        made = send("POST", *begun)
+        made = complete()
     if made.rc != 0:
         return 1
     version = query(path, versionId=made.headers["x-amz-version-id"])
@@ -104,7 +117,7 @@ def held_object(run: Run, rng: random.Random, store: Store) -> float:
         return send("PUT", f"{version}&legal-hold", body, headers=checksum(body)).event
 
     repeats: list[Callable[[], object]]
-    repeats = [partial(send, "POST", *begun), partial(hold, "ON"), partial(send, "PUT", LOCKED)]
+    repeats = [complete, partial(hold, "ON"), partial(send, "PUT", LOCKED)]
     for repeat in repeats:
         deleted = send("DELETE", version)
         if not run.demand(deleted.rc != 0, "hold-broken", deleted.event):

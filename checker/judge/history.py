@@ -3,7 +3,7 @@ import collections
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from checker.rig.record import KEEP_ALL, ONE_SITE, UNIT, Event, Row
+from checker.rig.record import KEEP_ALL, ONE_SITE, SELF_JUDGED, UNIT, Event, Row
 
 NEVER = float("inf")
 AFTERMATH = 2  # seconds after `status` is healthy in which a fault still counts
@@ -127,7 +127,7 @@ class History:
                 self.shown[row.id].append(Sighting(e, row))
         for e in done(self.by["parked"]):
             e["out"] = [Row(*row) for row in e["out"]]
-            for row in e["out"]:
+            for row in (row for row in e["out"] if not row.source.startswith(SELF_JUDGED)):
                 self.meet(row.id, row.source, row.size, e, committed=False)
         for e in self.finds:
             e["ids"] = {id for id, *_ in e["out"]}

@@ -1,4 +1,5 @@
 """Runs every check on a record, and prints the verdict."""
+import argparse
 import collections
 
 from checker.judge import answers, credentials, errors, holds, listings, lives, locks, once, pauses, redactions
@@ -19,9 +20,9 @@ def judge(events: list[record.Event], stall_limit: float) -> History:
     return history
 
 
-def report(path: str, show: int, stall_limit: float) -> int:
-    """Returns the number of violations."""
-    h = judge(record.read(path), stall_limit)
+def report(path: str, args: argparse.Namespace) -> int:
+    """Returns the number of violations that no known issue accounts for."""
+    h, known, show = judge(record.read(path), args.stall_limit), args.known.split(","), args.show
     if not h.by["end"]:
         h.violation("unfinished", h.by["begin"][0], "the run did not reach its end")
     for op, events in sorted(h.by.items()):
@@ -30,8 +31,9 @@ def report(path: str, show: int, stall_limit: float) -> int:
     print(*h.figures, sep="\n")
     print("the run had", h.by["begin"][0].get("machine"))
     for kind, found in h.violations.items():
-        print(f"VIOLATION {kind}: {len(found)}", *(violation.text for violation in found[:show]), sep="\n    ")
+        title = "KNOWN ISSUE" if kind in known else "VIOLATION"
+        print(f"{title} {kind}: {len(found)}", *(violation.text for violation in found[:show]), sep="\n    ")
         print("  around the first:", *evidence.explain(h, found[0], path), sep="\n    ")
-    count = sum(map(len, h.violations.values()))
+    count = sum(len(found) for kind, found in h.violations.items() if kind not in known)
     print(f"{sum(f['count'] for f in h.by['fault'])} faults, {len(h.requests)} requests, {count} violations")
     return count

@@ -43,5 +43,6 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument_group("the verdict").add_argument
     add("--judge", metavar="RECORD", help="judge an earlier record, and run nothing")
     add("--show", type=int, default=4, help="how many violations of each kind to print")
+    add("--known", default="", help="comma-separated kinds that show a known issue; they are printed, but pass")
     add("--stall-limit", type=float, default=2, help="seconds that a fault may add to a small backup")
     return parser.parse_args()

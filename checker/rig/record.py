@@ -15,6 +15,7 @@ now = time.monotonic
 SITES = ("east", "west")
 UNIT = 4096  # the size of every file of a Source is a multiple of this, but for its serial number
 MAX_SKEW = 1  # seconds by which the cluster lets clocks differ
+UPLOAD_TIMEOUT = 6  # seconds for which an upload may be silent
 KEEP_ALL = 10  # seconds for which the policy on the sources pol-* keeps every backup
 QUOTA = 6 << 20  # bytes, on the sources quota-*
 SOLO = "solo-"  # starts the name of a source whose only client judges its own answers

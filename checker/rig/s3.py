@@ -42,6 +42,7 @@ class Endpoint:
         self.run, self.site = run, site
         self.port = 0  # while it is down
         self.kills = 0
+        self.thaws = 0.0  # when its last freeze ends that is longer than an upload may be silent
 
     def request(
         self, key: tuple[str, str], method: str, path: str, body: bytes, headers: dict[str, str], **facts: Any
@@ -63,6 +64,8 @@ class Endpoint:
             answer_headers, answer = {name.lower(): value for name, value in response.getheaders()}, response.read()
             problem = f"{response.status} {answer.decode(errors='replace')}" if response.status >= 300 else ""
             event.update(rc=EXITS.get(response.status, 1), err=problem)
+            if event["t0"] < self.thaws and "silent for too long" in problem:
+                event["struck"] = "endpoint frozen"
         except (OSError, http.client.HTTPException) as error:
             harmless = reads or isinstance(error, ConnectionRefusedError)
             event.update(rc=5 if harmless else 6, err=repr(error), hung=isinstance(error, TimeoutError))

@@ -2,10 +2,10 @@
 
 | Lead | Verdict | Why |
 | --- | --- | --- |
-| A wrong clock switches checks off for the rest of a recorded run. | Mended | Locks and marks are always checked. An approval, a token or a certificate is excused only by a clock that was fast enough to end it, in its own time. Two checks of dates pause for a source that has met a wrong clock. `not-expired` is still off after one. |
+| A wrong clock switches checks off for the rest of a recorded run. | Mended | Locks and marks are always checked. An approval, a token or a certificate is excused only by a clock that was fast enough to end it, in its own time. Two checks of dates pause for a source that has met a wrong clock. `not-expired` spares only a backup that was made while a clock was wrong. |
 | Some commands may exit 1 for any reason, and an approval's uses are not counted. | Mended | `ANSWERS` and `uses_of_approvals`. The second charges greedily, and may raise a false alarm. So may an exit 6 that has redacted nothing. |
 | Three earlier mends of judges are wider than their reasons. | Mended | Condemned slots excuse only a parked backup, only the holds on a damaged one are released early, and only a fast clock ends a token. |
-| `judge/linear.py` drops each read of a value whose write has an unknown outcome, and lets a repeated completion get either answer. | Not settled | A tester (a model) showed that it accepts such wrong histories. |
-| `lone_site_approves_recovery` passes a lone site that asks for an approval by both. | Not settled | By reading. |
+| `judge/linear.py` drops each read of a value whose write has an unknown outcome, and lets a repeated completion get either answer. | Mended | Every read and refusal now counts. Only while the sites are apart may they differ about such a write, and only until the next is acknowledged. A repeat succeeds just while its version is the newest. |
+| `lone_site_approves_recovery` passes a lone site that asks for an approval by both. | Mended | That is now `refused-by-lone-site`. |
 | The judge does not expect `case redact` to find a case closed after a closing that exited 6. | Not settled | Seen once. |
 | A node of a development cluster stopped with nothing in its log. | Not settled | Seen twice on an overloaded machine, once while it was out of memory. |
