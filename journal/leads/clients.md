@@ -1,0 +1,16 @@
+# Leads on clients and connectors
+
+Testers (models) left these while they hunted in 669fe39e.
+
+| Lead | Verdict | Why |
+| --- | --- | --- |
+| pgBackRest may go live early if an outage outlasts its retries, as Barman did. | Not settled | By reading. It came through an outage of 150 s twice. |
+| `cat latest` exits 4 if the newest backup is erased meanwhile, though the source has older ones. | Not settled | Seen once. The message names the erased backup. |
+| A restore with another cluster's config, or of a parked backup whose site is down, discards the hidden folder of an interrupted one. | Not settled | By reading: `DiscardErased`. |
+| A half-placed `restore latest` cannot be resumed by the same command once a newer backup exists. | Not settled | By reading. |
+| A recovery's journal does not name its cluster. | Not settled | By reading. |
+| The S3 key `dir/` restores as an empty file, which `--overwrite` may put in a folder's place. | Not settled | By reading. |
+| Under a hold on its bucket, a multipart object of 12 MiB is charged 18, and an aborted upload's part stays charged. | Not settled | Seen once. |
+| An open file of a mount gave one more read just after a revocation exited 9. | Not settled | Seen once. A second later it was refused. |
+| `redact --json` gives no replacement if the copy is redacted again before the answer. | Not settled | Seen once. |
+| A credential for `web1` gets exit 8 from a plan with `web*`. | Not settled | Seen once. |
