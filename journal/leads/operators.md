@@ -4,7 +4,7 @@ Testers (models) left these while they hunted in 669fe39e.
 
 | Lead | Verdict | Why |
 | --- | --- | --- |
-| When two histories meet, fast clocks in the one that erased may pass the last guard of the other's lock. | Not settled | By reading: `guard.go:cleared` takes the erasure's date. |
+| When two histories meet, fast clocks in the one that erased may pass the last guard of the other's lock. | A bug | [F62](../bugs/F62-fast-clocks-passed-the-last-guard.md) |
 | A lone hold on a source may be taken for a repeat of one that the other site released just before the cut. | Not settled | By reading: `holdAlone`. |
 | A replaced site's refill stood still for 60 to 85 s. | Not settled | Seen in four of nine runs on overloaded cores. Nobody waited for their end. |
 | A node with a rotten data folder says that the folder belongs to another node. | Not settled | Seen once. It refuses to start, as it should. |

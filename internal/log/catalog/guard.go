@@ -96,8 +96,15 @@ func (m *machine) putKept(id vault.BackupID, b *Backup) {
 
 // cleared returns the date up to which locks do not stand in the way of the twin's tombstone.
 // One from a release up to 0.4.0 names no lock, but no calendar is before a lock that had lawfully ended.
-func (m *machine) cleared(c *Adopt) int64 {
-	return max(c.Backup.Gone.LockJudged, c.Backup.Gone.Erasure.GetDate(), c.Date, int64(m.meta.date))
+// Dates may come from fast clocks, though, so they end no lock or keep that is later than the one named and still counts down.
+func (m *machine) cleared(mine *Backup, c *Adopt) int64 {
+	gone := c.Backup.Gone
+	runsPast := func(p *Period, judged int64) bool { return p.GetUntil() > judged && p.left(m, m.meta.now()) > 0 }
+	if c.GuardsKeeps && mine.GetHistory() != nil &&
+		(runsPast(mine.Lock, gone.LockJudged) || gone.Erasure == nil && gone.KeepJudged > 0 && runsPast(mine.Keep, gone.KeepJudged)) {
+		return gone.LockJudged
+	}
+	return max(gone.LockJudged, gone.Erasure.GetDate(), c.Date, int64(m.meta.date))
 }
 
 // HeldBack yields the IDs of the backups whose removals this site has held back.
