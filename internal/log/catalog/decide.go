@@ -56,6 +56,9 @@ func (m *machine) decideChange(id vault.BackupID, c *Decide, decision *Decision)
 			return notHeld(id)
 		}
 		b.History = b.History.with(max(own.count, standingOf(theirs, false).count)+1, c.Name)
+		if c.Cancel && c.Intent.Action == Action_HOLD && c.Intent.Hold.Distinct {
+			b.History.CancelledHolds = withName(b.History.CancelledHolds, c.Name)
+		}
 		m.doubtChange(b, c.Intent, m.judge(b, c))
 	}
 	decision.History, decision.Refusal = b.History, b.LastRefusal

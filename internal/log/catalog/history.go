@@ -14,7 +14,8 @@ import (
 // A cell that goes back uses its sequence numbers again, and its newer disks may return later. So a number
 // identifies nothing. Both sites keep the names of a backup's decided changes, and compare records by those (R5, R16).
 
-// keptNames is how many names a record keeps. One that is further ahead of another is taken to descend from it.
+// keptNames is how many names a record keeps. One that is further ahead of another is taken to descend from it,
+// except that it ends no hold without naming its release: see unaccountedHolds.
 const keptNames = 16
 
 // name identifies an intent in every history, and is never 0. It is as random as the request's ID,
@@ -37,8 +38,12 @@ func (h *History) last() uint64 {
 
 // with returns the history after one more decision, the count'th.
 func (h *History) with(count, name uint64) *History {
-	names := append(slices.Clone(h.GetNames()), name)
-	return &History{Count: count, Names: names[max(len(names)-keptNames, 0):]}
+	return &History{Count: count, Names: withName(h.GetNames(), name), CancelledHolds: h.GetCancelledHolds()}
+}
+
+func withName(names []uint64, name uint64) []uint64 {
+	names = append(slices.Clone(names), name)
+	return names[max(len(names)-keptNames, 0):]
 }
 
 // includes reports whether another record's latest decision is one of these.
@@ -171,10 +176,14 @@ func (m *machine) level(b, theirs *Backup) {
 	own, other := standingOf(settled, false), standingOf(theirs, false)
 	forked := b.Reinstated == theirs.Reinstated && (own.forksFrom(other) || b.History != nil && !theirs.History.includes(own))
 	longer := b.Lock.GetUntil() > theirs.Lock.GetUntil() || m.keptLonger(b, theirs) || b.Object.amendedBeyond(theirs.Object) || b.Rejudged > theirs.Rejudged
-	if forked || theirs.History != nil && longer {
+	kept := b.Holds
+	if !forked {
+		kept = unaccountedHolds(settled, theirs)
+	}
+	if forked || len(kept) > 0 || theirs.History != nil && longer {
 		theirs = theirs.CloneVT()
-		for _, hold := range b.Holds {
-			if forked && !StandsAmong(hold, theirs.Holds) {
+		for _, hold := range kept {
+			if !StandsAmong(hold, theirs.Holds) {
 				theirs.Holds = append(theirs.Holds, hold)
 			}
 		}
@@ -190,6 +199,16 @@ func (m *machine) level(b, theirs *Backup) {
 	b.Sequence, b.History, b.LastRefusal = sequence, theirs.History, theirs.LastRefusal
 	m.putBackup(b.ID(), b)
 	m.countReinstated(b.ID(), b.Reinstated, theirs.Reinstated)
+}
+
+// unaccountedHolds returns the holds of a record that another has never had, if that is too far ahead for its names to show
+// whether it is of the same history. Holds from before level 3 are left out, since log entries must replay as they did.
+func unaccountedHolds(b, theirs *Backup) []*api.Hold {
+	own := standingOf(b, false)
+	if theirs.History.GetCount() < own.count+keptNames || slices.Contains(theirs.History.CancelledHolds, own.mark) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(b.Holds), func(hold *api.Hold) bool { return !hold.Distinct || theirs.hasHad(hold) })
 }
 
 // settleBy settles the home's intent if the twin's record decides it, and reports whether it did.

@@ -255,6 +255,59 @@ func TestR16_HoldsOfTwoHistoriesAreBothKept(t *testing.T) {
 	}
 }
 
+// distinctHold places a hold as level 3 does.
+func (w *world) distinctHold(name string) *Intent {
+	in := w.hold(Action_HOLD, name)
+	in.Hold.Distinct = true
+	return in
+}
+
+func (w *world) changeOften(id vault.BackupID, times int) {
+	for range times {
+		require.Zero(w, w.change(id, w.lockFor(time.Second)))
+		w.pass(time.Minute)
+	}
+}
+
+func TestR16_AHoldOutlivesAnyNumberOfChangesInAnotherHistory(t *testing.T) {
+	for returns := range vault.Site(vault.Sites) {
+		for changes := keptNames - 2; changes < keptNames+3; changes++ {
+			for _, catchesUp := range []bool{true, false} {
+				w := newWorld(t)
+				id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+				old := [...]*rsm.Mem{w.state[east].Clone(), w.state[west].Clone()}
+				require.Zero(t, w.change(id, w.distinctHold("court")))
+				real := w.state[returns].Clone()
+				w.state[east], w.state[west] = *old[east], *old[west]
+				w.changeOften(id, changes)
+				if w.state[returns] = *real; catchesUp {
+					w.catchUp(returns)
+				}
+				require.Equal(t, vault.Locked, w.erase(id))
+				w.quiesce()
+				w.requireHolds(id, "court")
+			}
+		}
+	}
+}
+
+func TestR16_DisksFarBehindBringBackNoHoldThatWasReleasedOrCancelled(t *testing.T) {
+	for _, cancelled := range []bool{true, false} {
+		w := newWorld(t)
+		id := w.backup(east, &Upload{Source: "s"}, refsOf(1))
+		w.intend(id, w.distinctHold("court"))
+		w.askTwin(id, false) // and the answer is lost
+		real := w.mount(west, new(rsm.Mem))
+		if w.do(east, w.askTwin(id, cancelled)); !cancelled {
+			require.Zero(t, w.change(id, w.hold(Action_RELEASE, "court")))
+		}
+		w.changeOften(id, keptNames+1)
+		w.mount(west, real)
+		w.quiesce()
+		w.requireHolds(id)
+	}
+}
+
 func TestR5_ACommitIsNotSettledByItsAbort(t *testing.T) {
 	for _, twinRestarts := range []bool{false, true} {
 		w := newWorld(t)
