@@ -18,7 +18,9 @@ func inTurn(route wire.Route) wire.Route {
 	}
 	serve, turns := route.Serve, &pace.Turns{Each: heavyEach}
 	route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
+		entered := pace.Queue(ctx)
 		leave, err := turns.Enter(ctx, from.Serial)
+		entered()
 		if err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -120,6 +121,7 @@ func (t Ticket[In, Out]) Wait(ctx context.Context) (out Out, err error) {
 	if t.group.err != nil {
 		return out, t.group.err
 	}
+	pace.Advance(ctx)
 	return t.group.outs[t.at], nil
 }
 

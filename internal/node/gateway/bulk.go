@@ -48,6 +48,7 @@ func (q *bulkQueue) enter(ctx context.Context, credential string, size int64) er
 	if !q.hold(credential, size) {
 		return vault.Errorf(vault.Busy, "the node is storing all that it can")
 	}
+	defer pace.Queue(ctx)()
 	leaveLine, err := q.lines.Enter(ctx, credential)
 	if err == nil {
 		err = q.running.Acquire(ctx, size)

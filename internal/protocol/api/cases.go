@@ -10,13 +10,13 @@ import (
 
 // The calls about erasure requests. None of them returns a file's content.
 var (
-	OpenCase   = wire.NewMethod[Case, Case]("case.open", vault.RoleCompliance, wire.NeedsTwin)
-	ChangeCase = wire.NewMethod[CaseChange, Case]("case.change", vault.RoleCompliance, wire.NeedsTwin)
+	OpenCase   = wire.NewMethod[Case, Case]("case.open", vault.RoleCompliance, wire.NeedsTwin|wire.Lengthy)
+	ChangeCase = wire.NewMethod[CaseChange, Case]("case.change", vault.RoleCompliance, wire.NeedsTwin|wire.Lengthy)
 	ExportCase = wire.NewMethod[ExportRequest, CaseExport]("case.export", vault.RoleCompliance, wire.Ordinary)
 	// ListCases shows a single case only to RoleCompliance.
 	ListCases = wire.NewMethod[CasesRequest, CasesReply]("case.list", vault.RoleCompliance|vault.RoleAuditor|vault.RoleAdmin, wire.Ordinary)
 	Search    = wire.NewMethod[SearchRequest, SearchReply]("case.search", vault.RoleCompliance, wire.NeedsTwin|wire.Heavy)
-	Redact    = wire.NewMethod[RedactRequest, ChangeReply]("backup.redact", vault.RoleCompliance, wire.NeedsTwin)
+	Redact    = wire.NewMethod[RedactRequest, ChangeReply]("backup.redact", vault.RoleCompliance, wire.NeedsTwin|wire.Lengthy)
 )
 
 // Find searches one backup's names. A source may search only its own.

@@ -6,4 +6,4 @@ import (
 )
 
 // Check checks that one cell's backups are whole at one site.
-var Check = wire.NewMethod[CheckRequest, CheckReply]("check.cell", vault.RoleAdmin|vault.RoleAuditor|vault.RoleRestore, wire.Ordinary)
+var Check = wire.NewMethod[CheckRequest, CheckReply]("check.cell", vault.RoleAdmin|vault.RoleAuditor|vault.RoleRestore, wire.Lengthy)

@@ -7,4 +7,4 @@ import (
 
 // GC expires what is due, then reclaims and compacts all that is unreachable, at
 // both sites. Any node answers it, and it may be repeated.
-var GC = wire.NewMethod[GCRequest, GCReply]("cleanup.gc", vault.RoleAdmin|vault.RoleCompliance, wire.Ordinary)
+var GC = wire.NewMethod[GCRequest, GCReply]("cleanup.gc", vault.RoleAdmin|vault.RoleCompliance, wire.Lengthy)

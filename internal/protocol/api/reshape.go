@@ -7,4 +7,4 @@ import (
 
 // Reshape adds, drains or replaces nodes, and returns the new map. It may be repeated.
 // Any node answers it, but only the surviving site replaces what is lost.
-var Reshape = wire.NewMethod[ReshapeRequest, GetMapReply]("cluster.reshape", vault.RoleAdmin, wire.Ordinary)
+var Reshape = wire.NewMethod[ReshapeRequest, GetMapReply]("cluster.reshape", vault.RoleAdmin, wire.Lengthy)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -72,6 +73,7 @@ func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) 
 	if err != nil {
 		return err
 	}
+	pace.Advance(ctx)
 	if len(got.bytes) >= bulkBytes {
 		r.pool.noteBulk(method.Name)
 	}

@@ -14,7 +14,7 @@ func (s Spec) Is(traits Traits) bool { return s.Traits&traits != 0 }
 
 // Traits give a method's priority, and say when a node answers it. They never travel:
 // a server goes by those of its own routes.
-type Traits uint16
+type Traits uint32
 
 // Ordinary is a method with no trait: a node answers it once it has caught up.
 const Ordinary Traits = 0
@@ -57,4 +57,6 @@ const (
 	Heavy
 	// AnyCell is a client's call that a node of any cell takes, with a permit from the catalog cell (R27).
 	AnyCell
+	// Lengthy is a client's call of which a single step may rightly take hours.
+	Lengthy
 )

@@ -24,7 +24,7 @@ const (
 )
 
 // watch finds out when a remote stops answering. It judges by silence on the
-// connection and not by a call's age, so a handler may take as long as it likes.
+// connection and not by a call's age, so a handler may take as long as it advances: see stuck.go.
 type watch struct {
 	timer    *time.Timer
 	due      time.Time

@@ -226,15 +226,6 @@ func TestStrangersAreRefusedInOneLine(t *testing.T) {
 	require.Zero(t, s.echoed.Load())
 }
 
-func TestASlowHandlerMayTakeHours(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster, _ *testnet.Memory, a *server) {
-		done := start(t, block, c.pool(source).At("a", 1))
-		time.Sleep(2 * time.Hour)
-		close(a.release)
-		require.NoError(t, <-done)
-	})
-}
-
 func TestAPausedNodeFailsCallsSoonAndIsFoundAgain(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, _ *server) {
 		to := c.pool(source).At("a", 1)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 )
@@ -38,6 +39,7 @@ type Pending struct {
 // Wait returns once every chunk is durable and registered at both sites, with the least cycle
 // that each site had applied at registration. After an error the refs must not be used.
 func (p *Pending) Wait(ctx context.Context) (vault.Cycles, error) {
+	defer pace.Queue(ctx)() // see window
 	cycles := vault.Cycles{math.MaxUint64, math.MaxUint64}
 	for _, one := range p.packs {
 		select {
