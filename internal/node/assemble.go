@@ -423,7 +423,7 @@ func (n *node) openGateway() error {
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning), Clock: &n.clock, Cleanup: n.cleaner,
 		ClaimsAlone: claims.Alone(), MarkAlone: n.rebuild.MarkAlone,
-		AsClient: n.asClient,
+		AsClient: n.asClient, CutOff: n.missesMostVoters,
 	})
 	if err != nil {
 		return err
