@@ -55,7 +55,8 @@ func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
 			cells = append(cells, n.CellID())
 		}
 	}
-	status, err := c.cluster.OwnStatus(ctx, change.Add[0].SiteID()%vault.Sites, cells)
+	old := change.Add[0].SiteID() % vault.Sites
+	status, err := c.cluster.OwnStatus(ctx, old, cells)
 	if err != nil {
 		return fmt.Errorf("nothing was replaced, since the old nodes answer and could not be asked what they have: %w", err)
 	}
@@ -72,5 +73,9 @@ func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
 			}
 		}
 	}
-	return nil
+	if status != nil && slices.Contains(cells, 0) && !change.AcceptLoss && c.cluster.RevokedAlone(ctx, old) {
+		return vault.Errorf(vault.Failed, "nothing was replaced: %s has revoked credentials that would work again. "+
+			"Mend the link between the sites, or go on with --accept-loss and revoke them anew", status.Name)
+	}
+	return context.Cause(ctx)
 }

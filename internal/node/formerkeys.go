@@ -20,7 +20,7 @@ func (n *node) watchFormerKeys() {
 		}
 		n.reporters = append(n.reporters, func(report *api.NodeReport) {
 			if keys.KeptIn(n.host.FS, former) {
-				report.Warnings = append(report.Warnings, "old key shards, which no erasure reaches, are left in "+former+": once status is healthy, shred its files")
+				report.Warnings = append(report.Warnings, "old key shards, which no erasure reaches, are left in "+former+": once status is healthy, remove its files with shred -u")
 			}
 		})
 	}

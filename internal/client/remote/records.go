@@ -43,3 +43,11 @@ func ListRecords[Reply any, P recordList[Reply]](
 	}
 	return reply, nil
 }
+
+// RevokedAlone reports whether nodes of a site know of a revocation or a suspension that the other site's cell 0 shows that it lacks.
+func (c *Cluster) RevokedAlone(ctx context.Context, s vault.Site) bool {
+	own := c.hear(ctx, slices.Concat(c.Map().Members(s, 0), c.nodesBeside(s, 0)), new(api.BackupIDs)).records
+	revoked := own.Only(func(kind record.Kind) bool { return kind == record.Revocation || kind == record.Suspension })
+	other := c.hear(ctx, c.Map().Members(s.Other(), 0), new(api.BackupIDs))
+	return other.heard && !other.records.Covers(revoked)
+}

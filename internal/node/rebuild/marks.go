@@ -42,7 +42,7 @@ func (s *Service) registerMarks() {
 		kept := s.Mark.Value()
 		marks := marksAt(kept.Max(highwater.Level{Founded: s.keys.InUse()}))
 		if s.Peers.Map().Level() >= vault.GuardLevel {
-			marks.Unsure, marks.Forced = !kept.Founded, s.Forced
+			marks.Unsure, marks.Forced = !kept.Founded, s.Forced || s.gotPardon.Load()
 		}
 		return marks.withNames(s.Mark.Names()).withMilestones(s.Mark.Milestones()), nil
 	})

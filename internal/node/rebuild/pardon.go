@@ -48,7 +48,7 @@ func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *
 	switch {
 	case err != nil:
 		return &api.AcceptOldReply{}, err
-	case lack == highwater.Level{} && (request.Afresh || view(s, hasPardon)):
+	case lack == highwater.Level{} && (request.Afresh || sure && view(s, hasPardon)):
 		return &api.AcceptOldReply{}, nil
 	case lack == highwater.Level{}:
 		marks, finding, forgotten = highwater.Level{}, "is without its twin, and knows of no loss", 0
@@ -76,7 +76,12 @@ func (s *Service) acceptOld(ctx context.Context, from *vault.Identity, request *
 	if err := s.Audit(ctx, &catalog.Event{Action: action, By: from.Name, Detail: detail}); err != nil {
 		return nil, err
 	}
-	_, err = s.Log.Propose(ctx, rsm.Rebuild, marks.Append([]byte{pardonCommand}))
+	if lack == (highwater.Level{}) {
+		marks = view(s, pardoned) // which may be why nothing is lacking
+	}
+	if _, err = s.Log.Propose(ctx, rsm.Rebuild, marks.Append([]byte{pardonCommand})); err == nil {
+		s.gotPardon.Store(true)
+	}
 	return &api.AcceptOldReply{Taken: true, Forgotten: forgotten, Afresh: lack.Founded}, err
 }
 

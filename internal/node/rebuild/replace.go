@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // lastCopyReading is how long a cell reads its shards before its twin is given up. A large one cannot read them all.
 const lastCopyReading = time.Minute
+
+// ErrUnread says that MayBeLastCopy has found no loss, but did not get to the end.
+var ErrUnread = errors.New("could not finish reading its shards")
 
 // TwinComplete returns nil if this cell could be made again from its twin.
 func (s *Service) TwinComplete(ctx context.Context) error {
@@ -28,10 +32,13 @@ func (s *Service) MayBeLastCopy(ctx context.Context, cell vault.CellID) error {
 	return s.completeBy(ctx, s.Peers.Self().SiteID(), cell, &StandingRequest{Quorum: true, LastCopy: true})
 }
 
-// readLastCopy looks for rot that no read has met. What the nodes find among the keys is in their next reports.
-func (s *Service) readLastCopy(ctx context.Context) error {
-	s.keys.ScrubCell(ctx)
-	return s.shards.ReadFor(ctx, lastCopyReading)
+// readLastCopy looks for rot that no read has met. With an error, mayBeWhole says that the reading broke off before it had found any.
+func (s *Service) readLastCopy(ctx context.Context) (mayBeWhole bool, err error) {
+	if err := s.keys.ConfirmAll(ctx); err != nil {
+		return false, err
+	}
+	err = s.shards.ReadFor(ctx, lastCopyReading)
+	return vault.KindOf(err) != vault.Damaged, err
 }
 
 func (s *Service) completeBy(ctx context.Context, at vault.Site, cell vault.CellID, request *StandingRequest) error {
@@ -40,6 +47,8 @@ func (s *Service) completeBy(ctx context.Context, at vault.Site, cell vault.Cell
 	switch {
 	case err != nil:
 		return vault.Errorf(vault.Unavailable, "cell %d at %s does not answer: %v", cell, name, err.Error())
+	case standing.Stage != Stage_CLOSED && standing.Doubt != "" && standing.Complete:
+		return vault.Errorf(vault.Unavailable, "cell %d at %s %w: %s", cell, name, ErrUnread, standing.Doubt)
 	case standing.Stage != Stage_CLOSED && standing.Doubt != "":
 		return vault.Errorf(vault.Unavailable, "cell %d at %s cannot show that it has all that backups need: %s", cell, name, standing.Doubt)
 	case standing.Stage == Stage_CLOSED || !standing.Complete:

@@ -76,7 +76,7 @@ type Keys interface {
 	StartRead(b *catalog.Backup) keys.Reading
 	Held() []vault.BackupID
 	InUse() bool
-	ScrubCell(ctx context.Context)
+	ConfirmAll(ctx context.Context) error
 	Drop(ids []vault.BackupID) error
 }
 
@@ -111,6 +111,7 @@ type Service struct {
 	hasServed  atomic.Bool            // in this life, so enough marks were shown
 	wasCovered atomic.Bool            // the marks that were last shown cover all that was acknowledged
 	tookWord   atomic.Bool            // a forced start has stood in for marks
+	gotPardon  atomic.Bool            // an operator has given this node an accept-old, in this life
 	wasBehind  atomic.Bool            // as leader, it found the twin ahead
 	spare      atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
 	progress   atomic.Pointer[string] // what the leader is doing or waiting for

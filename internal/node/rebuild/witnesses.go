@@ -81,7 +81,7 @@ func weigh(nodes []testimony) certainty {
 
 // weighAnswers is weigh for the answers of this cell's nodes. An operator's word stands in for those that are silent.
 func (s *Service) weighAnswers(answers map[vault.NodeID]*Marks, highestCommitted uint64) certainty {
-	if view(s, hasPardon) || s.hasServed.Load() && s.wasCovered.Load() {
+	if s.pardonedInThisLife(answers) || s.hasServed.Load() && s.wasCovered.Load() {
 		return covering
 	}
 	// No node of a new cell has a mark yet, and it may be founded without some of them.
@@ -106,6 +106,12 @@ func (s *Service) weighAnswers(answers map[vault.NodeID]*Marks, highestCommitted
 	}
 	s.wasCovered.Store(found == covering)
 	return found
+}
+
+// pardonedInThisLife does not go by the log alone, which may be from before the pardon's end and all that was marked since.
+// Below the level at which nodes tell each other of an operator's word, it has nothing else.
+func (s *Service) pardonedInThisLife(answers map[vault.NodeID]*Marks) bool {
+	return view(s, hasPardon) && (s.Peers.Map().Level() < vault.GuardLevel || slices.ContainsFunc(inOrder(answers), (*Marks).GetForced))
 }
 
 // marksNeededHere leaves out the cell's nodes that have never run, so that adding many stops no backup.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -37,10 +39,12 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 	}
 	var all sync.WaitGroup
 	lacks, refusals := make([]string, len(lost)), make([]error, len(lost))
+	unread := make([]string, len(lost))
 	for i, cell := range lost {
 		all.Go(func() {
 			if m.Cells[cell].TakesPacks() { // any other has never held anything
-				lacks[i] = cmp.Or(s.lackOf(ctx, cell, request.Ticket.GetRequest()), s.takenAloneIn(ctx, here.Other(), cell))
+				lacks[i], unread[i] = s.lackOf(ctx, cell, request.Ticket.GetRequest())
+				lacks[i] = cmp.Or(lacks[i], s.takenAloneIn(ctx, here.Other(), cell))
 			}
 			works, err := s.Rebuild.Works(ctx, here.Other(), cell)
 			if refusals[i] = err; works {
@@ -62,17 +66,28 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 			})
 		}
 	}
+	rivalry := s.mayHaveRival(ctx, lost)
 	all.Wait()
-	loss := strings.Join(slices.DeleteFunc(slices.Concat(lacks, needs), func(lack string) bool { return lack == "" }), "; ")
-	loss = strings.ToValidUTF8(loss[:min(len(loss), maxLossBytes)], "")
-	if err := cmp.Or(cmp.Or(refusals...), ctx.Err()); err != nil || loss == "" {
+	if err := cmp.Or(cmp.Or(refusals...), ctx.Err()); err != nil {
 		return "", err
 	}
-	if !request.AcceptLoss {
+	loss, doubt := joinFindings(slices.Concat(lacks, needs, []string{rivalry})...), joinFindings(unread...)
+	switch {
+	case request.AcceptLoss:
+		return joinFindings(loss, doubt), nil
+	case loss != "":
 		return "", vault.Errorf(vault.Failed, "nothing was replaced, since that could drop the last copies: %s. "+
 			"Start the nodes that are down, at both sites. If those of %s are gone for good, --accept-loss gives up what only they had", loss, m.Sites[here.Other()].Name)
+	case doubt != "":
+		return "", vault.Errorf(vault.Unavailable, "nothing was replaced: %s. No loss was found: see to that cell's nodes and network, and try again", doubt)
 	}
-	return loss, nil
+	return "", nil
+}
+
+// joinFindings leaves out the empty ones, and bounds the rest.
+func joinFindings(findings ...string) string {
+	text := strings.Join(slices.DeleteFunc(findings, func(finding string) bool { return finding == "" }), "; ")
+	return strings.ToValidUTF8(text[:min(len(text), maxLossBytes)], "")
 }
 
 // parkedIn says that a cell which stays has parked backups, whose only packs may be in one that is replaced. Otherwise it is empty.
@@ -98,11 +113,13 @@ func (s *Service) takenAloneIn(ctx context.Context, at vault.Site, cell vault.Ce
 	return fmt.Sprintf("cell %d at %s has parked backups or legal holds that the other site lacks", cell, s.Peers.Map().Sites[at].Name)
 }
 
-// lackOf says why a cell of this site may not be a whole copy, or is empty.
-func (s *Service) lackOf(ctx context.Context, cell vault.CellID, request []byte) string {
+// lackOf says why a cell of this site may not be a whole copy, or else why it could not be read to the end. Both may be empty.
+func (s *Service) lackOf(ctx context.Context, cell vault.CellID, request []byte) (lack, unread string) {
 	here := s.Peers.Self().SiteID()
-	if err := s.remembered(ctx, cell, request, s.mayBeLastCopy); err != nil {
-		return err.Error()
+	if err := s.remembered(ctx, cell, request, s.mayBeLastCopy); errors.Is(err, rebuild.ErrUnread) {
+		unread = err.Error()
+	} else if err != nil {
+		return err.Error(), ""
 	}
 	err := pace.Retry(ctx, surveyPatience, func() error {
 		status, err := s.Status(ctx, here, cell)
@@ -112,9 +129,9 @@ func (s *Service) lackOf(ctx context.Context, cell vault.CellID, request []byte)
 		return readsEverything(status)
 	})
 	if err != nil {
-		return fmt.Sprintf("cell %d at %s: %v", cell, s.Peers.Map().Sites[here].Name, err)
+		return fmt.Sprintf("cell %d at %s: %v", cell, s.Peers.Map().Sites[here].Name, err), ""
 	}
-	return ""
+	return "", unread
 }
 
 // verdict is what a cell has shown to a request.
@@ -125,10 +142,11 @@ type verdict struct {
 }
 
 func (s *Service) mayBeLastCopy(ctx context.Context, cell vault.CellID) error {
-	if err := s.Rebuild.MayBeLastCopy(ctx, cell); err != nil {
+	err := s.Rebuild.MayBeLastCopy(ctx, cell)
+	if err != nil && !errors.Is(err, rebuild.ErrUnread) {
 		return err
 	}
-	return s.twinHoldsNothingBack(ctx, s.Peers.Self().SiteID(), cell)
+	return cmp.Or(s.twinHoldsNothingBack(ctx, s.Peers.Self().SiteID(), cell), err)
 }
 
 // remembered keeps the verdict of a check that took so long that the request's ticket may have perished. It comes again with a new one.
@@ -186,6 +204,5 @@ func (s *Service) checkGivenUp(ctx context.Context, nodes []*site.Node) (accepte
 		}
 		names = append(names, n.Name)
 	}
-	loss := "the shards that had yet to move from " + strings.Join(names, ", ")
-	return strings.ToValidUTF8(loss[:min(len(loss), maxLossBytes)], ""), nil
+	return joinFindings("the shards that had yet to move from " + strings.Join(names, ", ")), nil
 }

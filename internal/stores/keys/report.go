@@ -51,15 +51,15 @@ func (s *Service) serveLacks(context.Context, *vault.Identity, *Blob) (*Blob, er
 	return reply, nil
 }
 
-// askLacks returns, for each key that is named, the nodes that lack their shards of it.
-func (s *Service) askLacks() map[vault.BackupID][]uint32 {
-	ctx, cancel := context.WithTimeout(context.Background(), lackTimeout)
+// askLacks returns, for each key that is named, the nodes that lack their shards of it. heard has the nodes that have named all that they lack.
+func (s *Service) askLacks(ctx context.Context, patience time.Duration) (lackers map[vault.BackupID][]uint32, heard []uint32) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var (
 		all sync.WaitGroup
 		mu  sync.Mutex
 	)
-	lackers := map[vault.BackupID][]uint32{}
+	lackers = map[vault.BackupID][]uint32{}
 	for _, node := range s.Peers.Members() {
 		if !s.Peers.Alive(node.NodeID()) {
 			continue
@@ -69,16 +69,22 @@ func (s *Service) askLacks() map[vault.BackupID][]uint32 {
 			if err != nil {
 				return
 			}
-			ids, _ := parseItems(reply, idSize, vault.ID16[vault.BackupID]) // a malformed answer is none
+			ids, err := parseItems(reply, idSize, vault.ID16[vault.BackupID])
+			if err != nil {
+				return
+			}
 			mu.Lock()
 			defer mu.Unlock()
+			if len(ids) < maxLacksListed {
+				heard = append(heard, node.Id)
+			}
 			for _, id := range ids {
 				lackers[id] = append(lackers[id], node.Id)
 			}
 		})
 	}
 	all.Wait()
-	return lackers
+	return lackers, heard
 }
 
 func (s *Service) reportRepairs(report *api.NodeReport) {
@@ -94,7 +100,8 @@ func (s *Service) reportRepairs(report *api.NodeReport) {
 		worst = int(s.worstMissing.Load())
 	}
 	usable, _ := s.usableNodes()
-	for id, nodes := range s.askLacks() {
+	lackers, _ := s.askLacks(context.Background(), lackTimeout)
+	for id, nodes := range lackers {
 		wrap := s.wrapIn(s.backup(id))
 		if wrap == nil {
 			continue

@@ -36,16 +36,27 @@ var scrubCall = wire.NewMethod[Blob, Blob]("keys.scrub", vault.RoleNode, wire.Or
 
 // ScrubCell has each node of the cell read all of its slots. What they lack is in their reports when it returns.
 // One that is silent is asked once it is back.
-func (s *Service) ScrubCell(ctx context.Context) {
-	var all sync.WaitGroup
+func (s *Service) ScrubCell(ctx context.Context) { s.scrubCell(ctx) }
+
+// scrubCell returns the nodes that have done so.
+func (s *Service) scrubCell(ctx context.Context) (scrubbed []uint32) {
+	var (
+		all sync.WaitGroup
+		mu  sync.Mutex
+	)
 	for _, node := range s.Peers.Members() {
 		all.Go(func() {
 			if !s.Peers.Alive(node.NodeID()) || s.askScrub(ctx, node.NodeID()) != nil {
 				s.unscrubbed.Store(node.NodeID(), time.Now())
+				return
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			scrubbed = append(scrubbed, node.Id)
 		})
 	}
 	all.Wait()
+	return scrubbed
 }
 
 func (s *Service) askScrub(ctx context.Context, node vault.NodeID) error {

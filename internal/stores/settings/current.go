@@ -143,10 +143,10 @@ func (s *Service) serveConfirm(ctx context.Context, _ *vault.Identity, request *
 	if !s.config.Open() {
 		return nil, vault.Errorf(vault.Unavailable, "%s has yet to catch up with the other site", s.config.Peers.Self().Name)
 	}
-	if s.split.Load() {
-		return nil, errSplit
-	}
 	m, err := s.readCurrent(ctx)
+	if err == nil {
+		err = s.checkNoSplit(ctx)
+	}
 	if !request.lacks(m) {
 		m = nil
 	}

@@ -56,7 +56,7 @@ type Service struct {
 	clientsNeed   atomic.Uint64
 	confirmations *batch.Batcher[struct{}, struct{}]
 	lease         lease
-	split         atomic.Bool // a second cluster of this identity answers
+	split         splitWatch
 
 	taking pace.Lock
 	saved  uint64 // the version that a restart would find
@@ -69,6 +69,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{config: config, saved: m.Version, logged: pace.NewBell(), changed: pace.NewBell()}
+	s.split.wanted = pace.NewBell()
 	s.clientsNeed.Store(m.Version)
 	if s.current.Store(m); m != config.Peers.Map() {
 		config.OnChange(m)

@@ -23,11 +23,57 @@ const splitCheck = 30 * time.Second
 
 var errSplit = vault.Errorf(vault.Unavailable, "nodes that were replaced run on as a second cluster: see lockvault status")
 
+// splitWatch is what a node has found out about a second cluster of this identity.
+type splitWatch struct {
+	found   atomic.Bool
+	askedBy atomic.Pointer[site.Map] // the map of the last round of questions
+	wanted  pace.Bell                // a round is
+	asked   pace.Broadcast
+}
+
+// checkNoSplit answers only once this node has asked the replaced nodes, which one that has just started has not.
+func (s *Service) checkNoSplit(ctx context.Context) error {
+	for {
+		asked := s.split.asked.Next()
+		current := slices.Equal(replacedIn(s.split.askedBy.Load()), replacedIn(s.Map()))
+		if s.split.found.Load() {
+			return errSplit
+		} else if current {
+			return nil
+		}
+		s.split.wanted.Ring()
+		select {
+		case <-asked:
+		case <-ctx.Done():
+			return vault.Errorf(vault.Unavailable, "%s has yet to ask whether the replaced nodes run on", s.config.Peers.Self().Name)
+		}
+	}
+}
+
+func replacedIn(m *site.Map) (ids []vault.NodeID) {
+	for _, info := range m.GetSites() {
+		for _, n := range info.Replaced {
+			ids = append(ids, n.NodeID())
+		}
+	}
+	return ids
+}
+
+// awaitRound reports whether a round is due before ctx ends.
+func (w *splitWatch) awaitRound(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+	case <-w.wanted:
+	case <-time.After(pace.ToBeat(splitCheck)):
+	}
+	return ctx.Err() == nil
+}
+
 // WatchReplaced runs until ctx ends. reach dials a node that the map no longer lists.
 func (s *Service) WatchReplaced(ctx context.Context, reach func(*site.Node) (to wire.Caller, done func())) {
 	// rivals has the last map of a second cluster, by the site that this one has replaced. Its new nodes may outlast the old.
 	var rivals [vault.Sites]atomic.Pointer[site.Map]
-	for live := s.config.Peers.Self().Cell == 0; live; live = pace.Tick(ctx, splitCheck) {
+	for live := s.config.Peers.Self().Cell == 0; live; live = s.split.awaitRound(ctx) {
 		var all sync.WaitGroup
 		var found atomic.Bool
 		m := s.Map()
@@ -54,9 +100,11 @@ func (s *Service) WatchReplaced(ctx context.Context, reach func(*site.Node) (to 
 			}
 		}
 		all.Wait()
-		if was := s.split.Swap(found.Load()); found.Load() && !was {
+		if was := s.split.found.Swap(found.Load()); found.Load() && !was {
 			s.config.Logger.Error(errSplit.Error())
 		}
+		s.split.askedBy.Store(m)
+		s.split.asked.Raise()
 	}
 }
 
@@ -69,7 +117,7 @@ func hasGivenUp(m *site.Map, members []*site.Node) bool {
 
 // Report tells of a second cluster.
 func (s *Service) Report(report *api.NodeReport) {
-	if report.Leader && s.split.Load() {
+	if report.Leader && s.split.found.Load() {
 		report.Rival = true
 		report.Problems = append(report.Problems,
 			"Nodes that were replaced have replaced this side in turn, and run on as a second cluster. Each lacks the other's new backups.")

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -118,5 +120,42 @@ func TestR16_ABlankTwinDoesNotVouchForNodesThatMissedALock(t *testing.T) {
 		s.Boot(east[5:])
 		s.Healthy()
 		requireLockListed(s, id)
+	})
+}
+
+// The disks are copied while an operator's word stands, so their logs never learn of its end.
+func TestR16_AnAcceptOldOfAnEarlierLifeDoesNotStandInForSilentNodes(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
+		east, id := s.Site(0), s.Save("east", "records")
+		s.Halt(s.Machines)
+		s.BootAndSettle(east)
+		_, err := s.Client("").AcceptOld(t.Context(), "east", "west is away")
+		require.NoError(t, err)
+		s.Halt(east)
+		var old []*disktest.Disk
+		for _, m := range east {
+			old = append(old, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		s.Boot(east)
+		for i := range 5 {
+			time.Sleep(nodetest.SettleTime) // another node takes the vote of the last
+			s.Halt(east[i : i+1])
+		}
+		s.BootAndSettle(s.Site(1))
+		require.NoError(t, protections["lock"](s, id))
+		s.Halt(s.Machines[5:])
+		s.SwapData(east[:5], old)
+		s.BootAndSettle(east[:5])
+		_, err = s.Client("east").Describe(t.Context(), id)
+		require.ErrorIs(t, err, client.Unavailable)
+
+		_, err = s.Client("").AcceptOld(t.Context(), "east", "seven hosts have burnt")
+		require.NoError(t, err)
+		time.Sleep(nodetest.SettleTime)
+		_, err = s.Client("east").Describe(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, 2, s.Recorded("east", "accept-old"))
+		require.Zero(t, s.Recorded("east", "forced-start"))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +16,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -55,6 +55,17 @@ func TestR8_TwoSitesThatHaveReplacedEachOtherSaySoAndEraseNothing(t *testing.T) 
 					_, err = admin.Backup(t.Context(), nodetest.Rota(), client.BackupOptions{Source: "ward"})
 					require.NoError(t, err)
 				}
+
+				// One silent node of the other cluster makes the first check after a restart last.
+				resume := sync.OnceFunc(halves[1][0].Process.Mute())
+				defer resume()
+				s.Halt(halves[0])
+				s.Boot(halves[0])
+				for began := time.Now(); time.Since(began) < nodetest.SettleTime; time.Sleep(50 * time.Millisecond) {
+					_, err := admins[0].Erase(t.Context(), id)
+					require.ErrorIs(t, err, client.Unavailable, "just after a restart")
+				}
+				resume()
 
 				s.Halt(halves[1][:config.MinCellNodes])
 				time.Sleep(70 * time.Second)
@@ -97,16 +108,34 @@ func TestR8_NodesWithoutALeaderStillTellOfWhatTheirSiteTookAlone(t *testing.T) {
 	})
 }
 
-// East could be doing the same to west's cell 0, and the other cells would later merge the two maps.
-func TestKnownBug_F24_CellZeroIsReplacedBehindACutThatHidesItsWholeSite(t *testing.T) {
+// The other cells would later merge the two maps, and retire a pair of cells that had acknowledged backups.
+func TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero(t *testing.T) {
 	t.Parallel()
-	var err error
-	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
-		nodetest.Split(s.Site(0), s.Site(1))
-		time.Sleep(nodetest.SettleTime)
-		_, err = s.Client("west").Reshape(t.Context(), s.WithNodes(&client.Reshaping{Lost: true}, 0, 0, config.MinCellNodes))
-	})
-	knowntest.Expect(t, err != nil, "cell 0 is not replaced by itself while its whole site may only be cut off")
+	for name, crossed := range map[string]bool{"between the sites": false, "across both": true} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+				var sides [vault.Sites][]*nodetest.Machine
+				for _, m := range s.Machines {
+					side := m.Config.Self().SiteID()
+					if crossed && m.Config.Self().Cell != 0 {
+						side = side.Other()
+					}
+					sides[side] = append(sides[side], m)
+				}
+				nodetest.Split(sides[0], sides[1])
+				time.Sleep(nodetest.SettleTime)
+				var refusals []error
+				for at, name := range nodetest.SiteNames {
+					change := s.WithNodes(&client.Reshaping{Lost: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
+					if _, err := s.ClientAmong(name, sides[at]).Reshape(t.Context(), change); err != nil {
+						refusals = append(refusals, err)
+					}
+				}
+				require.Len(t, refusals, 1)
+				require.ErrorContains(t, refusals[0], "may only be cut off")
+			})
+		})
+	}
 }
 
 func TestR8_AFewSecondsOfSilenceDoNotMakeASiteLost(t *testing.T) {
