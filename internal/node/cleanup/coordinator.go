@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -34,6 +35,7 @@ type coordinator struct {
 	*Service
 	asked pace.Bell
 	tried pace.Broadcast // an attempt at a cycle has ended
+	leaps atomic.Int64   // how often it has skipped to a cell's cycle
 
 	// What the survey before the last self-started cycle found. Only run uses it.
 	surveyed *Survey
@@ -131,7 +133,25 @@ func (c *coordinator) attempt(ctx context.Context) bool {
 	return err == nil
 }
 
+// leap skips to the cycle of a cell that is ahead, as one is whose disks are from before its site was refilled (R16).
+// That cell would sweep nothing, and no other would answer its uploads' claims.
+func (c *coordinator) leap(ctx context.Context) error {
+	if c.SiteBegun == nil {
+		return nil
+	}
+	begun, record := uint64(c.SiteBegun(ctx)), c.newest()
+	if begun <= record.Cycle {
+		return nil
+	}
+	defer c.leaps.Add(1)
+	cells := max(record.Cells, uint32(len(c.Peers.Map().Cells)))
+	return (&Record{Cycle: begun, Cells: cells, BegunUnixMilli: c.Clock.Now().UnixMilli(), Recovered: true}).propose(ctx, c.Log)
+}
+
 func (c *coordinator) cycle(ctx context.Context) error {
+	if err := c.leap(ctx); err != nil {
+		return err
+	}
 	record := c.newest()
 	if record.Finished {
 		c.mu.Lock()
@@ -204,7 +224,7 @@ func (s *Service) runCycles(ctx context.Context, t *tenure, request *RunRequest)
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	tried := c.tried.Next()
+	tried, leaps := c.tried.Next(), c.leaps.Load()
 	for last := c.want(max(request.Cycles, 1), request.Cells); ; {
 		select {
 		case <-ctx.Done():
@@ -213,7 +233,9 @@ func (s *Service) runCycles(ctx context.Context, t *tenure, request *RunRequest)
 		}
 		tried = c.tried.Next()
 		record := c.newest()
-		switch {
+		switch now := c.leaps.Load(); {
+		case now != leaps: // the numbers in between were never run
+			leaps, last = now, c.want(max(request.Cycles, 1), request.Cells)
 		case record.Cycle >= last && record.Cells < request.Cells:
 			last = c.want(1, request.Cells)
 		case record.Cycle > last && request.Cells == 0, record.Cycle >= last && record.Finished:

@@ -56,6 +56,8 @@ type Config struct {
 	SpaceIsLow func() bool
 	// Closings, if set, reads from cell 0 a number that changes whenever a case closes, and is 0 while none has.
 	Closings func(rsm.Reader) uint64
+	// SiteBegun, if set, returns the highest Begun of the site's cells that answer.
+	SiteBegun func(context.Context) vault.Cycle
 }
 
 // Service is one node's part in cleanup.

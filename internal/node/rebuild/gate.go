@@ -69,7 +69,7 @@ func (l gatedLog) Lead(job func(context.Context, uint64)) {
 	})
 }
 
-// AfterCatchingUp runs job if this node, as leader, finds that its cell was behind its twin.
+// AfterCatchingUp runs job if this node, as leader, finds that its cell was behind its twin, or ahead of its site's cleanup.
 func (s *Service) AfterCatchingUp(job func(context.Context) error) {
 	s.Settled().Lead(func(ctx context.Context, _ uint64) {
 		for s.wasBehind.Load() && job(ctx) != nil {

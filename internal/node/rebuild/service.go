@@ -112,7 +112,7 @@ type Service struct {
 	wasCovered atomic.Bool            // the marks that were last shown cover all that was acknowledged
 	tookWord   atomic.Bool            // a forced start has stood in for marks
 	gotPardon  atomic.Bool            // an operator has given this node an accept-old, in this life
-	wasBehind  atomic.Bool            // as leader, it found the twin ahead
+	wasBehind  atomic.Bool            // as leader, it found the twin ahead, or cell 0 behind
 	spare      atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
 	progress   atomic.Pointer[string] // what the leader is doing or waiting for
 	closedFor  atomic.Pointer[string] // how the leader's last try found the cell behind the marks

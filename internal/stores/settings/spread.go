@@ -166,8 +166,17 @@ func (s *Service) serveFetch(ctx context.Context, _ *vault.Identity, request *Fe
 	reply.Unsaved = request.OnlyAsk && m.Level() >= vault.GuardLevel && !s.config.Records.Lasting()
 	if request.OnlyAsk || !request.lacks(reply.Map) {
 		reply.Map = nil
+	} else if level, retired := wire.RetiredLevel(ctx); retired && level < reply.Map.Level() {
+		reply.Map = loweredTo(reply.Map, level)
 	}
 	return reply, err
+}
+
+// loweredTo returns a map that an earlier release takes up. It passes for another change, so a node that meets both merges them.
+func loweredTo(m *site.Map, level vault.Level) *site.Map {
+	m = m.CloneVT()
+	m.Settings.FormatLevel, m.Change = uint32(level), site.Rendezvous(m.Change, uint64(level))
+	return m
 }
 
 // serveNotice fetches the newer map, and has the leader of this cell do so too.

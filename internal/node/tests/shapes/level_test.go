@@ -1,10 +1,15 @@
 package shapes_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -101,5 +106,37 @@ func TestARequestThatANodeCouldReadOnlyInPartIsRefusedWhole(t *testing.T) {
 		ticket.ProtoReflect().SetUnknown(nil)
 		_, err = api.FinishUpgrade.Call(t.Context(), node, &api.FinishUpgradeRequest{Ticket: ticket})
 		require.NoError(t, err)
+	})
+}
+
+func TestR8_AReplacedSiteThatMissedAnUpgradeStillRetires(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		east, west, id := slices.Clone(s.Site(0)), slices.Clone(s.Site(1)), s.Save("east", "records")
+		s.Halt(s.Machines)
+		upgraded := func(machines []*nodetest.Machine) []*nodetest.Machine {
+			for _, m := range machines {
+				m.KnownLevel = vault.KnownLevel + 1
+			}
+			return machines
+		}
+		s.StartAndSettle(upgraded(west))
+		s.Start(upgraded(s.Reshape(s.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 0, 0, len(east)))))
+		s.Healthy()
+		admin := s.Client("")
+		_, err := admin.FinishUpgrade(t.Context())
+		require.NoError(t, err)
+		_, err = admin.Erase(t.Context(), id)
+		require.NoError(t, err)
+
+		s.Start(east)
+		for _, m := range east {
+			assert.NoError(t, <-m.Process.Ended)
+			file, err := m.Disk.Open("/data/keys/slots")
+			require.NoError(t, err)
+			slots, err := io.ReadAll(file)
+			require.NoError(t, errors.Join(err, file.Close()))
+			assert.False(t, bytes.Contains(slots, id[:]), "it keeps a shard of the erased key")
+		}
 	})
 }
