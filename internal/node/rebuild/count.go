@@ -80,22 +80,28 @@ func (s *Service) Running(ctx context.Context, cell vault.CellID) bool {
 	return sites.Wait() == nil
 }
 
+// awaitEnough needs all the nodes if none has a log, since a blank cell starts only then.
 func (s *Service) awaitEnough(ctx context.Context, nodes []*site.Node) error {
+	var hasLog atomic.Bool
 	answers := make(chan error, len(nodes))
 	for _, node := range nodes {
 		go func() {
 			answers <- pace.Retry(ctx, site.ElectionPatience, func() error {
-				_, err := appliedCall.Call(ctx, s.Peers.Node(node.NodeID()), &Nothing{})
+				standing, err := appliedCall.Call(ctx, s.Peers.Node(node.NodeID()), &Nothing{})
+				if err == nil && standing.Applied > 0 {
+					hasLog.Store(true)
+				}
 				return err
 			})
 		}()
 	}
-	for there, spare := 0, vault.CellFailures; there < len(nodes)-vault.CellFailures; {
-		if err := <-answers; err == nil {
-			there++
-		} else if spare--; spare < 0 {
-			return err
+	var failure error
+	for there, silent := 0, 0; there+silent < len(nodes) && silent <= vault.CellFailures; {
+		if err := <-answers; err != nil {
+			silent, failure = silent+1, err
+		} else if there++; there >= len(nodes)-vault.CellFailures && hasLog.Load() {
+			return nil
 		}
 	}
-	return nil
+	return failure
 }

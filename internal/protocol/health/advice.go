@@ -149,10 +149,10 @@ func (j *judge) works() string {
 	return restores + " New backups, locks and erasures may be refused."
 }
 
-// leaderlessAtBoth reports whether some cell has no twin to start again from, though both sites answer.
+// leaderlessAtBoth reports whether some cell has no twin to start again from, though all its nodes answer. One that is down may have the log.
 func (j *judge) leaderlessAtBoth() bool {
-	return !j.oldDisks && !j.anySite(func(s Site) bool { return !s.Reachable }) && slices.ContainsFunc(j.Sites[0].CellsWithoutLeader, func(cell int) bool {
-		return !j.readable[cell] && slices.Contains(j.Sites[1].CellsWithoutLeader, cell)
+	return !j.oldDisks && slices.ContainsFunc(j.Sites[0].CellsWithoutLeader, func(cell int) bool {
+		return !j.readable[cell] && !j.lacksNodes[cell] && slices.Contains(j.Sites[1].CellsWithoutLeader, cell)
 	})
 }
 
@@ -164,6 +164,8 @@ func (j *judge) steps() (steps []string) {
 	}
 	step(j.rival, `Choose which cluster stays, and follow "Two clusters" in the runbook.`)
 	step(j.Verdict == DataLost, `Run "lockvault check" to name the damaged backups, and back their sources up again.`)
+	step(j.anySite(func(s Site) bool { return s.LostPacks > 0 }), `If a cell or a site was lately replaced, wipe none of its old disks. `+
+		`Its nodes may still give the lost chunks with --lend: see "If the survivor proves to have rot" in the runbook.`)
 	step(j.heldBack() > 0, `Have a compliance officer run "lockvault reinstate" for each backup that is held back.`)
 	for _, s := range j.Sites {
 		step(!s.Reachable, `Restore the power and the link of %s, and start its nodes. If it is destroyed, follow "A site is lost" in the runbook.`, s.Name)

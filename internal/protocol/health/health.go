@@ -143,7 +143,7 @@ func (v *view) judge() *Cluster {
 	reply, now := v.StatusReply, v.arrived
 	j := &judge{
 		Cluster:  Cluster{Writable: true, Problems: []string{}, Warnings: []string{}},
-		readable: map[int]bool{}, checked: map[int]bool{},
+		readable: map[int]bool{}, lacksNodes: map[int]bool{}, checked: map[int]bool{},
 		trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
 	}
 	j.roomy, j.linked = map[int]int{}, v.linked && !anyTwinsParted(reply)

@@ -38,6 +38,7 @@ type judge struct {
 	roomy        map[int]int  // at how many sites each cell has room
 	readable     map[int]bool // the cells whose data some site can read
 	checked      map[int]bool // those of them which that site knows to have all that backups need
+	lacksNodes   map[int]bool // the cells that have a node down, at either site
 }
 
 func clockSlack(maxSkew time.Duration) time.Duration {
@@ -91,6 +92,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			if j.node(&s, node); node.Report.GetUnwritable() {
 				failing++
 			}
+			j.lacksNodes[id] = j.lacksNodes[id] || node.Report == nil
 			if node.Report.GetCaughtUp() && !node.Report.Unmarked {
 				marking++
 			}

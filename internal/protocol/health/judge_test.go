@@ -2,6 +2,7 @@ package health
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +74,24 @@ func TestErasuresAreNotSaidToWorkWithThreeStateFoldersFailed(t *testing.T) {
 	}
 	require.Contains(t, works(2), "erasures work")
 	require.Contains(t, works(3), "Erasures and redactions cannot be completed")
+}
+
+// stepsFor returns the advice for two cells of twelve, of which so many nodes at the first site are down.
+func stepsFor(down int, lead *api.CellReport) string {
+	site := func(down int) *api.SiteStatus {
+		nodes := slices.Concat(slices.Repeat([]*api.NodeStatus{{}}, down), slices.Repeat([]*api.NodeStatus{{Report: &api.NodeReport{Cell: lead}}}, 12-down))
+		return &api.SiteStatus{Cells: []*api.CellStatus{{TwinAnswers: true, Nodes: nodes}}}
+	}
+	return strings.Join(Judge(&api.StatusReply{Sites: []*api.SiteStatus{site(down), site(0)}}, time.Now()).Advice.Steps, "\n")
+}
+
+func TestACellIsNotGivenUpWhileNodesThatMayHaveItsLogAreDown(t *testing.T) {
+	require.Contains(t, stepsFor(0, nil), "both hit")
+	require.NotContains(t, stepsFor(6, nil), "both hit")
+	require.Contains(t, stepsFor(6, nil), "Start the nodes that are down")
+}
+
+func TestLostPacksMayYetBeLent(t *testing.T) {
+	require.Contains(t, stepsFor(0, &api.CellReport{LiveVoters: 7, LostPacks: 1}), "--lend")
+	require.NotContains(t, stepsFor(0, &api.CellReport{LiveVoters: 7, LostKeys: 1}), "--lend")
 }

@@ -11,13 +11,11 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-func TestKnownBug_F60_ABackupWaitsLongBesideAHalfStartedTwin(t *testing.T) {
+func TestABackupFailsSoonBesideABlankTwinThatLacksANode(t *testing.T) {
 	t.Parallel()
-	var ended bool
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		s.Save("east", "records")
 		s.Halt(s.Machines)
@@ -29,8 +27,7 @@ func TestKnownBug_F60_ABackupWaitsLongBesideAHalfStartedTwin(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := s.Client("").Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward"})
-		require.Error(t, err)
-		ended = ctx.Err() == nil
+		require.ErrorIs(t, err, client.Unavailable)
+		require.NoError(t, ctx.Err())
 	})
-	knowntest.Expect(t, ended, "a backup that cannot be saved fails within a minute")
 }
