@@ -12,4 +12,6 @@ Fixed. The manual was wrong, and the system is unchanged.
 
 **Fix.** `docs/storage.md` states the real bound: any three at once, or six in turn. Eleven voters would raise three to five, and make every commit wait for six disks in place of four. That was not tried.
 
+**Cost.** None in speed, space or formats, since no code changed. What operators can count on is less than the manual had said: a cell of twelve takes no backup after four of its voters fail together, until one returns. So no host or rack should hold more than three of a cell's voters.
+
 **Test.** `TestR16_NodesThatAllMissedALockDoNotServeWithoutIt` confirms a change with five nodes down in turn. No test was added for the manual.

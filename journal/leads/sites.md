@@ -11,7 +11,7 @@
 | `takeUpKeptHolds` settles for three answers. | Shown, and fixed. | [F182](../bugs/F182-lost-hold-on-silent-nodes.md) |
 | `accept-mounts` or a new `data_dir` leaves key shards behind. | True. It is the known limit on copies of key folders, and is now said. | [F167](../bugs/F167-moved-data-folder-keeps-key-shards.md) |
 | A cell that 0.6.0 filled with narrowed packs may not finish its refill. | Shown, and open. | [F171](../bugs/F171-refill-that-filled-up-before-the-upgrade.md) |
-| `cell replace` of cell 0 was accepted both ways in a cut. | Noticed in a cluster of one cell. Open with several. | [F24](../bugs/F24-working-site-replaced-in-a-cut.md) |
+| `cell replace` of cell 0 was accepted both ways in a cut. | Shown, and fixed. | [F24](../bugs/F24-working-site-replaced-in-a-cut.md) |
 | The nodes that take a mark need not be asked, and a missing mark counts as a witness. | Fixed. | V4, [F162](../bugs/F162-blank-twin-vouched-for-too-few-marks.md) |
 | `CellSilent` does not fire when a whole site is silent. | No harm. | `OtherSiteUnreachable` does, and is as critical. |
 | Y4: a stopped node left a store open. | Not settled. | `keys+park` 19679 passed once, but a seed does not replay exactly. |
@@ -25,8 +25,10 @@
 | `failures_tolerated` may be inexact with three or four of twelve down. | Not settled. | 0 with three down and -1 with four is what seven voters allow at worst. Wide packs were not checked. |
 | A site at 73% had recoded no pack 70 s after its nodes returned. | Not settled. | The week's wait after swapped disks would explain it. Only space is at stake. |
 | One node reported 600 MB of memory. | Not settled. | It was not profiled. |
-| `site replace` takes a node that is silent for 500 ms to lack no key. | Not settled. | `keys/report.go:askLacks` |
-| Old disks that were copied while an `accept-old` stood need no marks from silent nodes. | Not settled. | `rebuild/witnesses.go:weighAnswers` |
-| `ConfirmLost` ignores revocations that the old site took alone. | Not settled. | |
-| On a slow network, the reading before a replacement timed out, and advised `--accept-loss`. | Not settled. | Seen once. |
+| `site replace` takes a node that is silent for 500 ms to lack no key. | Shown, and fixed. | [F260](../bugs/F260-unheard-node-vouched-for-keys.md) |
+| Old disks that were copied while an `accept-old` stood need no marks from silent nodes. | Shown, and fixed. | [F261](../bugs/F261-old-accept-old-stood-in-for-marks.md) |
+| `ConfirmLost` ignores revocations that the old site took alone. | Shown, and fixed. | [F262](../bugs/F262-replacement-undid-a-lone-revocation.md) |
+| On a slow network, the reading before a replacement timed out, and advised `--accept-loss`. | Shown, and fixed. | [F263](../bugs/F263-slow-reading-advised-accept-loss.md) |
 | With five of twelve nodes down, a repeat of `--once` exits 5 while `status` is writable. | Not settled. | Seen once. |
+| After a restart, an erasure may come before the first look for a second cluster. | Shown, and fixed. | [F264](../bugs/F264-erasure-before-the-first-look-for-a-rival.md) |
+| `status` points to `--afresh` with six of twelve up, does not name `--lend`, and advises a plain `shred`. | Fixed. | [F265](../bugs/F265-status-pointed-to-a-fresh-start.md) |

@@ -47,7 +47,7 @@ type Marks struct {
 	KeepHold *catalog.LoneHold `protobuf:"bytes,840,opt,name=keep_hold,json=keepHold,proto3" json:"keep_hold,omitempty"`
 	// A node's mark is missing or rotten, or too few of a cell's nodes have shown one (level 3).
 	Unsure bool `protobuf:"varint,940,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	// The node was started with an operator's word that a bare majority may go on (level 3).
+	// In this life the node has an operator's word to go on: a forced start, or an accept-old (level 3).
 	Forced bool `protobuf:"varint,941,opt,name=forced,proto3" json:"forced,omitempty"`
 	// All of a cell's nodes have answered, but too few have a mark to vouch for the twin's silent ones (level 3).
 	Blank         bool `protobuf:"varint,920,opt,name=blank,proto3" json:"blank,omitempty"`
