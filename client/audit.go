@@ -42,7 +42,8 @@ func (e *AuditEvent) Concerns(source string) bool {
 	if e.Source != "" && api.IsSourcePattern(source) && api.CheckSourcePattern(source) == nil && api.MatchSource(source, e.Source) {
 		return true
 	}
-	return e.Source == source || e.Backup == nil && (e.Action == "hold" || e.Action == "release") && policy.Matches([]string{e.Source}, source)
+	ofHold := e.Action == "hold" || e.Action == "hold-alone" || e.Action == "release"
+	return e.Source == source || e.Backup == nil && ofHold && policy.Matches([]string{e.Source}, source)
 }
 
 // AuditTrail is where one trail ended when it was verified. Its hash vouches for all of its entries.

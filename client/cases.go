@@ -37,6 +37,8 @@ type Case struct {
 	// OtherNames are where else backups have shown those files to be: hard links, which count in a backup that has them unchanged,
 	// and the paths behind symlinks and relative paths, which count in the source that showed them.
 	OtherNames []string
+	// NotTheirs are the paths at or below those that an officer has ruled out in some backup of the same source.
+	NotTheirs []string
 	// Sources are the names to search. One that ends in * stands for all that start with the rest.
 	Sources            []string
 	OpenedBy, ClosedBy string
@@ -78,6 +80,31 @@ type Finding struct {
 	Lookalikes []string
 }
 
+// isOtherName leaves out a name with an inode, which may lead to somebody else's files by now.
+func isOtherName(link *api.Link) bool {
+	return link.Fingerprint == 0 && link.Inode == 0 && !link.RuledOut
+}
+
+func ruledOutOfOtherNames(links []*api.Link) (paths []string) {
+	type place struct{ source, path string }
+	named := map[place]bool{}
+	for _, link := range links {
+		if isOtherName(link) {
+			named[place{link.Source, string(link.Path)}] = true
+		}
+	}
+	for _, link := range links {
+		path := string(link.Path)
+		for end := len(path); link.RuledOut && end > 0; end = strings.LastIndexByte(path[:end], '/') {
+			if named[place{link.Source, path[:end]}] {
+				paths = append(paths, path)
+			}
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
 func caseOf(c *api.Case, today int64) (*Case, error) {
 	out := &Case{
 		Reference: c.Reference, Sources: c.Sources, OpenedBy: c.OpenedBy, ClosedBy: c.ClosedBy,
@@ -87,11 +114,11 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 		out.RetainedUntil = dateOf(c.RetainedUntil)
 	}
 	for _, link := range c.Links {
-		// A name with an inode may lead to somebody else's files by now.
-		if link.Fingerprint == 0 && link.Inode == 0 && !link.RuledOut {
+		if isOtherName(link) {
 			out.OtherNames = append(out.OtherNames, string(link.Path))
 		}
 	}
+	out.NotTheirs = ruledOutOfOtherNames(c.Links)
 	out.OtherNames, out.links = slices.Compact(out.OtherNames), c.Links
 	for _, path := range c.Paths {
 		out.Paths = append(out.Paths, string(path))

@@ -105,6 +105,9 @@ func describeOtherNames(w io.Writer, c *client.Case) {
 	if len(c.OtherNames) > 0 {
 		human.Printf(w, "Other names of the same files, to remove at the source too: %s\n", strings.Join(shownPaths(c.OtherNames), ", "))
 	}
+	if len(c.NotTheirs) > 0 {
+		human.Printf(w, "Do not remove what has been ruled out there: %s\n", strings.Join(shownPaths(c.NotTheirs), ", "))
+	}
 }
 
 func absentFlag(command *cobra.Command) func() client.Absent {
@@ -251,8 +254,9 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 		*caseJSON
 		Paths      []string      `json:"paths"`
 		OtherNames []string      `json:"other_names"`
+		NotTheirs  []string      `json:"not_theirs"`
 		Backups    []findingJSON `json:"backups"`
-	}{caseAsJSON(of), shownPaths(of.Paths), shownPaths(of.OtherNames), []findingJSON{}}
+	}{caseAsJSON(of), shownPaths(of.Paths), shownPaths(of.OtherNames), shownPaths(of.NotTheirs), []findingJSON{}}
 	var rows [][]string
 	for _, f := range found {
 		why := strings.TrimSpace(f.Protected + " " + f.Unreadable)

@@ -23,12 +23,12 @@ Developers and testers (all models) raised these, mostly from reading.
 | With three nodes down, a repeated `erase` says that nothing has changed. | Misleading words, now changed | Exit 5 speaks of that request, and the first one exited 6. The message now says that the request has changed nothing. It was judged by reading. |
 | `verify-receipt` says that a case "was closed on" the date of its export. | Misleading words, now changed | It says "as of". |
 | J5's test no longer reaches the check for a frozen endpoint. | Fixed | `TestJ5_ASmallPutThatAClosingMissedFails` fails without that check. |
-| Nodes that do not lead keep their place in a case's search, so `retained` may be wrong after catching up or `reinstate`. | Not settled | [J7](../bugs/J7-cases-missed-parked-backups.md) mended it for parked backups. A closing never goes by that place. |
-| A backup that expires between two reviews was the only one to show a hard link. | Not settled | The other name then shows only as a lookalike, if its file is unchanged. |
+| Nodes that do not lead keep their place in a case's search, so `retained` may be wrong after catching up or `reinstate`. | Fixed | [F223](../bugs/F223-retained-over-a-reinstated-backup.md) |
+| A backup that expires between two reviews was the only one to show a hard link. | A documented limit | A case follows the links that its backups show. The result is the same as if that backup had expired just before the case was opened, and the manual now names this too. |
 | A ruling by 0.6.0 passes to another backup of the same source and millisecond, once its own has gone. | Not settled | It needs a case that was open at the upgrade, and the same lookalike in both. |
 | `case redact` exits 0 after an `erase --case` that exited 6. | No wrong closing | [F23](../bugs/F23-case-closed-over-unfinished-redactions.md): the closing waits for the key. |
-| `case show` advises removing an included folder that holds a ruled-out one. | Not settled | |
-| A case on `p/_` redacts the S3 keys `p/./a` and `p/../a`. | Not settled | Seen once. |
+| `case show` advises removing an included folder that holds a ruled-out one. | Fixed | [F226](../bugs/F226-advice-to-remove-a-ruled-out-folder.md) |
+| A case on `p/_` redacts the S3 keys `p/./a` and `p/../a`. | As documented | `p/_/a` is the path of those objects, which `find` prints, and `case show` lists each as due. The manual no longer says to give a case the key. `TestACaseNamesAnObjectByThePathThatFindShows` |
 | `recover` of a bucket restores one object. | Fixed | [F246](../bugs/F246-bucket-recovered-as-one-object.md) |
 | A mount keeps a backup as erased after `reinstate`. | Fixed | [F244](../bugs/F244-mount-kept-a-backup-erased.md) |
 | A folder that a redaction emptied keeps its changed mode at a rollback. | Fixed | [F245](../bugs/F245-emptied-folder-kept-its-mode.md) |

@@ -9,6 +9,6 @@
 | A repeated completion of a version from below level 3 places its lifted hold again. | No wrong answer | Such a version does not record whether its first try got as far as the hold. The repeat asks for the hold, and its 200 says that it stands. |
 | Multipart answers change a control character in the key that they echo. | No loss | An upload is found by its key and its ID together, so a client that used the echo would get `NoSuchUpload`. A character reference would instead break every client with a strict parser. |
 | rclone's `--s3-use-presigned-request` gets 400. | rclone's fault | Version 1.60 sends `Content-Length` twice. Without the second, the same uploads work. |
-| With versioning suspended and two locked versions beneath the current one, the delete that a case asks for gets 403. | Not settled | Seen once. It works with versioning enabled again. |
-| Erasing a version with 10,000 hidden parts may outlast a call. | Not settled | 1,500 took 11 s at a round trip of 40 ms. |
-| A copy with a wrong `Content-MD5` gets 200. | Not settled | Seen once. A copy has no body. |
+| With versioning suspended and two locked versions beneath the current one, the delete that a case asks for gets 403. | As documented, by reading | With versioning suspended a delete must erase the null version, so a lock on that refuses it (`findErasable`). Nothing changes. The manual now says to enable versioning for that delete. |
+| Erasing a version with 10,000 hidden parts may outlast a call. | No wrong answer, by reading | The parts go first, each by a logged change, and the version's erasure is logged only after the last (`PrepareErasure`). A call that runs out acknowledges nothing, and a repeat goes on with the parts that are left. It was not run at that size. |
+| A copy with a wrong `Content-MD5` gets 200. | No wrong answer | That header describes a request's body. A copy takes nothing from one, so no stored byte depends on it. |

@@ -141,10 +141,10 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_Tick:
 		return nil, m.tick(op.Tick)
 	case *Command_Epoch:
-		m.logEpoch(op.Epoch, 0)
+		m.logEpoch(op.Epoch, 0, false)
 		return nil, nil
 	case *Command_NextEpoch:
-		m.logEpoch(op.NextEpoch, lingerEpochs)
+		m.logEpoch(op.NextEpoch, lingerEpochs, c.AgesParents)
 		return nil, nil
 	case *Command_Reserve:
 		return nil, m.reserve(c.Id, op.Reserve)

@@ -35,6 +35,8 @@ type Command struct {
 	Heard *uint64 `protobuf:"fixed64,680,opt,name=heard,proto3,oneof" json:"heard,omitempty"`
 	// On what a client asks for: it is refused unless this is valid (R18).
 	Ticket *api.Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Level 3, with next_epoch: the epoch counts for a removed backup that only parked backups' uploads have as their parent.
+	AgesParents bool `protobuf:"varint,940,opt,name=ages_parents,json=agesParents,proto3" json:"ages_parents,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Batch
@@ -141,6 +143,13 @@ func (x *Command) GetTicket() *api.Ticket {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *Command) GetAgesParents() bool {
+	if x != nil {
+		return x.AgesParents
+	}
+	return false
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -3410,12 +3419,13 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xa5\x13\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xc9\x13\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12\x1a\n" +
 	"\x05heard\x18\xa8\x05 \x01(\x06H\x02R\x05heard\x88\x01\x01\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x120\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\"\n" +
+	"\fages_parents\x18\xac\a \x01(\bR\vagesParents\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
 	"\x05begin\x18\x03 \x01(\v2\x18.lockvault.catalog.BeginH\x00R\x05begin\x120\n" +
 	"\x05touch\x18\x04 \x01(\v2\x18.lockvault.catalog.TouchH\x00R\x05touch\x120\n" +

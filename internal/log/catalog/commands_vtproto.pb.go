@@ -28,6 +28,7 @@ func (m *Command) CloneVT() *Command {
 		return (*Command)(nil)
 	}
 	r := new(Command)
+	r.AgesParents = m.AgesParents
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1476,6 +1477,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.AgesParents {
+		i--
+		if m.AgesParents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Heard != nil {
 		i -= 8
@@ -5153,6 +5166,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.Heard != nil {
 		n += 10
 	}
+	if m.AgesParents {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8502,6 +8518,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_BucketChanged{BucketChanged: v}
 			}
 			iNdEx = postIndex
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgesParents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AgesParents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15887,6 +15923,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Command_BucketChanged{BucketChanged: v}
 			}
 			iNdEx = postIndex
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgesParents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AgesParents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -172,6 +172,12 @@ func (m *machine) reinstate(id vault.BackupID, event *Event) {
 	}
 }
 
+// returnEvent follows a backup that was copied from the twin or reinstated.
+var returnEvent = []byte{'<'}
+
+// MayHaveReturned reports whether an event may mean such a backup, which is listed among earlier ones. A snapshot's event is nil.
+func MayHaveReturned(event []byte) bool { return event == nil || bytes.Equal(event, returnEvent) }
+
 // refile undoes a removal that was held back, and returns the backup, or nil if there is none.
 func (m *machine) refile(id vault.BackupID) *Backup {
 	b := GetTombstone(m, id).GetHeldBack().CloneVT()
@@ -179,6 +185,7 @@ func (m *machine) refile(id vault.BackupID) *Backup {
 		m.forgetRemoval(id)
 		m.Delete(heldBackTable.key().id(id))
 		m.file(id, b, m.unfileRoot(b))
+		m.at.Emit(returnEvent)
 	}
 	return b
 }

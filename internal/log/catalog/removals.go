@@ -14,14 +14,18 @@ import (
 // the cycle that condemns its slots and in the one that reclaims them, and a restart may skip a cycle.
 const lingerEpochs = 3
 
+
 // EpochCommand returns the command that logs a cleanup epoch. The epoch never goes back.
-func EpochCommand(epoch vault.Cycle) []byte {
-	return (&Command{Op: &Command_NextEpoch{NextEpoch: uint64(epoch)}}).Encode()
+func EpochCommand(epoch vault.Cycle) []byte { return EpochCommandAt(epoch, 0) }
+
+// EpochCommandAt is EpochCommand with all that a format level allows.
+func EpochCommandAt(epoch vault.Cycle, level vault.Level) []byte {
+	return (&Command{Op: &Command_NextEpoch{NextEpoch: uint64(epoch)}, AgesParents: level >= vault.GuardLevel}).Encode()
 }
 
 // logEpoch also drops the refsets of removed backups that no upload has pinned for linger epochs.
 // Doing it here, once a cycle, saves each removal a search of the open uploads.
-func (m *machine) logEpoch(epoch uint64, linger byte) {
+func (m *machine) logEpoch(epoch uint64, linger byte, agesParents bool) {
 	if epoch <= m.meta.epoch {
 		return
 	}
@@ -38,8 +42,9 @@ func (m *machine) logEpoch(epoch uint64, linger byte) {
 		return
 	}
 	pinned := pinnedParents(m, func(*Upload) bool { return true })
+	roots := pinnedParents(m, func(u *Upload) bool { return !agesParents || !u.Expected }) // as in UploadRoots
 	for _, id := range ids {
-		if pinned[id] {
+		if roots[id] {
 			continue
 		}
 		age := byte(0)
@@ -48,6 +53,9 @@ func (m *machine) logEpoch(epoch uint64, linger byte) {
 		}
 		if age < linger {
 			m.Set(lingerTable.key().id(id), []byte{age + 1})
+			continue
+		}
+		if pinned[id] {
 			continue
 		}
 		m.Delete(lingerTable.key().id(id))

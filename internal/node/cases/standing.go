@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -67,17 +68,26 @@ type trailKey struct {
 	scope [sha256.Size]byte
 	// These change when a backup is parked, and when it has been committed. It is then filed in the past, which the trail has left behind.
 	parked, parkedStamp uint64
+	// returns changes when a backup comes back, which is filed in the past too.
+	returns uint64
 }
 
-// follower keeps the trails of one term as leader: a cell that has copied from its twin may have gained earlier backups.
+// follower keeps this node's trails.
 type follower struct {
 	*service
-	trails *lru.Cache[trailKey, trail]
+	trails  *lru.Cache[trailKey, trail]
+	returns *atomic.Uint64
 }
 
 func (s *service) registerStanding() {
 	trails, _ := lru.New[trailKey, trail](maxTrails) // it fails only for a size that is not positive
-	standingCall.Handle(s.Server, follower{s, trails}.standing)
+	f := follower{s, trails, new(atomic.Uint64)}
+	standingCall.Handle(s.Server, f.standing)
+	s.Log.Watch(rsm.Catalog, func(event []byte) {
+		if catalog.MayHaveReturned(event) {
+			f.returns.Add(1)
+		}
+	})
 	s.Log.Lead(func(ctx context.Context, _ uint64) {
 		trails.Purge()
 		<-ctx.Done()
@@ -106,6 +116,7 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 		return nil, err
 	}
 	key := trailKey{reference: request.Reference, names: len(search.Links), scope: sha256.Sum256(fmt.Appendf(nil, "%q %q", search.Paths, search.Sources))}
+	key.returns = f.returns.Load()
 	f.Log.View(func(r rsm.Reader) {
 		alone := catalog.GetAloneTotals(r)
 		key.parked, key.parkedStamp = alone.Parked, alone.Stamp

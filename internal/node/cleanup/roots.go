@@ -16,7 +16,7 @@ import (
 func (m *marker) take(ctx context.Context, cycle vault.Cycle) (*Marks, error) {
 	epoch := cycle - 1
 	// Logged even if it is not new, so that the snapshot is later than the cycle's start.
-	if _, err := m.Log.Propose(ctx, rsm.Catalog, catalog.EpochCommand(epoch)); err != nil {
+	if _, err := m.Log.Propose(ctx, rsm.Catalog, catalog.EpochCommandAt(epoch, m.Peers.Map().Level())); err != nil {
 		return nil, fmt.Errorf("log epoch %d: %w", epoch, err)
 	}
 	if err := m.drain(ctx, epoch); err != nil {

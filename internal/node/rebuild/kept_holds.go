@@ -50,6 +50,7 @@ func (s *Service) keptHolds() (*catalog.LoneHolds, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the copies of holds that were taken alone: %w", err)
 	}
+	kept.Blank, kept.Gathered = raw == nil, s.hasAllHolds.Load()
 	return kept, nil
 }
 
@@ -107,11 +108,13 @@ func (s *Service) gatherKeptHolds(ctx context.Context) (all bool, _ error) {
 			return false, err
 		}
 	}
+	// A node with no file may have lost the only copy in reach, unless it has founded the cell, or joins one that has all.
+	blanksAreNew := view(s, levelOf).Committed == 0 || slices.ContainsFunc(inOrder(answers), (*catalog.LoneHolds).GetGathered)
 	seated := s.Log.Seated()
 	var nodes []testimony
 	for _, member := range s.Peers.Members() {
-		_, answered := answers[member.NodeID()]
-		nodes = append(nodes, testimony{answered: answered, marked: answered, seated: slices.Contains(seated, member.NodeID())})
+		kept, answered := answers[member.NodeID()]
+		nodes = append(nodes, testimony{answered: answered, marked: answered && (blanksAreNew || !kept.Blank), seated: slices.Contains(seated, member.NodeID())})
 	}
 	return conclusive(nodes), nil
 }
@@ -135,7 +138,7 @@ func (s *Service) GatherKeptHolds(ctx context.Context) {
 		}
 	}
 	s.hasAllHolds.Store(true)
-	if _, err := s.keptHolds(); err != nil {
+	if kept, err := s.keptHolds(); err != nil || kept.Blank {
 		_ = s.keepHolds() // status tells of a state folder that cannot be written to
 	}
 }

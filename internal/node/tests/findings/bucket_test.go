@@ -204,3 +204,14 @@ func TestJ1_ARulingWithoutAnIDCountsOnlyIfItsDateIsOneBackups(t *testing.T) {
 		require.Equal(o, []int{1, 1, 0}, lookalikes)
 	})
 }
+
+func TestACaseNamesAnObjectByThePathThatFindShows(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		newBucket(o).putTogether(map[string]string{"p/./scan": "1", "p/../scan": "2", "p/_/scan": "3", "p/scan": "4", "scan": "5"})
+		require.ElementsMatch(o, []string{"p/_/scan", "p/_/scan", "p/_/scan", "p/scan", "scan"}, nodetest.Found(o, "scan", bucketSource))
+		o.Opened("DSR", "p/_")
+		require.Len(o, findings(o, "DSR"), 3)
+		require.NoError(o, answer(o, "DSR"))
+		require.ElementsMatch(o, []string{"p/scan", "scan"}, nodetest.Found(o, "scan", bucketSource))
+	})
+}

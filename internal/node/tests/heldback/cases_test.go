@@ -160,3 +160,46 @@ func TestASiteThatOnlyCatchesUpReopensNoCase(t *testing.T) {
 		require.Equal(t, "closed", c.State())
 	})
 }
+
+func TestF223_ACaseIsNotRetainedOverABackupThatHasComeBack(t *testing.T) {
+	t.Parallel()
+	for _, home := range nodetest.SiteNames {
+		for _, how := range []string{"reinstated", "copied"} {
+			t.Run(home+"/"+how, func(t *testing.T) {
+				nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+					ctx, admin := t.Context(), s.Client(home)
+					save := func(lock time.Duration) client.BackupID {
+						saved, err := admin.Backup(ctx, nodetest.Rota(), client.BackupOptions{Source: "ward", Lock: client.Span{Duration: lock}})
+						require.NoError(t, err)
+						return saved.ID
+					}
+					requireRetained := func(so bool) {
+						for range 30 { // any node may answer
+							open, err := s.Client("").Case(ctx, "DSR")
+							require.NoError(t, err)
+							require.Equal(t, so, open.State() == "retained")
+						}
+					}
+					retain := func() {
+						save(100 * time.Hour)
+						_, err := admin.OpenCase(ctx, "DSR", []string{"notes"}, []string{"ward"}, time.Time{})
+						require.NoError(t, err)
+						requireRetained(true)
+					}
+					if how == "copied" {
+						partHistories(s, func() { save(0) }, retain)
+					} else {
+						id := save(0)
+						partHistories(s, func() { succeeds[*client.Listing](t)(admin.Hold(ctx, id, "court", "order")) }, func() {
+							succeeds[*client.Receipt](t)(admin.Erase(ctx, id))
+						})
+						awaitHeldBack(s, id)
+						retain()
+						require.NoError(t, admin.Reinstate(ctx, id, "images"))
+					}
+					requireRetained(false)
+				})
+			})
+		}
+	}
+}

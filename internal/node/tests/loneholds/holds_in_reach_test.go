@@ -107,14 +107,7 @@ func TestF182_NothingIsRemovedWhileOnlySilentNodesMayHaveALostHold(t *testing.T)
 		rollBack := c.Snapshot(c.At(nodetest.East))
 		c.Cut()
 		missed, keepers := c.At(nodetest.East)[:6], c.At(nodetest.East)[6:]
-		c.Steer(func(call *nodetest.HeldCall) error {
-			if call.Method == "rebuild.raise" && slices.ContainsFunc(missed, func(m *nodetest.Machine) bool { return m.Config.Self().NodeID() == call.Node }) {
-				return vault.Errorf(vault.Unavailable, "refused by the test")
-			}
-			return call.Send()
-		})
-		require.ErrorIs(t, nodetest.HoldKinds["source"].Place(c.Ctx, c.Client("east"), unheld), client.OneSite)
-		c.Steer(nil)
+		holdWithout(c, missed)
 		rollBack()
 		c.Boot(missed)
 		nodetest.Join(missed, c.At(nodetest.West))
@@ -128,6 +121,54 @@ func TestF182_NothingIsRemovedWhileOnlySilentNodesMayHaveALostHold(t *testing.T)
 		for _, id := range append(ids, expiring.ID) {
 			require.ErrorIs(t, c.Erase(id), client.Locked)
 		}
+	})
+}
+
+func TestF222_AnEmptiedStateFolderVouchesForNoLostHold(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
+		c := nodetest.TwoSites{Steered: s, Ctx: t.Context()}
+		id, unheld := c.Save("east", "records"), c.Save("east", "web")
+		rollBack := c.Snapshot(c.At(nodetest.East))
+		c.Cut()
+		missed, keepers := c.At(nodetest.East)[:6], c.At(nodetest.East)[6:]
+		holdWithout(c, missed)
+		rollBack()
+		c.LoseStateFolders(keepers[:1])
+		started := slices.Concat(missed, keepers[:1])
+		c.Boot(started)
+		nodetest.Join(started, c.At(nodetest.West))
+		time.Sleep(2 * time.Minute)
+		require.ErrorIs(t, c.Erase(id), client.Unavailable)
+		c.Boot(keepers[1:])
+		c.Heal()
+		require.NoError(t, c.Erase(unheld))
+		require.ErrorIs(t, c.Erase(id), client.Locked)
+	})
+}
+
+// holdWithout has east hold sources alone, while some of its nodes get no copy.
+func holdWithout(c nodetest.TwoSites, missed []*nodetest.Machine) {
+	c.Steer(func(call *nodetest.HeldCall) error {
+		if call.Method == "rebuild.raise" && slices.ContainsFunc(missed, func(m *nodetest.Machine) bool { return m.Config.Self().NodeID() == call.Node }) {
+			return vault.Errorf(vault.Unavailable, "refused by the test")
+		}
+		return call.Send()
+	})
+	defer c.Steer(nil)
+	require.ErrorIs(c.T, nodetest.HoldKinds["source"].Place(c.Ctx, c.Client("east"), client.BackupID{}), client.OneSite)
+}
+
+func TestF225_ASourcesTrailHasALoneHoldOnAPattern(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Save("east", "records")
+		c.Cut()
+		holdWithout(c, nil)
+		events := nodetest.Collect(t, c.Client("east").Audit(c.Ctx))
+		i := slices.IndexFunc(events, func(e *client.AuditEvent) bool { return e.Action == "hold-alone" })
+		require.GreaterOrEqual(t, i, 0)
+		require.True(t, events[i].Concerns("records"))
+		require.False(t, events[i].Concerns("web"))
 	})
 }
 

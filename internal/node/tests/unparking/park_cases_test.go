@@ -109,6 +109,7 @@ func TestJ8_ABackupThatWaitsForAnOfficerKeepsNothingOfItsErasedParent(t *testing
 		c.CollectGarbage()
 		for _, site := range c.Status().Sites {
 			require.Less(t, int(site.ChunkBytes), parkedBytes+erasedBytes/4, site.Name)
+			require.Zero(t, site.OldestDeadByteAge, site.Name)
 		}
 		require.NoError(t, c.Client("").Admit(c.Ctx, waiting.ID))
 		c.Healthy()
