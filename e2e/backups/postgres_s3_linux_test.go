@@ -12,6 +12,7 @@ import (
 )
 
 // s3Recipe returns a server whose folder is "old", and the code blocks under a heading of docs/s3-clients.md.
+// The last is the one that follows any recovery.
 func s3Recipe(t *testing.T, program, heading string) (*recipe, []string) {
 	t.Parallel()
 	needtest.Program(t, program)
@@ -23,12 +24,12 @@ func s3Recipe(t *testing.T, program, heading string) (*recipe, []string) {
 	for i, block := range recipes[heading] {
 		recipes[heading][i] = strings.ReplaceAll(block, "/var/lib/postgresql/data", r.home+"/old")
 	}
-	return r, recipes[heading]
+	return r, append(recipes[heading], recipes["After a recovery"]...)
 }
 
 // requireRecoversToAMoment loses the server, and recovers it to a moment that proves too early.
 // It then loses a site, and recovers to a later moment.
-func (r *recipe) requireRecoversToAMoment(archiving, backup, recovery string) {
+func (r *recipe) requireRecoversToAMoment(archiving, backup, recovery, afterwards string) {
 	stop := r.start("old", archiving)
 	r.sql("CREATE TABLE visits AS SELECT i FROM generate_series(1, 1000) i")
 	r.run(backup)
@@ -43,6 +44,8 @@ func (r *recipe) requireRecoversToAMoment(archiving, backup, recovery string) {
 	r.run("rm -r old\nmkdir -m 700 old\n" + recovery)
 	stop = r.start("old", "")
 	require.Equal(r.T, "50000", r.sql("SELECT count(*) FROM visits"))
+	r.run(afterwards)
+	require.NotContains(r.T, r.run("cat old/postgresql.auto.conf"), "recovery_target", "later base backups would carry it")
 	r.sql("CREATE TABLE meanwhile ()")
 	r.archiveAll()
 	stop(syscall.SIGQUIT)
@@ -52,6 +55,14 @@ func (r *recipe) requireRecoversToAMoment(archiving, backup, recovery string) {
 	r.run("rm -r old\nmkdir -m 700 old\n" + recovery)
 	r.start("old", "archive_mode = off\n")
 	require.Equal(r.T, "50001", r.sql("SELECT count(*) FROM visits"))
+
+	// PostgreSQL takes any exit up to 125 for the end of the WAL, and goes live.
+	fetch := strings.NewReplacer("%f", "0000000100000001000000FE", "%p", "pg_wal/fetched").Replace(r.sql("SHOW restore_command"))
+	exitWith := func(settings string) string {
+		return r.run("cd old; set +e; (" + settings + fetch + ") >/dev/null 2>&1; echo $?")
+	}
+	require.Equal(r.T, "1", exitWith(""))
+	require.Equal(r.T, "255", exitWith("export AWS_SECRET_ACCESS_KEY=wrong PGBACKREST_REPO1_S3_KEY_SECRET=wrong; "))
 }
 
 func TestPgBackRestRecoversToAMomentOverS3(t *testing.T) {
@@ -59,12 +70,12 @@ func TestPgBackRestRecoversToAMomentOverS3(t *testing.T) {
 	require.NoError(t, os.WriteFile(r.home+"/pgbackrest.conf", []byte(blocks[0]), 0o644))
 	r.env = append(r.env, "PGBACKREST_CONFIG="+r.home+"/pgbackrest.conf", "PGBACKREST_PG1_SOCKET_PATH="+r.home,
 		"PGBACKREST_LOCK_PATH="+r.home, "PGBACKREST_LOG_PATH="+r.home, "PGBACKREST_SPOOL_PATH="+r.home)
-	r.requireRecoversToAMoment(blocks[1], blocks[2], blocks[3])
+	r.requireRecoversToAMoment(blocks[1], blocks[2], blocks[3], blocks[4])
 }
 
 func TestBarmanRecoversToAMomentOverS3(t *testing.T) {
 	r, blocks := s3Recipe(t, "barman-cloud-backup", "Barman")
-	r.requireRecoversToAMoment(blocks[0], blocks[1], blocks[2])
+	r.requireRecoversToAMoment(blocks[0], blocks[1], blocks[2], blocks[3])
 }
 
 func TestTheBarmanRecipeRefusesAClonesWAL(t *testing.T) {
@@ -72,6 +83,8 @@ func TestTheBarmanRecipeRefusesAClonesWAL(t *testing.T) {
 	const segment = "000000010000000000000001"
 	archive := strings.NewReplacer("%f", segment, "%p", "./"+segment).Replace(strings.Split(blocks[0], "'")[1])
 	archive = "set +e; " + archive // as in PostgreSQL's shell
+	partial := strings.ReplaceAll(archive, segment, segment+".partial")
+	r.run("echo promoted > " + segment + ".partial\n" + partial) // Barman gives that for a segment that it lacks
 	r.run("echo real > " + segment + "\n" + archive)
 	r.run(archive) // as after a crash
 	require.Error(t, r.shell("echo clone > "+segment+"\n"+archive).Run())

@@ -1,10 +1,13 @@
 package s3
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +41,31 @@ func TestClientsRoundTripATreeByTheManual(t *testing.T) {
 			require.NoError(t, err, "%s", output)
 		})
 	}
+}
+
+func TestF227_ResticsRecipeWorksUnderAHoldAndWithASiteAway(t *testing.T) {
+	needtest.Program(t, "restic")
+	needtest.Program(t, "aws")
+	s, home := startCluster(t), t.TempDir()
+	recipes := s.Recipes(t.TempDir())
+	run := func(script string) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute) // restic repeats a refused write for much longer
+		defer cancel()
+		command := exec.CommandContext(ctx, "sh", "-ec", recipes[""][0]+script)
+		command.Dir, command.Env = home, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home}
+		command.WaitDelay = time.Second
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	e2e.WriteFile(t, filepath.Join(home, "data", "chart"), e2e.RandomBytes(1, 1000))
+	run(recipes["restic"][0])
+	lines := strings.SplitAfter(recipes["restic"][0], "\n")
+	settings, backup, restore := lines[0], lines[2], lines[3]
+
+	s.OK("hold", "--source", "s3:restic", "--name", "suit", "--reason", "an order")
+	run(settings + recipes["restic"][2] + recipes["restic"][1] + backup)
+
+	s.Dev("kill", "west")
+	run(settings + "rm -r restored\nexec " + restore)
+	run("diff -r data restored")
 }
