@@ -10,4 +10,6 @@ Fixed.
 
 **Fix.** No rename begins without the note. A restore that has no room for it now fails with the destination as it was.
 
+**Cost.** A restore with room for its files and none for the note fails. The time was not measured.
+
 **Test.** `TestF11_NothingIsPlacedWithoutTheNoteThatAResumeNeeds`.

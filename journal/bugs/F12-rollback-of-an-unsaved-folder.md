@@ -10,4 +10,6 @@ Partly fixed. The guard refuses nothing beside the named paths, nor a newer fold
 
 **Fix.** Within the named paths, such a folder is refused unless it looks like a copy of the top. The first try asked that most of its names be the top's, and refused an existing test's copy of `/`. So in a folder that the backup lacks altogether, one shared name is enough.
 
+**Cost.** A rollback into such a folder that does not look like the top is refused, even if it was meant. The time was not measured.
+
 **Test.** `TestF2_ADestinationIsJudgedWhateverLeadsToIt`.

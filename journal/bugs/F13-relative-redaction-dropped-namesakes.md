@@ -8,4 +8,6 @@ Fixed.
 
 **Cause and fix.** The manifest was searched for the path at any depth. It now loses only what lies in the path as counted from the top, as the tree does.
 
+**Cost.** A mount or a named path of the same name elsewhere stays in the copy's record. The time was not measured.
+
 **Tests.** `TestARedactedCopyIsReadAsItsOriginalWas` and `TestF13_AMountOfTheSameNameElsewhereIsStillExpected`.

@@ -8,4 +8,6 @@ Fixed.
 
 **Cause and fix.** ENOSPC for an attribute counted as that file's own limit if the volume had free blocks. It must now have free inodes too.
 
+**Cost.** Such a restore ends as full, in place of going on without the attribute. The time was not measured.
+
 **Test.** `TestF14_AVolumeWithoutInodesForAnAttributeIsFull`.

@@ -12,4 +12,6 @@ Fixed.
 
 **What stays.** By reading, a file of a program's FS that has an inode and no time is stored as such a real file may be. Its restore to ext4 still reports the time that it cannot set.
 
+**Cost.** Such an entry gets the time of the restore. The time was not measured.
+
 **Tests.** `TestF15_AnEntryWithoutATimeIsRestored` and `TestF15_ARealTimeOfYear1IsRestored`.

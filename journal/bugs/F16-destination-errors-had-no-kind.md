@@ -8,4 +8,6 @@ Fixed.
 
 **Cause and fix.** The system's errors were passed on bare. `Restore`, `RestoreImage`, `WriteFile` and `WriteTar` now give them `Failed` or `Full`. The client's other calls were not searched for the same; `KindOf` calls any bare error `Failed`.
 
+**Cost.** A caller that compared those errors directly must use `errors.Is`. The time was not measured.
+
 **Test.** `TestF16_TheDestinationsErrorsHaveAKind`.

@@ -2,7 +2,7 @@
 
 Fixed. It needs format level 3.
 
-**Found by** the developer of [F59](F59-waiting-release-ended-a-later-hold.md)'s fix (a model), by reading. The test below then showed it.
+**Found by** the developer of [F59](F59-waiting-release-ended-a-later-hold.md)'s fix (a model), by reading. The test below then showed it, and so did a tester (a model) with a script.
 
 **How it showed.** A release was on its way when the link failed. A hold of that name exited 9, the link came back, and the release ended both. That happened on a backup and on sources, at either site.
 

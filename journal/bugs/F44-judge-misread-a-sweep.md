@@ -14,4 +14,6 @@ Fixed. The judge was wrong.
 
 **Wrong guess.** That a sweep had been applied only after the restart.
 
+**Cost.** None to the product, since only the simulation's judge changed.
+
 **Test.** The seed does not replay exactly, so only the trace shows the cause. `TestOldDisksExcuseOnlyWhatTheyHadReclaimed` has the rule.

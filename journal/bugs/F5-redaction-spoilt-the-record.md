@@ -15,4 +15,6 @@ Fixed, as is a fourth way that the first fix left. One limit stays for copies by
 
 **The limit.** Where 0.5.0 or 0.6.0 dropped a `!` pattern, the copy's record equals that of a backup which never had it. No client can tell the two apart, so new files there are spared with the usual note. Nothing is lost.
 
+**Cost.** A rollback from a redacted copy exits 1 where only a blurred pattern spares a file. No format changes. The time was not measured.
+
 **Tests.** `TestF5_WhatABlurredPatternMayHaveTakenBackIsInDoubt`, `TestARedactedCopyIsReadAsItsOriginalWas` and `TestF5_APathThatWasLeftOutDoesNotGiveWayToItsFolder`.

@@ -8,4 +8,6 @@ Fixed.
 
 **Cause and fix.** Only a backup dropped the device's cached pages before it read. A restore now does so too.
 
+**Cost.** The check drops the device's cached pages, and reads from the disk. The time was not measured.
+
 **Test.** `TestF9_ADiskThatWasWrittenPastTheCacheIsNotBlank`, which needs a loop device.

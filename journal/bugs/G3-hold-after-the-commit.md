@@ -8,4 +8,6 @@ Fixed.
 
 **Fix.** The commit carries the hold, which saves a change at both sites. Below level 3 it is still a second step, and a repeat makes that step again before it answers.
 
+**Cost.** None at level 3, which saves a change. Below it, a repeat makes one more change. The time was not measured.
+
 **Tests.** `TestG3_TheCommitCarriesTheLegalHold`, and `TestG4_ARepeatedCompletionNeedsBothSites` for the repeat at both levels.

@@ -11,4 +11,6 @@ Debian's rclone took 55 and 93 s over the two scripts that way, so the manual's 
 
 Refusing such keys would not have helped those that 0.6.0 has stored. Refusing the listing with a 400 would have left rclone no way to go on.
 
+**Cost.** A client with a strict XML parser cannot read such a listing unless it asks for URL encoding.
+
 **Test.** The step `G5` of `TestEndpoints`.

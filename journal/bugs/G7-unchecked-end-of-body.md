@@ -9,4 +9,6 @@ Fixed.
 **Fix.** That reader now gets an error where the HTTP body ends, so it can end cleanly only at its last chunk. A trailer that nothing would read is refused.
 At a presigned URL the library checks no `x-amz-content-sha256` and decodes no chunks. The endpoint checks the first for an object's bytes, and refuses the second.
 
+**Cost.** A trailer that nothing would read, and chunks at a presigned URL, are refused. A presigned upload that states its SHA-256 is hashed. The time was not measured.
+
 **Tests.** The steps `G7` and "G6 what is not obeyed is refused" of `TestEndpoints`.

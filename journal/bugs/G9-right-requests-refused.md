@@ -13,4 +13,6 @@ Fixed.
 The first fix credited only the completion itself, with no new record. Reading it again showed that of two uploads which end together,
 the second would still find the first charged twice.
 
+**Cost.** A part's record names its upload, from level 3. A bucket may pass its quota by the parts of a completed upload until they are dropped, and the endpoint reads a refused body on. The time was not measured.
+
 **Tests.** `TestG9_ALockMayLastUntilThisDateInSevenYears`, and the steps `G9` of `TestEndpoints`.

@@ -14,7 +14,6 @@ import (
 // the cycle that condemns its slots and in the one that reclaims them, and a restart may skip a cycle.
 const lingerEpochs = 3
 
-
 // EpochCommand returns the command that logs a cleanup epoch. The epoch never goes back.
 func EpochCommand(epoch vault.Cycle) []byte { return EpochCommandAt(epoch, 0) }
 
