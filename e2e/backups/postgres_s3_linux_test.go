@@ -84,7 +84,7 @@ func TestTheBarmanRecipeRefusesAClonesWAL(t *testing.T) {
 	archive := strings.NewReplacer("%f", segment, "%p", "./"+segment).Replace(strings.Split(blocks[0], "'")[1])
 	archive = "set +e; " + archive // as in PostgreSQL's shell
 	partial := strings.ReplaceAll(archive, segment, segment+".partial")
-	r.run("echo promoted > " + segment + ".partial\n" + partial) // Barman gives that for a segment that it lacks
+	r.run("echo promoted > " + segment + ".partial\n" + partial) // Barman would give that in place of the segment
 	r.run("echo real > " + segment + "\n" + archive)
 	r.run(archive) // as after a crash
 	require.Error(t, r.shell("echo clone > "+segment+"\n"+archive).Run())

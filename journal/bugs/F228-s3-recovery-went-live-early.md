@@ -8,8 +8,10 @@ Fixed in the manual.
 
 **Cause.** `restore_command` passed on exits that PostgreSQL takes for the end of the WAL. The recovery's target stayed in `postgresql.auto.conf`. Barman gives `X.partial` for a missing `X`, and the recipe compared with that.
 
-**Fix.** Both recipes turn every exit but 1 into 255, and end by removing the settings. Barman's archiving stores first, under the tag that refuses a taken name, and compares only after a failure.
+**Fix.** Both recipes turn every exit but 1 into 255, and end by removing the settings. Barman's archiving leaves `.partial` segments out.
 
-**Cost.** An outage stops the recovering server, which must be started again. The archiving now rests on the tag alone, so it needs this release's endpoint. Unlike `wal-fetch`, neither tool tells a missing segment from the WAL's end.
+**A try that failed.** Storing first, and comparing only after a refusal. The test's repeat then failed: Barman 3.4 gives `X.partial` even when it has `X`, and so would in a recovery.
+
+**Cost.** An outage stops the recovering server, which must be started again. What a standby got of the old timeline's last segment is recovered only by following the new timeline. Unlike `wal-fetch`, neither tool tells a missing segment from the WAL's end.
 
 **Test.** `TestBarmanRecoversToAMomentOverS3`, `TestPgBackRestRecoversToAMomentOverS3` and `TestTheBarmanRecipeRefusesAClonesWAL`.

@@ -6,7 +6,7 @@ Fixed.
 
 **Cause.** The manual's `archive_command` looked first and then stored, with no condition. Barman cannot send one.
 
-**Fix.** The endpoint takes the tag `lockvault=once` for `If-None-Match: *`, and the recipe has Barman send that tag. It compares after a refusal, so that a repeat with the same bytes succeeds.
+**Fix.** The endpoint takes the tag `lockvault=once` for `If-None-Match: *`, and the recipe has Barman send that tag. It still looks first, so that a repeat with the same bytes succeeds.
 
 Storing the segment with another tool would have copied Barman's layout into the recipe. Recognising Barman by its user agent would have changed its behaviour unasked.
 
