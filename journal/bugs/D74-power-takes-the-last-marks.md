@@ -30,7 +30,8 @@ The rule replaced two special cases. Each node used to choose a backup to name, 
 
 **A wrong guess, found by reading.** A named commit counted as present if the log had any record of its ID. But an old log ends the uploads that it finds open, and that leaves a record. Now only a backup or its removal counts.
 
-**What is left.** A node knows the order of filing only since its own start. For a commit from before that, and with none since, it names that commit itself. The count still covers such a case, unless other commits are undecided too.
+**After a start.** A node knows the order of filing only since its own start. Asked to mark commits from before that, 0.6.0 named the first of them, so disks from between two could pass if an undecided commit made up the count.
+The node now finds the last one from the indexes at which their refs were filed. It passes over backups that were changed since, as a lock files the refs anew. `TestR16_ANodeThatHasJustStartedNamesTheLastCommit` shows the wrong name, but does not go on to a wrong answer.
 
 **Tests.** `TestR16_ALossOfPowerTakesTheMarkOfNoAcknowledgedBackup` cuts the power at the acknowledgement, for an upload and a group from each home. `TestR16_AnUndecidedCommitDoesNotPassForAnAcknowledgedOne` needs the name.
 `TestR16_ABackupIsNotAcknowledgedWhileEitherSiteCannotMarkIt`. All fail without the fix.

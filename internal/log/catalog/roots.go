@@ -92,6 +92,30 @@ func Roots(r rsm.Reader, generation uint32, after uint64) iter.Seq2[uint64, []by
 	}
 }
 
+// LastFiledSince returns the last backup that the log has filed, of some and those after them that both sites have.
+// It passes over any that has been changed, since that may have filed its refs anew.
+func LastFiledSince(r rsm.Reader, ids []vault.BackupID) vault.BackupID {
+	last, after := ids[0], uint64(0)
+	consider := func(id vault.BackupID) {
+		if b := GetBackup(r, id); b.GetRootIndex() > after && b.History == nil && AtBothSites(r, id) {
+			last, after = id, b.RootIndex
+		}
+	}
+	for _, id := range ids {
+		consider(id)
+	}
+	if after == 0 {
+		return last
+	}
+	for _, generation := range Generations(r) {
+		end := rsm.PrefixEnd(rootTable.key().u32(generation.ID))
+		for k := range r.Scan(rootTable.key().u32(generation.ID).u64(after+1), end) {
+			consider(vault.BackupID(k[prefixSize+4+8:]))
+		}
+	}
+	return last
+}
+
 // UploadRoots yields the encoded refsets that open uploads pin outside the
 // generations: their checkpoints, and parents that have been removed (R9).
 func UploadRoots(r rsm.Reader) iter.Seq[[]byte] {

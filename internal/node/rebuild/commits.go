@@ -143,10 +143,10 @@ func (s *Service) markHere(ids []vault.BackupID) ([]struct{}, error) {
 	state, release := s.Log.Snapshot()
 	newest, place := m.filed.last(func(id vault.BackupID) bool { return catalog.AtBothSites(state, id) })
 	level := confirmedIn(state)
-	release()
 	if place == 0 {
-		newest = unseen[0]
+		newest = catalog.LastFiledSince(state, ids)
 	}
+	release()
 	marks := &Marks{Committed: level.Committed, Milestones: []*Milestone{{Backup: newest[:], Era: level.Era}}}
 	if !s.raiseAt(context.Background(), s.Peers.Members(), marks) {
 		return nil, errTooFewMarks

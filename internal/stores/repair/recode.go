@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
 const (
@@ -102,7 +103,11 @@ func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) er
 			return sum
 		}
 		slices.SortStableFunc(groups, func(a, b []*packdir.Pack) int { return cmp.Compare(roomOf(a), roomOf(b)) })
-		widened, err := s.widenSome(ctx, groups[:min(len(groups), batchPacks)])
+		widened, err := s.widenSome(ctx, groups[:min(len(groups), batchPacks)], s.packs.Cell().WriteCopyIfFits)
+		if vault.KindOf(err) == vault.Full && widened == 0 && compacted && s.config.Peers.Map().Level() >= vault.GuardLevel {
+			// The copies of 0.6.0 left no room.
+			widened, err = s.widenSome(ctx, groups[:min(len(groups), batchPacks)], s.packs.Cell().WriteWidened)
+		}
 		full := vault.KindOf(err) == vault.Full
 		if full && (widened > 0 || !compacted) {
 			err = s.Compact(ctx)
@@ -125,9 +130,9 @@ func (s *Service) twinKeepsMembers(ctx context.Context, p *packdir.Pack) bool {
 }
 
 // widenSome ends at the first failure, and returns how many it has done.
-func (s *Service) widenSome(ctx context.Context, groups [][]*packdir.Pack) (int, error) {
+func (s *Service) widenSome(ctx context.Context, groups [][]*packdir.Pack, write shard.Writer) (int, error) {
 	for i, group := range groups {
-		if err := s.merge(ctx, group, s.packs.Cell().WriteCopyIfFits); err != nil {
+		if err := s.merge(ctx, group, write); err != nil {
 			return i, err
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
 
@@ -200,24 +199,27 @@ func TestAWidePackThatBothLogsHaveForgottenIsFoundOnTheDisks(t *testing.T) {
 }
 
 // Copies now leave the headroom alone while there are narrowed packs. Those of 0.6.0 did not.
-func TestKnownBug_F171_ARefillThatHasUsedItsHeadroomWidensNothing(t *testing.T) {
-	var narrowed uint64
+func TestARefillThatHasUsedItsHeadroomStillWidensItsPacks(t *testing.T) {
 	inWideCells(t, func(t *testing.T, c *packstest.Cluster) {
-		halt(c, 9, 10, 11)
-		for range 8 {
-			storeAs(c, wide, packstest.RandomChunks(32, 32<<10), 0, wideWest)
-		}
-		require.EqualValues(t, 8, totalsAt(c, 0).NarrowedPacks)
-		for i, n := range c.Nodes[:wideWest] {
-			n.Capacity = 1 // the three that came late have filled up too
-			if n.Copying.Store(true); i < 9 {
-				n.Capacity += n.Disk().Space().Used
-				n.Halt()
+		const packs = 240
+		for down := 0; down < wideWest; down += 3 { // by turns, so that all the disks fill
+			halt(c, down, down+1, down+2)
+			for range packs / 4 {
+				storeAs(c, wide, packstest.RandomChunks(8, 8<<10), (down+3)%wideWest, wideWest)
 			}
+			for i := range 3 {
+				c.Start(down + i)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		for i, n := range c.Nodes[:wideWest] {
+			n.Capacity = n.Disk().Space().Used * 40 / 39 // half of the headroom is used, which is all that copies may take
+			n.Copying.Store(true)
+			n.Halt()
 			c.Start(i)
 		}
+		require.EqualValues(t, packs, totalsAt(c, 0).NarrowedPacks)
 		time.Sleep(20 * time.Minute)
-		narrowed = totalsAt(c, 0).NarrowedPacks
-	})
-	knowntest.Expect(t, narrowed == 0, "a refill makes room by widening its packs")
+		require.Zero(t, totalsAt(c, 0).NarrowedPacks)
+	}, func(n *packstest.Node) { n.Peer.Map().Settings.FormatLevel = uint32(vault.GuardLevel) })
 }

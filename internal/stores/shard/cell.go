@@ -68,6 +68,7 @@ type spread struct {
 	shards   [][]byte
 	begun    uint64
 	copied   bool
+	widened  bool
 	spares   []*site.Node
 	outcomes chan putOutcome
 	latest   [pack.MaxShards]vault.NodeID
@@ -177,7 +178,7 @@ func (w *spread) send(ctx context.Context, index int) bool {
 	w.sent++
 	go func() {
 		cold := index >= w.geometry.Data() || ctx.Value(coldKey{}) != nil
-		request := &PutRequest{Shard: w.shards[index], Begun: w.begun, Copied: w.copied, Cold: cold}
+		request := &PutRequest{Shard: w.shards[index], Begun: w.begun, Copied: w.copied, Widened: w.widened, Cold: cold}
 		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), request)
 		if err == nil {
 			w.cell.mu.Lock()

@@ -20,7 +20,7 @@ func (s *Store) Repair(ctx context.Context, raw []byte, needed refset.Slots, beg
 }
 
 // purpose says why a shard is put, if it is not a new pack's.
-type purpose struct{ repair, copied, cold bool }
+type purpose struct{ repair, copied, widened, cold bool }
 
 func (s *Store) extend(ctx context.Context, raw []byte, needed refset.Slots, begun uint64, why purpose) error {
 	parsed, err := pack.Parse(raw)

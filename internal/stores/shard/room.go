@@ -35,6 +35,20 @@ func (c *Cell) WriteCopyIfFits(
 	return c.WriteCopy(ctx, id, g, slots, chunks, sum, begun)
 }
 
+// WriteWidened is WriteCopyIfFits for a pack that takes the place of a narrowed one. It fits where copies have taken all that they may.
+func (c *Cell) WriteWidened(
+	ctx context.Context, id vault.PackID, g pack.Geometry, slots refset.Slots, chunks []pack.Chunk, sum uint32, begun uint64,
+) ([]uint32, error) {
+	room, err := c.roomFor(ctx, g, &RoomRequest{Widened: true})
+	if err != nil {
+		return nil, err
+	}
+	if int64(g.ShardBytes(slots, chunks)) > room {
+		return nil, CellFull(g)
+	}
+	return c.write(ctx, &spread{geometry: g, begun: begun, copied: true, widened: true}, id, slots, chunks, sum)
+}
+
 // CheckRoom fails as Full unless enough nodes for a pack would each take so many bytes from WriteCopy.
 func (c *Cell) CheckRoom(ctx context.Context, g pack.Geometry, bytes int64) error {
 	room, err := c.RoomForCopies(ctx, g)
@@ -47,13 +61,17 @@ func (c *Cell) CheckRoom(ctx context.Context, g pack.Geometry, bytes int64) erro
 // RoomForCopies returns the bytes of shards that enough nodes for a pack each say they would take from WriteCopy.
 // It may be below zero.
 func (c *Cell) RoomForCopies(ctx context.Context, g pack.Geometry) (int64, error) {
+	return c.roomFor(ctx, g, &RoomRequest{})
+}
+
+func (c *Cell) roomFor(ctx context.Context, g pack.Geometry, request *RoomRequest) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	nodes := site.Placement(c.peers, nil)
 	replies := make(chan *RoomReply, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			reply, err := roomMethod.Call(ctx, c.peers.Node(node.NodeID()), &RoomRequest{})
+			reply, err := roomMethod.Call(ctx, c.peers.Node(node.NodeID()), request)
 			if err != nil {
 				reply = nil
 			}
@@ -103,7 +121,10 @@ func nthLargest(rooms []int64, n int) int64 {
 	return rooms[len(rooms)-n]
 }
 
-func (s *Store) serveRoom(context.Context, *vault.Identity, *RoomRequest) (*RoomReply, error) {
-	reserved := s.reserved.Load()
-	return &RoomReply{ForCopies: s.Space().roomFor(takeoverShare) - reserved}, nil
+func (s *Store) serveRoom(_ context.Context, _ *vault.Identity, request *RoomRequest) (*RoomReply, error) {
+	reserved, of := s.reserved.Load(), takeoverShare
+	if request.Widened {
+		of = replacementShare
+	}
+	return &RoomReply{ForCopies: s.Space().roomFor(of) - reserved}, nil
 }

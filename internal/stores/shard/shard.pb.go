@@ -29,7 +29,9 @@ type PutRequest struct {
 	// The other site has the pack already, so the shard may use some of the headroom.
 	Copied bool `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
 	// No restore is likely to read it soon.
-	Cold          bool `protobuf:"varint,440,opt,name=cold,proto3" json:"cold,omitempty"`
+	Cold bool `protobuf:"varint,440,opt,name=cold,proto3" json:"cold,omitempty"`
+	// It takes the place of a narrowed pack, so it may use more of the headroom than a copy (level 3).
+	Widened       bool `protobuf:"varint,920,opt,name=widened,proto3" json:"widened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *PutRequest) GetCold() bool {
 	return false
 }
 
+func (x *PutRequest) GetWidened() bool {
+	if x != nil {
+		return x.Widened
+	}
+	return false
+}
+
 type PutReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FreeBytes     int64                  `protobuf:"varint,1,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
@@ -137,7 +146,9 @@ func (x *PutReply) GetFreeBytes() int64 {
 }
 
 type RoomRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It asks about puts with `widened` instead (level 3).
+	Widened       bool `protobuf:"varint,920,opt,name=widened,proto3" json:"widened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +181,13 @@ func (x *RoomRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RoomRequest.ProtoReflect.Descriptor instead.
 func (*RoomRequest) Descriptor() ([]byte, []int) {
 	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RoomRequest) GetWidened() bool {
+	if x != nil {
+		return x.Widened
+	}
+	return false
 }
 
 type RoomReply struct {
@@ -556,17 +574,19 @@ var File_internal_stores_shard_shard_proto protoreflect.FileDescriptor
 
 const file_internal_stores_shard_shard_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/shard/shard.proto\x12\x0flockvault.shard\"e\n" +
+	"!internal/stores/shard/shard.proto\x12\x0flockvault.shard\"\x80\x01\n" +
 	"\n" +
 	"PutRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\x04R\x05begun\x12\x16\n" +
 	"\x06copied\x18\x03 \x01(\bR\x06copied\x12\x13\n" +
-	"\x04cold\x18\xb8\x03 \x01(\bR\x04cold\")\n" +
+	"\x04cold\x18\xb8\x03 \x01(\bR\x04cold\x12\x19\n" +
+	"\awidened\x18\x98\a \x01(\bR\awidened\")\n" +
 	"\bPutReply\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"\r\n" +
-	"\vRoomRequest\"*\n" +
+	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"(\n" +
+	"\vRoomRequest\x12\x19\n" +
+	"\awidened\x18\x98\a \x01(\bR\awidened\"*\n" +
 	"\tRoomReply\x12\x1d\n" +
 	"\n" +
 	"for_copies\x18\x01 \x01(\x03R\tforCopies\"R\n" +

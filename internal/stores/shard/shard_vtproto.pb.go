@@ -27,6 +27,7 @@ func (m *PutRequest) CloneVT() *PutRequest {
 	r.Begun = m.Begun
 	r.Copied = m.Copied
 	r.Cold = m.Cold
+	r.Widened = m.Widened
 	if rhs := m.Shard; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -65,6 +66,7 @@ func (m *RoomRequest) CloneVT() *RoomRequest {
 		return (*RoomRequest)(nil)
 	}
 	r := new(RoomRequest)
+	r.Widened = m.Widened
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -275,6 +277,18 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Widened {
+		i--
+		if m.Widened {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Cold {
 		i--
 		if m.Cold {
@@ -379,6 +393,18 @@ func (m *RoomRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Widened {
+		i--
+		if m.Widened {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc0
 	}
 	return len(dAtA) - i, nil
 }
@@ -766,6 +792,9 @@ func (m *PutRequest) SizeVT() (n int) {
 	if m.Cold {
 		n += 3
 	}
+	if m.Widened {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -789,6 +818,9 @@ func (m *RoomRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Widened {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1049,6 +1081,26 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cold = bool(v != 0)
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Widened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Widened = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1170,6 +1222,26 @@ func (m *RoomRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: RoomRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Widened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Widened = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2115,6 +2187,26 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cold = bool(v != 0)
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Widened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Widened = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2236,6 +2328,26 @@ func (m *RoomRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: RoomRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Widened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Widened = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
