@@ -14,6 +14,8 @@ Fixed. Such a file or folder is named, with exit 7.
 
 Such a move leaves what a copy from outside and an unrelated deletion leave. So a backup now takes a census: it lists the tree once before its walk. A new file is named if it has the size and time of one that the census had, and that the walk did not meet in its place. A move during the census is over before the walk. A census of names alone would be cheaper, but would miss a move that renames.
 
-**Tests.** `TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed`, `TestC55_AFileThatAContainerMovesBetweenItsVolumesIsNamed` and `TestC55_AFileThatIsMovedBetweenMountsThatAreOneHereIsNamed`.
+**A mistake in that fix.** Size and time alone gave exit 7 every night where jobs copy a template and delete it again. A tester of the fixes (a model) showed that. The copy must now be born before the walk found the original gone. It must also lie in another folder, and if the original's folder has gone too, outside the nearest one that has stayed.
 
-**Cost.** Every tree but a snapshot is listed twice, and the client keeps 16 more bytes for each entry. Between mounts, a file that is copied in with its old time gives exit 7, if another folder has changed and is listed later.
+**Tests.** `TestC55_CopiesOfATemplateThatComeAndGoAreNoMoves`, `TestR17_AFileThatAMoveCopiesOnOneDeviceIsSavedOrNamed`, `TestC55_AFileThatAContainerMovesBetweenItsVolumesIsNamed` and `TestC55_AFileThatIsMovedBetweenMountsThatAreOneHereIsNamed`.
+
+**Cost.** Every tree but a snapshot is listed twice, and the client keeps 24 more bytes for each entry, and each folder's path. An unchanged backup of 100,000 files took 1.8 to 2.1 s against 1.3 to 1.8 s, in four alternate runs on a shared machine. Between mounts, a file that is copied in with its old time gives exit 7, if another folder has changed and is listed later.

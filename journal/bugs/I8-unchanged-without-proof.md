@@ -1,6 +1,6 @@
 # I8: Files counted as unchanged, or as found, without proof
 
-Partly fixed. A file that keeps moving among many folders can still be missed with exit 0 ([C80](C80-file-eludes-second-look.md)).
+Partly fixed. A file that keeps moving where its renames cannot be watched can still be missed with exit 0 ([C80a](C80a-moves-that-cannot-be-watched.md)).
 
 **Found by** a reviewer of the known limits (a model), by reading.
 

@@ -12,12 +12,18 @@ import (
 	"github.com/lockvault/lockvault/internal/client/source"
 )
 
-// missedDuring returns what a backup names, if a script runs between its folders "a" and "z".
-func missedDuring(t *testing.T, dir, script string, paths ...string) string {
+// withBirths returns a folder, or skips the test.
+func withBirths(t *testing.T, dir string) string {
 	var st unix.Statx_t
 	if require.NoError(t, unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &st)); st.Mask&unix.STATX_BTIME == 0 {
 		t.Skip("this file system records no births")
 	}
+	return dir
+}
+
+// missedDuring returns what a backup names, if a script runs between its folders "a" and "z".
+func missedDuring(t *testing.T, dir, script string, paths ...string) string {
+	withBirths(t, dir)
 	settle()
 	notes := newGateway(t, 1024).paths(source.Filter{}, during(t, dir, "sleep 0.03; "+script), paths...)
 	var missed []string
@@ -134,6 +140,34 @@ func TestC55_AFileThatIsMovedBetweenMountsThatAreOneHereIsNamed(t *testing.T) {
 		dir := t.TempDir()
 		writeFiles(t, dir, map[string]string{"a/f": "1", "m/f": "22", "z/sub/scan": "333"})
 		require.Equal(t, want, missedDuring(t, dir, script, dir), script)
+	}
+}
+
+func TestC55_CopiesOfATemplateThatComeAndGoAreNoMoves(t *testing.T) {
+	template := t.TempDir()
+	writeFiles(t, template, map[string]string{"sub/settings": "4444"})
+	for name, scripts := range map[string]map[string]string{ // by the folder that is about to be listed
+		"in turn":           {"a": "rm -r w/1", "z": "cp -a $t w/2"},
+		"overlapping":       {"w/1": "cp -a $t w/2; rm -r w/1"},
+		"while it is read":  {"w/1/sub": "cp -a $t w/2; rm -r w/1"},
+		"in another folder": {"a": "rm -r w/1", "z": "cp -a $t a/1"},
+	} {
+		dir := t.TempDir()
+		run := func(script string) {
+			require.NoError(t, exec.CommandContext(t.Context(), "/bin/sh", "-ec", "cd "+dir+"; t="+template+"; "+script).Run())
+		}
+		run("mkdir a w z; touch z/f; cp -a $t w/1")
+		settle()
+		for _, note := range newGateway(t, 1024).paths(source.Filter{}, func(job *Job, disk *source.Disk) {
+			job.Tree = listMeddler{disk, func(path string) {
+				if script, found := scripts[path]; found {
+					delete(scripts, path)
+					run("sleep 0.06; " + script)
+				}
+			}}
+		}, withBirths(t, dir)) {
+			require.NotContains(t, note, "unreadable", name)
+		}
 	}
 }
 

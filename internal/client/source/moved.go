@@ -32,7 +32,7 @@ type walkLog struct {
 	lacking bool   // something has vanished from one of those
 	mounts  mounts // after the walk
 	// isLikeUnmet is set after the walk: see census.unmet.
-	isLikeUnmet func(*Node) bool
+	isLikeUnmet func(n *Node, born time.Time) bool
 	// entered has the folders that only a search has met, with their times as it entered them. That is zero if it was too recent to tell.
 	entered map[string]time.Time
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
@@ -289,7 +289,7 @@ func (l *walkLog) wasThere(d *Disk, in handle, n *Node, taken time.Time, inodeMe
 	case l.predates(born):
 		return !inodeMet
 	default:
-		return l.predates(n.ModTime) && !l.hasMet(byLikeness, n) && (l.isLikeUnmet(n) || l.mayHaveCrossed(d, in, n, born))
+		return l.predates(n.ModTime) && !l.hasMet(byLikeness, n) && (l.isLikeUnmet(n, born) || l.mayHaveCrossed(d, in, n, born))
 	}
 }
 

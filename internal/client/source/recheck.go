@@ -35,7 +35,7 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 		return
 	}
 	slices.Sort(l.met)
-	l.isLikeUnmet = d.census.unmet()
+	l.isLikeUnmet = d.census.unmet(d)
 	s := &search{l, ctx, d, missed, map[string]bool{}}
 	restless, rested := s.together(changed), false
 	for range maxLooks - 1 {

@@ -94,9 +94,7 @@ func (r *Review) Add(n *Node) {
 		}
 	}
 	r.walked.add(n, vanished)
-	if !vanished {
-		r.disk.census.meet(n)
-	}
+	r.disk.census.meet(n, vanished)
 	r.noteACLs(n)
 	r.noteMarked(n)
 	r.grounds.noteBlocks(r.disk, n)
