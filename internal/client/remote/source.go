@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -15,10 +16,11 @@ func (c *Cluster) CellOf(ctx context.Context, m *site.Map, source string) (vault
 	if len(cells) == 1 {
 		return cells[0], nil
 	}
-	for _, cell := range cells {
+	// If no cell lists any, the earlier ones are asked again, for a backup that is running or parked.
+	for i, cell := range slices.Concat(cells, cells[1:]) {
 		route := c.Anywhere(cell).Together(source).With(Query)
-		reply, err := api.List.Call(ctx, route, &api.ListRequest{Source: source, Limit: 1})
-		if err != nil || len(reply.Backups) > 0 {
+		reply, err := api.List.Call(ctx, route, &api.ListRequest{Source: source, Limit: 1, Begun: i >= len(cells)})
+		if err != nil || len(reply.Backups) > 0 || reply.Begun {
 			return cell, err
 		}
 	}

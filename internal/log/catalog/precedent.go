@@ -8,10 +8,8 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// PrecedentOf returns what a source's next backup is compared with, or nil if this cell has none of its backups, parked or not.
-func PrecedentOf(r rsm.Reader, source string) *Precedent { return PrecedentIn(r, source, 0) }
-
-// PrecedentIn is PrecedentOf for a backup of a series. Its files, bytes and baseline are that series' own, if it has a backup.
+// PrecedentIn returns what a source's next backup is compared with, or nil if this cell has none of its backups, parked or not.
+// Its files, bytes and baseline are the series' own, if that has a backup.
 func PrecedentIn(r rsm.Reader, source string, series uint32) *Precedent {
 	newest := LastInSeries(r, source, 0)
 	if newest == nil {

@@ -75,7 +75,7 @@ func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
 	} else {
 		m.chooseParent(u, c.NoParent)
 	}
-	u.MayPark, u.Alone = asked.MayPark, asked.Alone
+	u.MayPark, u.Alone, u.KeepsSource = asked.MayPark, asked.Alone, asked.KeepsSource
 	if u.Alone {
 		m.chooseParkedParent(u, c.NoParent)
 	}

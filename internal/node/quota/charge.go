@@ -46,9 +46,6 @@ func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error)
 	if limit == 0 {
 		return nil, nil
 	}
-	if err := s.checkCell(b.Upload); err != nil {
-		return nil, err
-	}
 	elsewhere, parked, err := s.usedAtBothSites(ctx, b.Source)
 	if err != nil {
 		return nil, s.note(b.Source, limit, err)
@@ -87,6 +84,9 @@ func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64,
 // judge holds a backup against the source's account at this replica and what it uses in other cells.
 // It allows others the rest of the quota.
 func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *api.Usage) (*catalog.Charge, error) {
+	if err := s.checkCell(b.Upload, elsewhere.Backups); err != nil {
+		return nil, err
+	}
 	now, err := s.refine(ctx, b.Source, func(*catalog.Account) bool { return true })
 	if err != nil {
 		return nil, err
@@ -103,7 +103,7 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *
 	if record > recordBytes {
 		charge.Record = record
 	}
-	charge.OnlyCell = elsewhere.Backups == 0
+	charge.OnlyCell = elsewhere.Backups == 0 && s.noneBegunEarlier(ctx, b.Source)
 	needed := elsewhere.Bytes + record + charge.Added
 	now, err = s.refine(ctx, b.Source, func(a *catalog.Account) bool { return a.AtMost+needed <= limit || a.AtLeast+needed > limit })
 	if err == nil && now.AtMost+needed > limit && api.IsBucket(b.Source) {

@@ -19,9 +19,6 @@ func (s *Service) ChargeParked(ctx context.Context, b Backup) (*catalog.Charge, 
 	if limit == 0 {
 		return nil, nil
 	}
-	if err := s.checkCell(b.Upload); err != nil {
-		return nil, err
-	}
 	beside, parked, err := s.usedBesideAccount(ctx, b.Source)
 	if err != nil {
 		return nil, err

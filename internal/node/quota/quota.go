@@ -37,6 +37,8 @@ type Config struct {
 	Limits Limits
 	// TwinHasParked reports whether the twin had any parked backup a moment ago.
 	TwinHasParked func(context.Context) (bool, error)
+	// BegunIn reports whether a cell has a backup of a source at either site, if only a running or parked one.
+	BegunIn func(ctx context.Context, cell vault.CellID, source string) (bool, error)
 }
 
 // Service judges one gateway's uploads.
@@ -70,12 +72,14 @@ func (s *Service) limitOf(u *catalog.Upload) uint64 {
 	return s.config.Limits.Of(u.Source)
 }
 
-// checkCell keeps a source from using its quota once in every cell.
-func (s *Service) checkCell(u *catalog.Upload) error {
-	belongs := s.config.Peers.Map().CellFor(u.Source) == u.ID().Cell()
-	if api.IsBucket(u.Source) { // it stays in the cell in which it was made, even while it is empty
-		belongs = slices.Contains(s.config.Peers.Map().CellsFor(u.Source), u.ID().Cell())
-	}
+// checkCell keeps a source from using its quota once in every cell. It may start in one that was its own before cells
+// were added, but not once it has backups elsewhere.
+func (s *Service) checkCell(u *catalog.Upload, backupsElsewhere uint64) error {
+	place := slices.Index(s.config.Peers.Map().CellsFor(u.Source), u.ID().Cell())
+	small := u.Began == 0 // it has no upload of its own
+	mayStart := backupsElsewhere == 0 && (u.KeepsSource || small)
+	// A bucket stays in the cell in which it was made, even while it is empty.
+	belongs := place == 0 || place > 0 && (mayStart || api.IsBucket(u.Source))
 	if !belongs {
 		s.config.Log.View(func(r rsm.Reader) { belongs = catalog.Newest(r, u.Source) != nil })
 	}

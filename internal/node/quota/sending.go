@@ -56,7 +56,7 @@ func (s *Service) Admit(u *catalog.Upload, bytes int) error {
 	if limit == 0 {
 		return nil
 	}
-	if err := s.checkCell(u); err != nil {
+	if err := s.checkCell(u, 0); err != nil {
 		return err
 	}
 	from := s.sender(u.Source)

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -14,19 +15,19 @@ import (
 
 // Release 0.3.0 moved sources to added cells, and left no record of which. So a source is also charged for its backups
 // in each cell that it may have had. No later release moves a source, so once those cells have none they are not asked
-// again: each backup's charge hands that finding on to the next.
+// again: each backup's charge hands that finding on to the next. It does not cover cells that were added after this one,
+// where a client may start at any time.
 
 var cellUsageCall = wire.NewMethod[api.UsageRequest, api.Usage]("quota.cellUsage", vault.RoleNode, wire.NeedsLeader)
 
 // usedElsewhere returns the sum of the source's accounts in other cells.
 func (s *Service) usedElsewhere(ctx context.Context, source string) (*api.Usage, error) {
 	sum := new(api.Usage)
-	var onlyCell bool
-	s.config.Log.View(func(r rsm.Reader) { onlyCell = catalog.Newest(r, source).GetCharge().GetOnlyCell() })
-	if onlyCell {
-		return sum, nil
+	cells, _ := s.laterAndEarlier(source)
+	if !s.foundOnlyHere(source) {
+		cells = s.config.Peers.Map().MayHaveHeld(source)
 	}
-	for _, cell := range s.config.Peers.Map().MayHaveHeld(source) {
+	for _, cell := range cells {
 		if cell == s.config.Peers.Self().CellID() {
 			continue
 		}
@@ -38,6 +39,36 @@ func (s *Service) usedElsewhere(ctx context.Context, source string) (*api.Usage,
 		sum.Bytes += used.Bytes
 	}
 	return sum, nil
+}
+
+func (s *Service) foundOnlyHere(source string) (found bool) {
+	s.config.Log.View(func(r rsm.Reader) { found = catalog.Newest(r, source).GetCharge().GetOnlyCell() })
+	return found
+}
+
+// laterAndEarlier returns the cells in which a source would have started after and before it would have in this one.
+func (s *Service) laterAndEarlier(source string) (later, earlier []vault.CellID) {
+	cells := s.config.Peers.Map().CellsFor(source)
+	place := slices.Index(cells, s.config.Peers.Self().CellID())
+	if place < 0 || api.IsBucket(source) {
+		return nil, nil
+	}
+	return cells[:place], cells[place+1:]
+}
+
+// noneBegunEarlier reports whether it is certain that no earlier cell has a backup of the source that is yet to commit.
+// One can still start there until this cell has a backup.
+func (s *Service) noneBegunEarlier(ctx context.Context, source string) bool {
+	_, earlier := s.laterAndEarlier(source)
+	if len(earlier) == 0 || s.foundOnlyHere(source) {
+		return true
+	}
+	var started bool
+	s.config.Log.View(func(r rsm.Reader) { started = catalog.Newest(r, source) != nil })
+	return started && !slices.ContainsFunc(earlier, func(cell vault.CellID) bool {
+		begun, err := s.config.BegunIn(ctx, cell, source)
+		return begun || err != nil
+	})
 }
 
 // usedIn asks a cell at this site, or else its twin. Like size, it fails for good if both stay silent.

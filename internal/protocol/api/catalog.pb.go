@@ -45,7 +45,11 @@ type ListRequest struct {
 	// In place of backups, only the source and the date of each that expired as its source's last. Positions are then names.
 	Lapsed bool `protobuf:"varint,170,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	// In place of backups, those that this site has parked.
-	Parked        bool `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
+	Parked bool `protobuf:"varint,460,opt,name=parked,proto3" json:"parked,omitempty"`
+	// Level 3, with source: asks for ListReply.begun.
+	Begun bool `protobuf:"varint,960,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Level 3, between nodes: only a precedent of this series.
+	Series        uint32 `protobuf:"fixed32,961,opt,name=series,proto3" json:"series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +161,20 @@ func (x *ListRequest) GetParked() bool {
 	return false
 }
 
+func (x *ListRequest) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
+func (x *ListRequest) GetSeries() uint32 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
 type ListReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Backups []*Backup              `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
@@ -165,7 +183,9 @@ type ListReply struct {
 	More       bool     `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	MapVersion uint64   `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// As in OpenReply.
-	Alone         bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
+	// Either site has a backup of the source in this cell, if only one that is running, parked or held back.
+	Begun         bool `protobuf:"varint,960,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +251,13 @@ func (x *ListReply) GetMapVersion() uint64 {
 func (x *ListReply) GetAlone() bool {
 	if x != nil {
 		return x.Alone
+	}
+	return false
+}
+
+func (x *ListReply) GetBegun() bool {
+	if x != nil {
+		return x.Begun
 	}
 	return false
 }
@@ -716,7 +743,7 @@ var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xa3\x02\n" +
+	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xd3\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -728,14 +755,17 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x05since\x18\x15 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x16 \x01(\x03R\x05until\x12\x17\n" +
 	"\x06lapsed\x18\xaa\x01 \x01(\bR\x06lapsed\x12\x17\n" +
-	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\"\xa5\x01\n" +
+	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\x12\x15\n" +
+	"\x05begun\x18\xc0\a \x01(\bR\x05begun\x12\x17\n" +
+	"\x06series\x18\xc1\a \x01(\aR\x06series\"\xbc\x01\n" +
 	"\tListReply\x12/\n" +
 	"\abackups\x18\x01 \x03(\v2\x15.lockvault.api.BackupR\abackups\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\fR\tpositions\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12\x14\n" +
-	"\x05alone\x18\x14 \x01(\bR\x05alone\"\xdc\x01\n" +
+	"\x05alone\x18\x14 \x01(\bR\x05alone\x12\x15\n" +
+	"\x05begun\x18\xc0\a \x01(\bR\x05begun\"\xdc\x01\n" +
 	"\rChangeRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12'\n" +
 	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x12\n" +

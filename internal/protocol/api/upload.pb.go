@@ -90,7 +90,9 @@ type BeginRequest struct {
 	// Level 3, for a backup of paths: what its manifest will have as paths, scan_started and zone_offset. That names its series.
 	Outline *Manifest `protobuf:"bytes,820,opt,name=outline,proto3" json:"outline,omitempty"`
 	// The backup can be read only once, so it must hear now which chunks of its parent are unreadable (level 3).
-	Stream        bool `protobuf:"varint,920,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stream bool `protobuf:"varint,920,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The client knows of a later cell for the source, and has found that it stays in this one (level 3).
+	Stays         bool `protobuf:"varint,960,opt,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *BeginRequest) GetOutline() *Manifest {
 func (x *BeginRequest) GetStream() bool {
 	if x != nil {
 		return x.Stream
+	}
+	return false
+}
+
+func (x *BeginRequest) GetStays() bool {
+	if x != nil {
+		return x.Stays
 	}
 	return false
 }
@@ -1106,7 +1115,7 @@ var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xc5\x02\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xdc\x02\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
@@ -1117,7 +1126,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\basked_at\x18\x0f \x01(\x03R\aaskedAt\x12\x13\n" +
 	"\x04park\x18\xcc\x03 \x01(\bR\x04park\x122\n" +
 	"\aoutline\x18\xb4\x06 \x01(\v2\x17.lockvault.api.ManifestR\aoutline\x12\x17\n" +
-	"\x06stream\x18\x98\a \x01(\bR\x06stream\"\xe7\x03\n" +
+	"\x06stream\x18\x98\a \x01(\bR\x06stream\x12\x15\n" +
+	"\x05stays\x18\xc0\a \x01(\bR\x05stays\"\xe7\x03\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +

@@ -36,6 +36,7 @@ func (m *BeginRequest) CloneVT() *BeginRequest {
 	r.Park = m.Park
 	r.Outline = m.Outline.CloneVT()
 	r.Stream = m.Stream
+	r.Stays = m.Stays
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -460,6 +461,18 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stays {
+		i--
+		if m.Stays {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3c
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Stream {
 		i--
@@ -1473,6 +1486,9 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.Stream {
 		n += 3
 	}
+	if m.Stays {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2088,6 +2104,26 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stream = bool(v != 0)
+		case 960:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stays", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stays = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4716,6 +4752,26 @@ func (m *BeginRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stream = bool(v != 0)
+		case 960:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stays", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stays = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,13 +19,14 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/gateway"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// withSplitSource runs a test while a source's first backup, of "first", waits in cell 0. Its second is in a cell that was added since.
-func withSplitSource(t *testing.T, first client.BackupOptions, test func(s *nodetest.Steered, save func(name string, seed uint64) error, finishFirst func() error)) {
+// beforeACellIsAdded runs a test on one cell, with a source that would start in the second.
+func beforeACellIsAdded(t *testing.T, test func(t *testing.T, s *nodetest.Steered, source string)) {
 	t.Parallel()
 	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.CatalogCells = 2 }, func(t *testing.T, s *nodetest.Steered) {
 		grown, source := s.Secrets.Map.CloneVT(), ""
@@ -33,29 +34,59 @@ func withSplitSource(t *testing.T, first client.BackupOptions, test func(s *node
 		for i := 0; source == "" || grown.CellFor(source) != 1; i++ {
 			source = fmt.Sprint("db-", i)
 		}
+		test(t, s, source)
+	})
+}
+
+func addCell(s *nodetest.Steered) {
+	s.Boot(s.Reshape(s.WithNodes(s.WithNodes(new(client.Reshaping), 0, 1, config.MinCellNodes), 1, 1, config.MinCellNodes)))
+	s.Healthy()
+	time.Sleep(nodetest.SettleTime)
+}
+
+// startFirst begins a backup of the stream "first" at west, which waits for its end.
+func startFirst(s *nodetest.Steered, content []byte, options client.BackupOptions) (finish func() error) {
+	data, producer := io.Pipe()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := s.Client("west").Backup(s.T.Context(), client.Stream("first", data), options)
+		ended <- err
+	}()
+	s.T.Cleanup(func() { _ = producer.Close() })
+	_, err := producer.Write(content)
+	require.NoError(s.T, err)
+	time.Sleep(3 * time.Second)
+	return func() error { return errors.Join(producer.Close(), <-ended) }
+}
+
+// hideUncommitted has clients choose a cell as those of 0.6.0 do, or as any does while the other site is away.
+func hideUncommitted(s *nodetest.Steered) {
+	s.Steer(func(call *nodetest.HeldCall) error {
+		if asked, is := call.Request.(*api.ListRequest); is && asked.Begun && call.From.Config.Self().Cell == 0 {
+			return nil
+		}
+		return call.Send()
+	})
+}
+
+// withSplitSource runs a test while a source's first backup, of "first", waits in cell 0. Its second is in a cell that was added since.
+func withSplitSource(t *testing.T, first client.BackupOptions, test func(s *nodetest.Steered, save func(name string, seed uint64) error, finishFirst func() error)) {
+	beforeACellIsAdded(t, func(t *testing.T, s *nodetest.Steered, source string) {
 		first.Source = source
-		data, producer := io.Pipe()
-		ended := make(chan error, 1)
-		go func() {
-			_, err := s.Client("west").Backup(t.Context(), client.Stream("first", data), first)
-			ended <- err
-		}()
-		_, err := producer.Write(segment(1))
-		require.NoError(t, err)
-		time.Sleep(3 * time.Second)
-		s.Boot(s.Reshape(s.WithNodes(s.WithNodes(new(client.Reshaping), 0, 1, config.MinCellNodes), 1, 1, config.MinCellNodes)))
-		s.Healthy()
-		time.Sleep(nodetest.SettleTime)
+		finishFirst := startFirst(s, segment(1), first)
+		addCell(s)
 		backUp := func(name string, seed uint64) (*client.BackupResult, error) {
 			return s.Client("west").Backup(t.Context(), client.Stream(name, bytes.NewReader(segment(seed))), client.BackupOptions{Source: source, Once: true})
 		}
+		hideUncommitted(s)
 		second, err := backUp("second", 1)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, second.ID.Cell())
+		s.Steer(nil)
 		test(s, func(name string, seed uint64) error {
 			_, err := backUp(name, seed)
 			return err
-		}, func() error { return errors.Join(producer.Close(), <-ended) })
+		}, finishFirst)
 	})
 }
 
