@@ -145,7 +145,7 @@ func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) erro
 		for _, b := range page.Backups[len(page.details):] {
 			request.Backups = append(request.Backups, b.Id)
 		}
-		reply, err := c.details(ctx, page.cell, request)
+		reply, kind, err := c.details(ctx, page.cell, request)
 		if err != nil {
 			return err
 		}
@@ -154,7 +154,7 @@ func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) erro
 		}
 		for _, d := range reply.Details {
 			if d.Failure != "" && needed {
-				return vault.Errorf(Unavailable, "read a backup's labels: %s", d.Failure)
+				return vault.Errorf(kind, "read a backup's labels: %s", d.Failure)
 			}
 			page.details = append(page.details, detailsOf(d.Manifest))
 		}
@@ -163,14 +163,15 @@ func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) erro
 }
 
 // details asks again, of either site, if one cannot read some. If neither can read all, the first answer stands.
-func (c *Client) details(ctx context.Context, cell vault.CellID, request *api.DetailsRequest) (*api.DetailsReply, error) {
+// It also returns the kind of the failures that are left: a whole answer lacks only the backups whose keys are lost.
+func (c *Client) details(ctx context.Context, cell vault.CellID, request *api.DetailsRequest) (*api.DetailsReply, vault.Kind, error) {
 	reply, err := api.GetDetails.Call(ctx, c.anywhere(cell).With(remote.Query), request)
 	if request.Whole = slices.ContainsFunc(reply.GetDetails(), func(d *api.Details) bool { return d.Failure != "" }); request.Whole {
 		if whole, err := api.GetDetails.Call(ctx, c.anywhere(cell).With(remote.Query), request); err == nil {
-			return whole, nil
+			return whole, Damaged, nil
 		}
 	}
-	return reply, err
+	return reply, Unavailable, err
 }
 
 func detailsOf(manifest *api.Manifest) *Details {

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -28,14 +29,21 @@ func (c *Client) newestThatSaved(ctx context.Context, source, pattern string, at
 			continue
 		}
 		details, err := c.detailsOf(ctx, l)
+		if KindOf(err) == Damaged {
+			if sibling := c.siblingDetails(ctx, all, l); sibling != nil && !sibling.mayNameOnAnyDate(pattern) {
+				passed[l.Series] = true
+				continue
+			}
+			return nil, fmt.Errorf(`%w, and it may be the newest of %q: to take an earlier one, give the step an "at" before %s`,
+				err, pattern, l.Created.UTC().Format(time.RFC3339))
+		}
 		if err == nil && details.names(pattern) {
 			err = c.dropKeptTop(ctx, l, details)
 		}
 		if err != nil || details.names(pattern) {
 			return l, err
 		}
-		// The names within a series differ only by their dates, and by what redactions have taken.
-		passed[l.Series] = l.Series != 0 && !details.mayBeRedacted && len(details.Paths) > 0 && !slices.ContainsFunc(details.Paths, mayHoldDate.MatchString)
+		passed[l.Series] = l.Series != 0 && details.standsForSeries() && !slices.ContainsFunc(details.Paths, mayHoldDate.MatchString)
 	}
 	return nil, vault.Errorf(NotFound, "no such backup: source %q has none of %q by then%s", source, pattern, c.unheardNote())
 }
@@ -74,6 +82,44 @@ func (c *Client) detailsOf(ctx context.Context, l *Listing) (*Details, error) {
 
 func (d *Details) names(pattern string) bool {
 	return slices.ContainsFunc(d.Paths, func(path string) bool { return path == pattern || api.MatchSource(pattern, path) })
+}
+
+// siblingDetails tells what a backup whose key is lost has saved, by a whole one of its series. It returns nil if it finds none.
+func (c *Client) siblingDetails(ctx context.Context, all []*Listing, lost *Listing) *Details {
+	for _, l := range slices.Backward(all) {
+		if l.Series == 0 || l.Series != lost.Series || l.ID == lost.ID {
+			continue
+		}
+		details, err := c.detailsOf(ctx, l)
+		if err == nil && details.standsForSeries() {
+			return details
+		}
+		if err != nil && KindOf(err) != Damaged {
+			break
+		}
+	}
+	return nil
+}
+
+// standsForSeries reports whether the names in the rest of its series differ only by their dates, and by what redactions have taken.
+func (d *Details) standsForSeries() bool { return !d.mayBeRedacted && len(d.Paths) > 0 }
+
+var (
+	datedPart = regexp.MustCompile(`(?s)\d{4}(.*\d)?`)
+	globPart  = regexp.MustCompile(`(?s)[*?[{\\](.*[*?\]}\\])?`)
+)
+
+// mayNameOnAnyDate is names for the same paths with other dates. It goes by the fixed text at each end.
+func (d *Details) mayNameOnAnyDate(pattern string) bool {
+	wanted := globPart.Split(pattern, -1)
+	wantedHead, wantedTail := wanted[0], wanted[len(wanted)-1]
+	return d.names(pattern) || slices.ContainsFunc(d.Paths, func(path string) bool {
+		ends := datedPart.Split(path, -1)
+		head, tail := ends[0], ends[len(ends)-1]
+		sameHead := strings.HasPrefix(head, wantedHead) || strings.HasPrefix(wantedHead, head)
+		sameTail := strings.HasSuffix(tail, wantedTail) || strings.HasSuffix(wantedTail, tail)
+		return len(ends) > 1 && sameHead && sameTail
+	})
 }
 
 // maxOthers bounds the series whose details one choice reads. A source may give every backup a name of its own.
@@ -177,7 +223,14 @@ func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) e
 	for _, other := range others {
 		details := other.Details
 		if details == nil && other.inTurn {
-			if details, err = c.detailsOf(ctx, other.Listing); err != nil {
+			details, err = c.detailsOf(ctx, other.Listing)
+			if KindOf(err) == Damaged {
+				details = c.siblingDetails(ctx, recent, other.Listing)
+				if details != nil || t.step.Saved != "" { // a step that says what it wants needs nothing of a series that is lost
+					err = nil
+				}
+			}
+			if err != nil {
 				return err
 			}
 		}
