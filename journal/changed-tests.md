@@ -340,3 +340,18 @@ Each change that removes or alters a line of a test, a checker or a rig was read
 | `TestN63_AJobThatSavesDoesNotHideOneThatFails` | Its machines now have jobs and a last contact. | As strict. |
 | `BenchmarkLargeObjects` and `BenchmarkNightlyDumps` | The first reads a download in 1 MiB blocks, and not 8 KiB. The second spreads its edits over the whole dump, and has more cases. | No check is lost, but their figures do not compare with earlier ones. |
 | `BenchmarkIdleFleet` | A call that the end of the run cancels is no failure. | As strict. |
+
+## Changes for 0.7.0
+
+A tester (a model) who did not write these read them.
+
+| Test or judge | Change | Verdict |
+| --- | --- | --- |
+| `TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisks...` | It runs at format level 2. | The old one is wrong at level 3, where F160 opens that key. It is narrower: it no longer shows `copying` for a dead key at level 3. |
+| `TestR16_ATwinOnOldDisks...StillFetching` | It sees the logged commit in the replicas. | As strict. |
+| `TestJ1_ARulingWithoutAnID...` | Its backups are made in another way. | As strict. |
+| `node/hung_test.go` | It demands that no file is added, where it counted one. | As strict. |
+| `TestMergeKnowsEveryFieldOfTheMap` | It counts two more fields, each with a rule and a test. | As strict. |
+| `judge/linear.py`, `not-expired` and `lone_site_approves_recovery` | See [the leads](leads/tests.md). | Stricter. |
+| The recorded check's frozen endpoints | A request that began before a long freeze ended may be told that its upload was silent. | A new excuse for a new fault, tied to one message. |
+| Its parked listings | Rows of sources that judge themselves are no phantoms, as in other listings. | Slightly laxer, and accepted. None of those sources parked before. |

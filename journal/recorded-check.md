@@ -570,3 +570,17 @@ The counts are from seeds 13101 to 13112.
 | Each chunk is kept once | **Missed:** S16. |
 | A failure stalls backups for 2 s at most | Met for a dead or paused node. **Missed** in N78 and N78a, and on starved cores. |
 | F10 to F12, F15, F17, F19, F29 and F34 | Not judged under load. |
+
+## Parked names and racing S3 writers, for 0.7.0
+
+Nothing sent `--once` with `--park` or under a policy, no endpoint was frozen, and the judge of shared keys forgave too much. These runs added that. They had only the clients of S3 and of archived logs, the crowd and the listers, under cuts, lost and paused sites and wrong clocks.
+
+| Seed | Code | Faults | Requests | Violations |
+| --- | --- | --- | --- | --- |
+| 33 | e991509c | 16 | 3,164 | G1 as `s3-wrong-object`, G2 as `s3-not-linearizable`, and G4 as `change-accepted-while-cut`. G3 did not show, so a client now watches each object for its hold. |
+| 35 | e991509c | 5 | 1,792 | The same, and G3 as `hold-forgotten`. |
+| 32 | 669fe39e | 15 | 3,057 | 10. One was a 503 from an endpoint that was frozen for longer than an upload may be silent, which now passes. The others followed a SIGHUP to an endpoint. |
+| 34 | 669fe39e | 16 | 3,634 | 4, after another SIGHUP. It came as the shell that had started the run ended. |
+| 34 | 669fe39e | 17 | 4,001 | None, with the run detached from that shell. |
+
+The archived logs showed no violation on e991509c either, so only the judge's own tests show that it can fail. Two short runs with all clients called their parked backups phantoms, which was the judge's error.

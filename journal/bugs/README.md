@@ -70,7 +70,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F58 | [A small backup hung in its commit, once](F58-small-backup-hung.md) | Open |
 | F59 | [A release that waited out a cut ended a hold that was placed meanwhile](F59-waiting-release-ended-a-later-hold.md) | Fixed |
 | F60 | [A backup takes five minutes to fail beside a half-started twin](F60-backup-waits-beside-a-blank-twin.md) | Open |
-| F61 | [An unchanged full backup raises an alarm after a quick one](F61-false-alarm-after-a-quick-job.md) | Open |
+| F61 | [An unchanged full backup raises an alarm after a quick one](F61-false-alarm-after-a-quick-job.md) | Fixed |
+| F62 | [Fast clocks in another history passed the last guard of a lock](F62-fast-clocks-passed-the-last-guard.md) | Fixed |
 | F100 | [A policy kept a quick backup in place of the full one](F100-quick-backup-displaced-the-full-one.md) | Fixed |
 | F101 | [An incomplete backup gave way to one that lacked more](F101-incomplete-backup-gave-way-to-a-worse-one.md) | Fixed |
 | F102 | [Jobs that ran at the same time forgot mounts](F102-overlapping-jobs-forgot-mounts.md) | Fixed |
@@ -87,14 +88,14 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F113 | [Old disks held back an expiry that fast clocks had made](F113-lawful-expiry-held-back.md) | Fixed |
 | F114 | [A parked backup that had lost chunks answered for a repeat](F114-broken-parked-backup-answered.md) | Fixed |
 | F115 | [A false alarm stayed behind a flawed parked backup](F115-false-alarm-behind-a-flawed-backup.md) | Fixed |
-| F116 | [Files that vanish for a night and come back encrypted raise no alarm](F116-files-vanish-and-come-back-encrypted.md) | Open |
+| F116 | [Files that vanish for a night and come back encrypted raise no alarm](F116-files-vanish-and-come-back-encrypted.md) | Fixed |
 | F117 | [A job that excluded each file of a mount forgot it](F117-excluded-files-hide-a-mount.md) | Fixed |
 | F118 | [The rule about what backups leave out went too far in five ways](F118-omissions-went-too-far.md) | Fixed |
-| F119 | [Among very many unreadable files, a missing share makes no gap](F119-gap-hidden-among-many-unread-files.md) | Open |
+| F119 | [Among very many unreadable files, a missing share makes no gap](F119-gap-hidden-among-many-unread-files.md) | Fixed |
 | F120 | [A blurred pattern let a reader guess the redacted name](F120-blurred-pattern-showed-the-name.md) | Fixed |
 | F121 | [A recovery said that a source had no backup of a path, after its newest was redacted](F121-redacted-copy-hid-its-series.md) | Fixed |
 | F122 | [A redacted copy outlived another history's erasure](F122-copy-outlived-another-historys-erasure.md) | Fixed |
-| F122a | [A file returns if one history redacted it and then erased the copy](F122a-other-historys-copy-has-gone.md) | Open |
+| F122a | [A file returns if one history redacted it and then erased the copy](F122a-other-historys-copy-has-gone.md) | Fixed |
 | F123 | [A restore did not sync all the folders that it made for its destination](F123-parent-folders-were-not-synced.md) | Fixed |
 | F124 | [A restore of deep folders failed under a low limit on open files](F124-restore-ran-out-of-open-files.md) | Fixed |
 | F125 | [A case closed over a PUT that waited for its turn](F125-case-closed-over-a-waiting-put.md) | Fixed |
@@ -147,6 +148,28 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F194 | [The pause in expiry was lost with the disks of the site that had counted it](F194-pause-lost-with-a-sites-disks.md) | Fixed |
 | F195 | [A cut during a hold on a source made the second site refuse listings](F195-cut-in-a-change-stopped-listings.md) | Fixed |
 | F196 | [Two restarted sites that had each revoked alone both refused to list credentials](F196-both-sites-refused-to-list-credentials.md) | Fixed |
+| F200 | [A quick job's empty backup let the full one turn empty](F200-quick-job-accepted-an-emptied-folder.md) | Fixed |
+| F201 | [WAL that both sites had parked in turn ended early](F201-wal-parked-in-turns-ended-early.md) | Fixed |
+| F202 | [A file's last whole copy expired on a machine that is always incomplete](F202-last-whole-copy-expired.md) | Fixed |
+| F203 | [A share that came back after ten nights raised a false alarm](F203-returning-share-raised-an-alarm.md) | Fixed |
+| F204 | [A machine with a mount could not park without its last backup's key](F204-machine-with-a-mount-could-not-park.md) | Fixed |
+| F205 | [A gap that the client does not list is kept for only 30 days](F205-unlisted-gap-is-hidden.md) | Open |
+| F206 | [The pause in expiry was shorter than cell 0's outage](F206-pause-was-shorter-than-the-outage.md) | Fixed |
+| F207 | [Old disks held back the expiry of a backup from before the upgrade](F207-old-record-held-an-expiry-back.md) | Fixed |
+| F220 | [A release that was held up ended a hold that was placed meanwhile](F220-moved-release-ended-a-later-hold.md) | Fixed |
+| F221 | [A protected copy keeps a file if the other history's copy goes first](F221-protected-copy-outlives-the-other.md) | Open |
+| F240 | [An erased trial of new paths failed a recovery](F240-erased-trial-failed-a-recovery.md) | Fixed |
+| F241 | [`latest` rolled back only one job's part of a `--path`](F241-rollback-of-part-of-a-path.md) | Fixed |
+| F242 | [`--delete` emptied a locked folder in a place that was no copy of the backup](F242-locked-folder-counted-as-one-file.md) | Fixed |
+| F243 | [The timer stood down for a path inside a folder that the job left out](F243-timer-path-in-a-cache.md) | Fixed |
+| F244 | [A mount kept a reinstated backup as erased](F244-mount-kept-a-backup-erased.md) | Fixed |
+| F245 | [A folder that a redaction had emptied kept its changed mode at a rollback](F245-emptied-folder-kept-its-mode.md) | Fixed |
+| F246 | [`recover` called a bucket back with one object](F246-bucket-recovered-as-one-object.md) | Fixed |
+| F247 | [`recover --restart --only` exited 0 and left wrong owners](F247-restart-left-wrong-owners.md) | Fixed |
+| F248 | [A dry run did not list a hard link that the rollback parts](F248-dry-run-hid-a-parted-link.md) | Fixed |
+| F249 | [A rollback failed on an unchanged symbolic link in an immutable folder](F249-unchanged-symlink-was-replaced.md) | Fixed |
+| F250 | [A default ACL on the destination stopped an ordinary user's restore](F250-default-acl-stopped-a-restore.md) | Fixed |
+| F251 | [An agent kept the time zone in which it started](F251-agent-kept-its-first-zone.md) | Fixed |
 | G1 | [A put was judged by its bucket as that was at the start](G1-put-judged-by-old-bucket.md) | Fixed |
 | G2 | [A multipart upload did not end with its commit](G2-upload-ends-twice.md) | Fixed |
 | G3 | [A legal hold was placed after the commit](G3-hold-after-the-commit.md) | Fixed |
@@ -174,7 +197,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | I3 | [The QEMU recipe saved a disk that the machine had left](I3-disk-no-longer-in-use.md) | Partly fixed |
 | I3a | [A clone behind a local forwarder gets the other disk's bytes](I3a-clone-behind-a-forwarder.md) | Fixed |
 | I4 | [A nested subvolume was saved as empty](I4-subvolume-saved-as-empty.md) | Fixed |
-| I4a | [A received btrfs snapshot is saved without a nested subvolume, and nothing is said](I4a-received-snapshot-hides-a-subvolume.md) | Partly fixed |
+| I4a | [A received btrfs snapshot is saved without a nested subvolume, and nothing is said](I4a-received-snapshot-hides-a-subvolume.md) | Fixed |
 | I5 | [The agent stopped the timer for paths that no job saved](I5-timer-stops-for-unsaved-paths.md) | Fixed |
 | I6 | [An image or a stream was saved torn, with exit 0](I6-image-or-stream-saved-torn.md) | Fixed |
 | I6a | [A file on a command's standard input is saved cut short](I6a-file-on-a-commands-input-is-saved-cut.md) | Fixed |
@@ -197,6 +220,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | J7 | [Cases missed a backup that had been parked](J7-cases-missed-parked-backups.md) | Fixed |
 | J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Partly fixed |
 | J9 | [Erasing a delete marker brought the deleted object back](J9-erasure-uncovered-a-deleted-object.md) | Fixed |
+| N60 | [A source that saves two things in turn reads all its files each time](N60-two-jobs-read-everything.md) | Open |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
 | Q1 | [A repeat of `--once` exited 0 and extended no lock](Q1-repeat-extended-nothing.md) | Fixed |
 | Q2 | [Policies expired backups that were saved once](Q2-policy-expired-names-saved-once.md) | Fixed |
@@ -222,8 +246,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | Y3 | [Without a quota, one machine can fill the cluster with locked data](Y3-no-default-quota.md) | Open |
 | Y9 | [A wide pack that both logs had forgotten was recorded as 4+2](Y9-forgotten-wide-pack-recorded-narrow.md) | Fixed |
 | Y11 | [A parked backup was listed after another source's newer one](Y11-parked-row-after-a-newer-one.md) | Fixed |
-| Y13 | [An exit 6 did not name its backup](Y13-exit-6-named-no-backup.md) | Partly fixed |
+| Y13 | [An exit 6 did not name its backup](Y13-exit-6-named-no-backup.md) | Fixed |
 | Y18 | [A backup of many large attributes took over 400 MB](Y18-attributes-outran-the-collector.md) | Fixed |
+| C80a | [A file that keeps moving unwatched can be missed with exit 0](C80a-moves-that-cannot-be-watched.md) | Open |
 
 ## Found in 0.5.0
 
@@ -558,7 +583,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C52 | [A pattern with `[!...]` left out files that it did not name](C52-class-matches-slash.md) | Fixed |
 | C53 | [`find --json` printed none of its matches after a failure](C53-json-rows-lost-on-failure.md) | Fixed |
 | C54 | [Every later backup saved another file's bytes](C54-twin-taken-as-unchanged.md) | Fixed |
-| C55 | [A file that moved on an overlay or between bind mounts was missed](C55-move-copies-on-one-device.md) | Partly fixed |
+| C55 | [A file that moved on an overlay or between bind mounts was missed](C55-move-copies-on-one-device.md) | Fixed |
 | C56 | [A new plan restored the backup that another plan had chosen days before](C56-recovery-takes-another-plans-choice.md) | Fixed |
 | C57 | [A killed `restore --tar` left an archive that tar took for whole](C57-killed-tar-reads-as-whole.md) | Fixed |
 | C58 | [The Go package went on reading a stream after `Backup` had returned](C58-read-outlives-backup.md) | Fixed |
@@ -583,7 +608,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C77 | [Root's backups lacked the attributes that an earlier backup could not see](C77-root-inherits-missing-attributes.md) | Fixed |
 | C78 | [A restore to XFS gave default ACLs to the wrong account](C78-xfs-copy-replaces-acl.md) | Fixed |
 | C79 | [A rollback emptied an encrypted folder that the backup could not read](C79-rollback-wipes-folder-without-key.md) | Fixed |
-| C80 | [A file that was renamed twice was missed with exit 0](C80-file-eludes-second-look.md) | Partly fixed |
+| C80 | [A file that was renamed twice was missed with exit 0](C80-file-eludes-second-look.md) | Fixed |
 | C81 | [A restore parted hard links inside a quota project](C81-links-parted-in-quota-project.md) | Fixed |
 | C82 | [A resume left hidden folders inside a quota project](C82-resume-leaves-hidden-folders.md) | Fixed |
 | C83 | [A blank ext4 disk passed the check for an empty source](C83-lost-and-found-hides-empty-disk.md) | Fixed |
