@@ -63,20 +63,26 @@ func (s *Service) checkOwnCell(ctx context.Context, source string) error {
 }
 
 // AwaitSettled fails, for another try, unless both sites have committed the backup and neither is known to be removing it.
+// A site that is refilling copies it ahead of the rest.
 func (s *Service) AwaitSettled(ctx context.Context, id vault.BackupID) error {
 	if _, err := committedCall.Call(ctx, s.config.Peers.Cell(id.Home(), id.Cell()), &Subject{Id: id[:]}); err != nil {
 		return vault.Rekind(vault.Unavailable, err)
 	}
-	settled := view(s, func(r rsm.Reader) bool {
+	listing := view(s, func(r rsm.Reader) *api.Backup {
 		b := catalog.GetBackup(r, id)
 		if b == nil || b.Unconfirmed {
-			return false
+			return nil
 		}
-		listing := s.Lister(r)(b)
-		return !listing.Unconfirmed && !listing.Copying
+		return s.Lister(r)(b)
 	})
-	if !settled {
+	if listing == nil || listing.Unconfirmed {
 		return vault.Errorf(vault.Busy, "backup %s has that name, and is being committed, copied or removed", id)
+	}
+	if !listing.Copying {
+		return nil
+	}
+	if err := s.config.Fetch(ctx, []vault.BackupID{id}); err != nil {
+		return vault.Errorf(vault.Busy, "backup %s has that name, and a site has yet to copy it: %v", id, err.Error())
 	}
 	return nil
 }
