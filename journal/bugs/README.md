@@ -47,7 +47,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F21 | [A policy's delay ran out while it could not be undone](F21-delay-ran-while-undo-was-refused.md) | Fixed |
 | F22 | [`site accept-old` revived revoked S3 keys, and took Object Lock off buckets](F22-accept-old-revives-s3-keys.md) | Fixed |
 | F23 | [A case closed while its redactions were unfinished](F23-case-closed-over-unfinished-redactions.md) | Fixed |
-| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Partly fixed |
+| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Fixed |
 | F25 | [Key shards of replaced nodes stayed on hosts in service](F25-replaced-nodes-keys-stayed.md) | Fixed |
 | F26 | [Revoking a helper's restore credential silenced a source's missed backups](F26-restore-credential-retired-a-source.md) | Fixed |
 | F27 | [`audit verify --since` took an export of the trail, and checked nothing](F27-export-passed-for-a-check.md) | Fixed |
@@ -67,9 +67,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F55 | [An erased object could be read from its hidden parts](F55-erased-object-stayed-in-hidden-parts.md) | Fixed |
 | F56 | [Endpoints and mounts never learnt of a replaced site](F56-endpoints-never-learnt-of-a-new-site.md) | Fixed |
 | F57 | [A node began and ended lives of its cell without pause](F57-node-began-and-ended-lives-without-pause.md) | Fixed |
-| F58 | [A small backup hung in its commit, once](F58-small-backup-hung.md) | Open |
+| F58 | [A small backup hung in its commit, once](F58-small-backup-hung.md) | The endless wait is fixed |
 | F59 | [A release that waited out a cut ended a hold that was placed meanwhile](F59-waiting-release-ended-a-later-hold.md) | Fixed |
-| F60 | [A backup takes five minutes to fail beside a half-started twin](F60-backup-waits-beside-a-blank-twin.md) | Open |
+| F60 | [A backup takes five minutes to fail beside a half-started twin](F60-backup-waits-beside-a-blank-twin.md) | Fixed |
 | F61 | [An unchanged full backup raises an alarm after a quick one](F61-false-alarm-after-a-quick-job.md) | Fixed |
 | F62 | [Fast clocks in another history passed the last guard of a lock](F62-fast-clocks-passed-the-last-guard.md) | Fixed |
 | F100 | [A policy kept a quick backup in place of the full one](F100-quick-backup-displaced-the-full-one.md) | Fixed |
@@ -130,7 +130,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F168 | [A site that was to be replaced got one second to answer](F168-old-site-got-one-second-to-answer.md) | Fixed |
 | F169 | [A narrowed refill stuck for a week after three disks had been swapped](F169-refill-stuck-after-three-disk-swaps.md) | Fixed |
 | F170 | [A dump failed beside unreadable chunks if its parent was a folder or an image](F170-dump-after-a-folder-failed.md) | Fixed |
-| F171 | [A refill that filled up under 0.6.0 stays stuck after the upgrade](F171-refill-that-filled-up-before-the-upgrade.md) | Open |
+| F171 | [A refill that filled up under 0.6.0 stays stuck after the upgrade](F171-refill-that-filled-up-before-the-upgrade.md) | Fixed |
 | F180 | [A backup expired while no hold on its source could be made](F180-expiry-while-no-hold-can-be-made.md) | Fixed |
 | F181 | [One site refused a hold as standing already, and the other had released it](F181-standing-hold-was-released-elsewhere.md) | Fixed |
 | F182 | [A backup was erased while only silent nodes had its hold](F182-lost-hold-on-silent-nodes.md) | Fixed |
@@ -158,6 +158,13 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F207 | [Old disks held back the expiry of a backup from before the upgrade](F207-old-record-held-an-expiry-back.md) | Fixed |
 | F220 | [A release that was held up ended a hold that was placed meanwhile](F220-moved-release-ended-a-later-hold.md) | Fixed |
 | F221 | [A protected copy keeps a file if the other history's copy goes first](F221-protected-copy-outlives-the-other.md) | Open |
+| F222 | [A node that had lost its copies of holds passed for one that had none](F222-emptied-state-folder-vouched-for-holds.md) | Fixed |
+| F223 | [A case stayed retained although a reinstated backup held its paths](F223-retained-over-a-reinstated-backup.md) | Fixed |
+| F224 | [Erased bytes that were gone were called overdue](F224-erased-bytes-called-overdue.md) | Fixed |
+| F225 | [A source's trail left out a hold that one site had placed on a pattern](F225-trail-omitted-a-lone-hold.md) | Fixed |
+| F226 | [A case advised removing a folder that held a ruled-out one](F226-advice-to-remove-a-ruled-out-folder.md) | Fixed |
+| F227 | [restic's recipe could not restore while a site was away](F227-restic-recipe-needed-writes.md) | Fixed |
+| F228 | [The recipes for Barman and pgBackRest could go live without archived rows](F228-s3-recovery-went-live-early.md) | Fixed |
 | F240 | [An erased trial of new paths failed a recovery](F240-erased-trial-failed-a-recovery.md) | Fixed |
 | F241 | [`latest` rolled back only one job's part of a `--path`](F241-rollback-of-part-of-a-path.md) | Fixed |
 | F242 | [`--delete` emptied a locked folder in a place that was no copy of the backup](F242-locked-folder-counted-as-one-file.md) | Fixed |
@@ -170,6 +177,18 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F249 | [A rollback failed on an unchanged symbolic link in an immutable folder](F249-unchanged-symlink-was-replaced.md) | Fixed |
 | F250 | [A default ACL on the destination stopped an ordinary user's restore](F250-default-acl-stopped-a-restore.md) | Fixed |
 | F251 | [An agent kept the time zone in which it started](F251-agent-kept-its-first-zone.md) | Fixed |
+| F260 | [A replacement took silent nodes to have their key shards](F260-unheard-node-vouched-for-keys.md) | Fixed |
+| F261 | [An `accept-old` on old disks stood in for silent nodes](F261-old-accept-old-stood-in-for-marks.md) | Fixed |
+| F262 | [A replacement undid a revocation that the old site had taken alone](F262-replacement-undid-a-lone-revocation.md) | Fixed |
+| F263 | [A reading that timed out was called a possible loss](F263-slow-reading-advised-accept-loss.md) | Fixed |
+| F264 | [An erasure slipped through before the first look for a second cluster](F264-erasure-before-the-first-look-for-a-rival.md) | Fixed |
+| F265 | [Status pointed to a fresh start while nodes with the log were down](F265-status-pointed-to-a-fresh-start.md) | Fixed |
+| F266 | [A cell whose cleanup cycle was ahead of its site's was never swept](F266-cell-ahead-of-its-sites-cleanup.md) | Fixed |
+| F267 | [A replaced site that had missed an upgrade kept erased keys](F267-replaced-site-missed-an-upgrade.md) | Fixed |
+| F280 | [A repeat of `--once` waited for its site's whole refill](F280-repeat-waited-for-the-whole-refill.md) | Fixed |
+| F300 | [A hold was dropped when it met a history with many more changes](F300-hold-lost-behind-many-changes.md) | Fixed |
+| F301 | [`cell add` split a source whose first backup was running or parked](F301-cell-add-splits-a-new-source.md) | Fixed |
+| F302 | [A dump's lost key stopped the recovery of its source's files](F302-lost-key-blocks-another-recovery.md) | Fixed |
 | G1 | [A put was judged by its bucket as that was at the start](G1-put-judged-by-old-bucket.md) | Fixed |
 | G2 | [A multipart upload did not end with its commit](G2-upload-ends-twice.md) | Fixed |
 | G3 | [A legal hold was placed after the commit](G3-hold-after-the-commit.md) | Fixed |
@@ -222,6 +241,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | J9 | [Erasing a delete marker brought the deleted object back](J9-erasure-uncovered-a-deleted-object.md) | Fixed |
 | N60 | [A source that saves two things in turn reads all its files each time](N60-two-jobs-read-everything.md) | Open |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
+| N78a | [An entry node that only clients could reach held up its backups](N78a-cut-off-entry-node-held-backups.md) | Fixed |
 | Q1 | [A repeat of `--once` exited 0 and extended no lock](Q1-repeat-extended-nothing.md) | Fixed |
 | Q2 | [Policies expired backups that were saved once](Q2-policy-expired-names-saved-once.md) | Fixed |
 | Q3 | [One site took two contents under a name, if either was parked](Q3-two-contents-beside-a-parked-name.md) | Fixed |
