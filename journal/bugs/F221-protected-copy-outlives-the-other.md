@@ -8,4 +8,6 @@ Open.
 
 **Cause.** Only the other copy tells what it lacks.
 
+**Left to try.** Nothing was built. A redaction's tombstone could keep the places of the removed entries in the tree's order, which give no name away.
+
 **Test.** `TestKnownBug_F221_AHeldCopyKeepsAFileIfTheOtherCopyGoesFirst`.

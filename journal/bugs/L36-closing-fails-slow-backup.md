@@ -24,5 +24,7 @@ A small backup whose source hangs now holds a closing up, as a large one does, a
 
 To commit it and reopen the case, as for a parked backup that returns, would break step 2 to save one retry. A parked backup may be the only copy, and this one's source is still there. To read the source again by itself would hide that the command began before the closing, and a stream cannot be read twice. For folders that is a choice and no proof, so the bug stays listed.
 
+**Built, and dropped.** The client was made to start again after such a closing. The known test then passed, and `TestASmallBackupThatReadBeforeACaseClosedIsNotMade` failed: a command that was running at the closing was committed unsearched. The client cannot tell a harmless backup from that one, by step 3.
+
 **Rejected.** Refusing stand-ins only as they arrive: their connections alone made a saturated night take half as long again (17 and 19 s, against 10 and 13).
 Keeping the paths, or hashes of them, for a while after the closing, to search the late backup. Its success or failure would let any machine of those sources test a guess at the paths.

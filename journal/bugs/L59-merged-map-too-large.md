@@ -16,6 +16,18 @@ That run needs 7 GB of memory, so it is not among the tests.
 
 **Still open.** A third full history, or a second merge before the first has been pruned, can pass the limit. It cannot rise much further: a node queues 10 MiB for another.
 
+**Built, and dropped.** A prototype encoded the command with zstd, by itself and with the logged map as its dictionary, so that it carries only the difference. It was run on full maps with random patterns, and not on whole nodes.
+
+| Histories | Merged map | Compressed | The merge as a difference | The logged map against itself |
+| --- | --- | --- | --- | --- |
+| 3 | 9.8 MB | 7.2 MB | 2.5 MB | 1 KB |
+| 4 | 13.1 MB | 9.6 MB | not run | not run |
+| 5 | 16.4 MB | 12.0 MB | 2.5 MB | 2 KB |
+| 6 | 19.6 MB | 14.4 MB | 2.6 MB | 3 KB |
+
+Compression gains one history, since a command holds 9.4 MB. The known test's names repeat, so it must not be the judge of compression.
+Differences fit the log, but the sixth history's map fits no message. A deposit cannot be a difference either, since it serves when the log that had its base is lost. So both only move the limit, at the price of a new format.
+
 **Weighed, and not built.** None of these makes a release work after any number of merges.
 
 | Option | Why it is not enough |

@@ -25,14 +25,14 @@
 | A lone hold on a source that is later than an erasure, and then old disks and `accept-old`, hold that erasure back. | Seen once by a tester, and on the safe side. | The old log cannot tell which came first, and the guard keeps data in doubt. |
 | A lone hold may end on the twin's tombstone before that is adopted. | It cannot after a start, by reading. | A cell calls its twin about holds only once it has compared itself (`rebuild/gate.go`), and has adopted all tombstones by then. |
 | A revocation that was made alone may never count as shared, so old images that lack only that would pass. | True by reading, and it gives no wrong answer. | Only a list of credentials shows it, and that is checked against all records. A thief's client would skip any check. |
-| A node of 0.6.0 that grants a job's request may put its paths into the audit trail. | Not settled. | By reading it is so, until every node of cell 0 is upgraded. |
-| A first officer's `issue` that exits 6 may leave an officer who has no credential. | Not settled. | It would err towards refusing. An officer from the secrets file can approve the next. |
+| A node of 0.6.0 that grants a job's request may put its paths into the audit trail. | True by reading, and it has no fix. | That release's own code writes the entry. It ends once every node of cell 0 is upgraded. |
+| A first officer's `issue` that exits 6 may leave an officer who has no credential. | It breaks no promise. | Exit 6 says that the change may have been made. The result errs towards refusing, and an officer from the secrets file can approve the next. |
 | `status` is healthy before the other site's marks cover a lone hold. | True by reading, and it breaks no promise. | At `healthy` both logs have the hold, and the nodes of the site that took it have their copies. Losing it takes that site's destruction, which exit 9 excepts, and old disks at the other in the same seconds. |
 | A report waits 10 s for a site that has no leader. | True. It is a cost of the fix. | [V12](../bugs/V12-dashboard-says-none-in-an-outage.md) |
 | After both cells 0 were paused for 37 s, two backups were gone 30 s later. | Fixed. | [F206](../bugs/F206-pause-was-shorter-than-the-outage.md) |
-| In a cut, the report's `parked` counts one site with `--site`, and `partial` is empty. | Not settled. | Seen by a tester. That figure still comes from `status`, and the dashboard's list from both sites. |
+| In a cut, the report's `parked` counts one site with `--site`, and `partial` is empty. | Shown, and fixed. | [F229](../bugs/F229-report-counted-one-sites-parked.md) |
 | A script that repeats its holds adds a placing in each cut, and so nears the limits. | True. It is a cost of the fix. | [F181](../bugs/F181-standing-hold-was-released-elsewhere.md). One release ends them all. |
 | A node with an emptied state folder counts as having shown its copies of lone holds. | Shown, and fixed. | [F222](../bugs/F222-emptied-state-folder-vouched-for-holds.md) |
-| At a restarted site alone, `job list` and `approval list` take 10 s to exit 5, and `report` takes 21 s. | Not settled. | The answers are right. |
+| At a restarted site alone, `job list` and `approval list` take 10 s to exit 5, and `report` takes 21 s. | It breaks no promise. | The answers are right, and they come. Only time is lost. |
 | A node vanished once under load, with no line in its log. | Not settled. | The same seed passed in a PID namespace of its own. |
 | A release of a hold on sources, or one that moves to another node during a cut, may end a hold that was placed while it waited. | Shown, and fixed. | [F220](../bugs/F220-moved-release-ended-a-later-hold.md) |

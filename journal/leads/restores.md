@@ -25,7 +25,7 @@ Developers and testers (all models) raised these, mostly from reading.
 | J5's test no longer reaches the check for a frozen endpoint. | Fixed | `TestJ5_ASmallPutThatAClosingMissedFails` fails without that check. |
 | Nodes that do not lead keep their place in a case's search, so `retained` may be wrong after catching up or `reinstate`. | Fixed | [F223](../bugs/F223-retained-over-a-reinstated-backup.md) |
 | A backup that expires between two reviews was the only one to show a hard link. | A documented limit | A case follows the links that its backups show. The result is the same as if that backup had expired just before the case was opened, and the manual now names this too. |
-| A ruling by 0.6.0 passes to another backup of the same source and millisecond, once its own has gone. | Not settled | It needs a case that was open at the upgrade, and the same lookalike in both. |
+| A ruling by 0.6.0 passes to another backup of the same source and millisecond, once its own has gone. | Shown, and open | [F230](../bugs/F230-old-ruling-passes-to-a-namesake.md) |
 | `case redact` exits 0 after an `erase --case` that exited 6. | No wrong closing | [F23](../bugs/F23-case-closed-over-unfinished-redactions.md): the closing waits for the key. |
 | `case show` advises removing an included folder that holds a ruled-out one. | Fixed | [F226](../bugs/F226-advice-to-remove-a-ruled-out-folder.md) |
 | A case on `p/_` redacts the S3 keys `p/./a` and `p/../a`. | As documented | `p/_/a` is the path of those objects, which `find` prints, and `case show` lists each as due. The manual no longer says to give a case the key. `TestACaseNamesAnObjectByThePathThatFindShows` |

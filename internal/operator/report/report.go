@@ -186,16 +186,18 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	}
 	t := newTally(status.Time.In(zone), window)
 	t.Catalogue, t.Rehearsal = catalogue, status.Rehearsal
+	var parked uint64
 	for _, site := range status.Sites {
 		t.Restores += site.Restores
 		t.HeldBack += site.HeldBack
-		t.Parked += site.Parked
+		parked += site.Parked
 	}
 	t.expect(credentials)
 	unheard, err := EachBackup(ctx, cluster, "", t.Made, t.add)
 	if err != nil {
 		return nil, fmt.Errorf("list the backups: %w", err)
 	}
+	t.Parked = max(t.Parked, parked) // the status or the listing may lack a site
 	t.Partial = append([]string{}, unheard...)
 	lapsed, err := cluster.LapsedSources(ctx) // after the backups, so that one which expires meanwhile is in either
 	if err != nil {

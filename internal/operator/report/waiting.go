@@ -61,8 +61,9 @@ func (c *Catalogue) readWaiting(ctx context.Context, cluster Cluster) {
 	c.Lacks.Approvals = c.noteUnread("The approvals", err) || c.apart
 }
 
-// addParked counts only a parked backup's holds. It also notes its source, so that one which has no other is missed too.
+// addParked counts only a parked backup itself and its holds. It also notes its source, so that one which has no other is missed too.
 func (t *tally) addParked(b Backup) {
+	t.Parked++
 	h := t.source(b.Source)
 	h.saw(b.Created)
 	h.parked = h.parked || !b.Created.Before(t.Window.From)

@@ -16,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -177,6 +178,17 @@ func TestJ5_AClosingWaitsForASlowSmallPut(t *testing.T) {
 }
 
 func TestJ1_ARulingWithoutAnIDCountsOnlyIfItsDateIsOneBackups(t *testing.T) {
+	require.Equal(t, []int{1, 1, 0}, lookalikesAfterOldRulings(t, false))
+}
+
+func TestKnownBug_F230_ARulingWithoutAnIDPassesToTheLastBackupOfItsDate(t *testing.T) {
+	lookalikes := lookalikesAfterOldRulings(t, true)
+	require.Len(t, lookalikes, 2)
+	knowntest.Expect(t, lookalikes[0] == 1, "a backup on which nobody has ruled stays a lookalike")
+}
+
+// lookalikesAfterOldRulings saves two backups of one date and a third, and includes the second and third as 0.6.0 did.
+func lookalikesAfterOldRulings(t *testing.T, eraseSecond bool) (lookalikes []int) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		c := newClinic(o)
 		// Unlike a walk of a disk, this takes no simulated time.
@@ -193,16 +205,19 @@ func TestJ1_ARulingWithoutAnIDCountsOnlyIfItsDateIsOneBackups(t *testing.T) {
 		for _, b := range all[1:] {
 			request.Links = append(request.Links, &api.Link{Path: []byte(c.at("snap/4471")), Source: "web", BackupCreated: b.Created.UnixMilli()})
 		}
+		if eraseSecond {
+			_, err := o.Erase(o.Ctx, all[1].ID)
+			require.NoError(o, err)
+		}
 		hand, done := o.ByHand(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
 		defer done()
 		reply, err := api.Search.Call(o.Ctx, hand.Route, request)
 		require.NoError(o, err)
-		var lookalikes []int
 		for _, finding := range reply.Findings {
 			lookalikes = append(lookalikes, len(finding.Lookalikes))
 		}
-		require.Equal(o, []int{1, 1, 0}, lookalikes)
 	})
+	return lookalikes
 }
 
 func TestACaseNamesAnObjectByThePathThatFindShows(t *testing.T) {

@@ -23,6 +23,7 @@ func TestV12_TheReportHasWhatEitherSiteTookAloneOrSaysThatItIsPartial(t *testing
 			require.Len(t, made.Catalogue.Held, held)
 			require.Equal(t, held, made.Catalogue.Holds[0].Backups)
 			require.Len(t, made.Catalogue.Parked, parked)
+			require.EqualValues(t, parked, made.Parked)
 			require.Len(t, made.Partial, unheard)
 			var rows strings.Builder
 			require.NoError(t, report.ExportHolds(c.Ctx, &rows, c.Client(siteName), time.Now()))

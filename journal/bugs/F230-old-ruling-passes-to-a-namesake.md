@@ -1,0 +1,15 @@
+# F230: A ruling by 0.6.0 can pass to another backup of its millisecond
+
+Open.
+
+**Found by** a model, by reading. The test below then showed it.
+
+**How it shows.** Two backups of one source, which are no S3 objects, commit in the same millisecond and have the same lookalike. An officer rules on one under 0.6.0. After the upgrade that one is erased or expires, and the ruling counts for the other, as it did under 0.6.0.
+
+**Cause.** Such a ruling names only a source and a date, and a tombstone keeps neither.
+
+**What was weighed.** Nothing was built. Asking again for every ruling of 0.6.0 would end this. But officers would have to repeat all rulings of their open cases, and a slip there is far likelier than this coincidence.
+
+**Left to try.** The audit trail of cell 0 names the backup of each ruling. A case could take the IDs from there once.
+
+**Test.** `TestKnownBug_F230_ARulingWithoutAnIDPassesToTheLastBackupOfItsDate`.
