@@ -10,6 +10,8 @@ Fixed from format level 3, so such a cell goes on after `upgrade finish`.
 
 **Fix.** Copies stop at half of the headroom. If not one pack can be widened even after a compaction, its shards may now fill three quarters, as other shards may whose earlier copy is about to go (`Cell.WriteWidened`).
 
+**What failed.** At first that room went to as many packs as fitted. They had much the same holders, so the other nodes filled up, and the test stuck in 4 runs of 10. It now takes one pack, compacts, and chooses again.
+
 **Weighed.** The cell could drop a few narrowed packs that the twin has, and copy them again. That gives up a second copy on the twin's word, and needs a new log command.
 
 **Cost.** A field in two calls between nodes. While that room is in use, the cell has none for a redaction. On a disk so small that a quarter of its headroom holds no shard, the fix may not help.

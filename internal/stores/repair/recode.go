@@ -105,8 +105,10 @@ func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) er
 		slices.SortStableFunc(groups, func(a, b []*packdir.Pack) int { return cmp.Compare(roomOf(a), roomOf(b)) })
 		widened, err := s.widenSome(ctx, groups[:min(len(groups), batchPacks)], s.packs.Cell().WriteCopyIfFits)
 		if vault.KindOf(err) == vault.Full && widened == 0 && compacted && s.config.Peers.Map().Level() >= vault.GuardLevel {
-			// The copies of 0.6.0 left no room.
-			widened, err = s.widenSome(ctx, groups[:min(len(groups), batchPacks)], s.packs.Cell().WriteWidened)
+			// The copies of 0.6.0 left no room. One pack at a time, so that the next relieves the nodes which this one fills.
+			var failed error
+			widened, failed = s.widenSome(ctx, groups[:1], s.packs.Cell().WriteWidened)
+			err = cmp.Or(failed, err)
 		}
 		full := vault.KindOf(err) == vault.Full
 		if full && (widened > 0 || !compacted) {
