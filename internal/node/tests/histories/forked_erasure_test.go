@@ -129,14 +129,18 @@ func TestKnownBug_F221_AHeldCopyKeepsAFileIfTheOtherCopyGoesFirst(t *testing.T) 
 			require.NoError(t, err)
 			return copied.ID
 		}
-		var erased, held client.BackupID
-		partHistories(s, func() { erased = redact("bob") }, func() {
+		var held client.BackupID
+		partHistories(s, func() { redact("bob") }, func() {
 			held = redact("ann")
 			_, err := s.Client("").Hold(ctx, held, "court", "an order")
 			require.NoError(t, err)
 		})
-		_, err = s.Client("").Erase(ctx, erased)
-		require.NoError(t, err)
+		for _, b := range nodetest.Collect(t, s.Client("").List(ctx, "ward")) {
+			if b.ID != held { // it has been redacted again, and so has a new ID
+				_, err = s.Client("").Erase(ctx, b.ID)
+				require.NoError(t, err)
+			}
+		}
 		_, err = s.Client("").Release(ctx, held, "court", "settled")
 		require.NoError(t, err)
 		time.Sleep(3 * time.Minute)
