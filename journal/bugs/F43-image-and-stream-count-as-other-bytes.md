@@ -8,8 +8,8 @@ Fixed.
 
 **Cause.** Only lists of chunks were compared. An image has holes where a stream has chunks of zeros, and may be cut in other places.
 
-**Fix.** If either is an image and their sizes agree, the node compares the bytes where the cuts differ, with the code of `diff`. Between two cells or two sites' parked backups only the lists are exchanged, so equal bytes can still be refused there.
+**Fix.** If either is an image and their sizes agree, the node compares the bytes where the cuts differ, with the code of `diff`. At first only the lists were exchanged with another cell, or with a twin that had parked the image, so equal bytes were still refused there. The question now carries the stream's manifest, and the node that has the image compares.
 
 **Cost.** Such a commit reads those chunks, one at a time.
 
-**Tests.** `TestR22_AnImageAndAStreamOfTheSameBytesAreTheSame`.
+**Tests.** `TestR22_AnImageAndAStreamOfTheSameBytesAreTheSame` and `TestF43_AStreamIsComparedWithTheBytesOfAnImageInAnotherCell`.

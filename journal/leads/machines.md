@@ -31,7 +31,7 @@
 | A dump that fails under cron is hidden by its source's other backups. | A limit | Nothing tells the cluster that it was due. jobs.md says to give it a source of its own. |
 | An agent whose machine changes its zone. | Shown and fixed | F251 |
 | The timer under a real systemd. | Covered outside CI | `TestTheInstalledPackageRunsAFleetThroughRansomwareDay` has its service stand down and come back. It needs a guest image. |
-| After a cancelled context, most of the Go client's errors fail `errors.Is(err, client.Failed)`, though `KindOf` gives that kind. | Seen by a tester, and not mended | F16 gave a kind only to a destination's errors. |
+| After a cancelled context, most of the Go client's errors fail `errors.Is(err, client.Failed)`, though `KindOf` gives that kind. | Shown, and open | F252 |
 | `recover` of a source of `--once` names, such as WAL, restores the newest and exits 0 with a note. | Not settled | By reading. recover.md says that a database's log needs steps of its own. |
 | N66's test lacks a mount, and C80's helper waits before each rename. | Mended | `TestN66_AJobThatKeepsToOneFileSystemDoesNotCoverAMountUnderIt`. The wait is gone. |
 | A backup of many attributes took 424 MB. | Shown and fixed | Y18 |

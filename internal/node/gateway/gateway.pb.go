@@ -8,6 +8,7 @@ package gateway
 
 import (
 	catalog "github.com/lockvault/lockvault/internal/log/catalog"
+	api "github.com/lockvault/lockvault/internal/protocol/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -284,7 +285,9 @@ type NameRequest struct {
 	Name     []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	FromTwin bool                   `protobuf:"varint,3,opt,name=from_twin,json=fromTwin,proto3" json:"from_twin,omitempty"`
 	// It is for a parked backup, which has taken its name already, and so waits for no rival.
-	IsParked      bool `protobuf:"varint,820,opt,name=is_parked,json=isParked,proto3" json:"is_parked,omitempty"`
+	IsParked bool `protobuf:"varint,820,opt,name=is_parked,json=isParked,proto3" json:"is_parked,omitempty"`
+	// The asking stream's. If an image has its name and bytes, the reply has the stream's own fingerprint.
+	Manifest      *api.Manifest `protobuf:"bytes,840,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,11 +350,18 @@ func (x *NameRequest) GetIsParked() bool {
 	return false
 }
 
+func (x *NameRequest) GetManifest() *api.Manifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
 var File_internal_node_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/gateway/gateway.proto\x12\x11lockvault.gateway\x1a#internal/log/catalog/commands.proto\x1a\"internal/log/catalog/records.proto\",\n" +
+	"#internal/node/gateway/gateway.proto\x12\x11lockvault.gateway\x1a#internal/log/catalog/commands.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/backup.proto\",\n" +
 	"\x10SightingsRequest\x12\x18\n" +
 	"\auploads\x18\x01 \x03(\fR\auploads\"L\n" +
 	"\bSighting\x12\x16\n" +
@@ -365,12 +375,13 @@ const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"m\n" +
 	"\vJoinedGroup\x12/\n" +
 	"\x05group\x18\x01 \x01(\v2\x19.lockvault.catalog.UploadR\x05group\x12-\n" +
-	"\x05wraps\x18\x02 \x03(\v2\x17.lockvault.catalog.WrapR\x05wraps\"t\n" +
+	"\x05wraps\x18\x02 \x03(\v2\x17.lockvault.catalog.WrapR\x05wraps\"\xaa\x01\n" +
 	"\vNameRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1b\n" +
 	"\tfrom_twin\x18\x03 \x01(\bR\bfromTwin\x12\x1c\n" +
-	"\tis_parked\x18\xb4\x06 \x01(\bR\bisParkedB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
+	"\tis_parked\x18\xb4\x06 \x01(\bR\bisParked\x124\n" +
+	"\bmanifest\x18\xc8\x06 \x01(\v2\x17.lockvault.api.ManifestR\bmanifestB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
 
 var (
 	file_internal_node_gateway_gateway_proto_rawDescOnce sync.Once
@@ -395,17 +406,19 @@ var file_internal_node_gateway_gateway_proto_goTypes = []any{
 	(*catalog.Command)(nil),  // 6: lockvault.catalog.Command
 	(*catalog.Upload)(nil),   // 7: lockvault.catalog.Upload
 	(*catalog.Wrap)(nil),     // 8: lockvault.catalog.Wrap
+	(*api.Manifest)(nil),     // 9: lockvault.api.Manifest
 }
 var file_internal_node_gateway_gateway_proto_depIdxs = []int32{
 	1, // 0: lockvault.gateway.Sightings.sightings:type_name -> lockvault.gateway.Sighting
 	6, // 1: lockvault.gateway.JoinGroup.open:type_name -> lockvault.catalog.Command
 	7, // 2: lockvault.gateway.JoinedGroup.group:type_name -> lockvault.catalog.Upload
 	8, // 3: lockvault.gateway.JoinedGroup.wraps:type_name -> lockvault.catalog.Wrap
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9, // 4: lockvault.gateway.NameRequest.manifest:type_name -> lockvault.api.Manifest
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_gateway_gateway_proto_init() }

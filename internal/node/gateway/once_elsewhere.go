@@ -27,7 +27,9 @@ func (g *Gateway) askForName(ctx context.Context, at vault.Site, cell vault.Cell
 	if !g.guardsInLog() {
 		return nil, nil
 	}
-	request := &NameRequest{Source: u.Source, Name: keys.NameOf(manifest), FromTwin: cell == u.ID().Cell(), IsParked: u.Expected}
+	request := &NameRequest{
+		Source: u.Source, Name: keys.NameOf(manifest), FromTwin: cell == u.ID().Cell(), IsParked: u.Expected, Manifest: manifest,
+	}
 	reply, err := nameCall.Call(ctx, g.Peers.Cell(at, cell), request)
 	if err != nil || reply.Backup == nil {
 		return nil, err
@@ -94,5 +96,9 @@ func (g *Gateway) serveName(ctx context.Context, _ *vault.Identity, request *Nam
 	if len(saved.Backups) == 0 {
 		return new(api.StreamReply), err
 	}
-	return &api.StreamReply{Backup: saved.Backups[0].Listing(), Fingerprint: saved.Fingerprint}, nil
+	fingerprint, err := g.Names.FingerprintFor(ctx, request.Manifest, saved)
+	if err != nil {
+		return nil, vault.Errorf(vault.Unavailable, "compare the stream with backup %s, which has its name: %v", saved.Backups[0].ID(), err)
+	}
+	return &api.StreamReply{Backup: saved.Backups[0].Listing(), Fingerprint: fingerprint}, nil
 }

@@ -168,6 +168,18 @@ func (f *Finder) Holds(ctx context.Context, manifest *api.Manifest, saved Saved)
 	return f.matches(ctx, manifest, own, saved)
 }
 
+// FingerprintFor returns the fingerprint by which another cell is to judge its stream. That is the stream's own, if an image
+// has the same bytes in other chunks. The manifest may be nil.
+func (f *Finder) FingerprintFor(ctx context.Context, stream *api.Manifest, saved Saved) ([]byte, error) {
+	if stream == nil || saved.manifest.GetImage() == nil {
+		return saved.Fingerprint, nil
+	}
+	if same, err := f.Holds(ctx, stream, saved); err != nil || !same {
+		return saved.Fingerprint, err
+	}
+	return f.fingerprint(ctx, stream)
+}
+
 // matches reads data only if either is an image, which may be cut in other places, and has holes for zeros.
 func (f *Finder) matches(ctx context.Context, manifest *api.Manifest, fingerprint []byte, saved Saved) (bool, error) {
 	if same := bytes.Equal(fingerprint, saved.Fingerprint); same || saved.manifest == nil || cmp.Or(manifest.Image, saved.manifest.Image) == nil {

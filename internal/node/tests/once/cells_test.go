@@ -71,9 +71,13 @@ func hideUncommitted(s *nodetest.Steered) {
 
 // withSplitSource runs a test while a source's first backup, of "first", waits in cell 0. Its second is in a cell that was added since.
 func withSplitSource(t *testing.T, first client.BackupOptions, test func(s *nodetest.Steered, save func(name string, seed uint64) error, finishFirst func() error)) {
+	withSplitSourceOf(t, segment(1), first, test)
+}
+
+func withSplitSourceOf(t *testing.T, content []byte, first client.BackupOptions, test func(*nodetest.Steered, func(string, uint64) error, func() error)) {
 	beforeACellIsAdded(t, func(t *testing.T, s *nodetest.Steered, source string) {
 		first.Source = source
-		finishFirst := startFirst(s, segment(1), first)
+		finishFirst := startFirst(s, content, first)
 		addCell(s)
 		backUp := func(name string, seed uint64) (*client.BackupResult, error) {
 			return s.Client("west").Backup(t.Context(), client.Stream(name, bytes.NewReader(segment(seed))), client.BackupOptions{Source: source, Once: true})

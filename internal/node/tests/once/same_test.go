@@ -17,10 +17,37 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-func TestR22_AnImageAndAStreamOfTheSameBytesAreTheSame(t *testing.T) {
-	disk, data := t.TempDir()+"/disk", slices.Concat(segment(1), make([]byte, 8<<20))
-	require.NoError(t, os.WriteFile(disk, segment(1), 0o600))
+// sparseDisk returns a file with a hole, and its bytes.
+func sparseDisk(t *testing.T, seed uint64) (disk string, data []byte) {
+	disk, data = t.TempDir()+"/disk", slices.Concat(segment(seed), make([]byte, 8<<20))
+	require.NoError(t, os.WriteFile(disk, segment(seed), 0o600))
 	require.NoError(t, os.Truncate(disk, int64(len(data))))
+	return disk, data
+}
+
+func TestF43_AStreamIsComparedWithTheBytesOfAnImageInAnotherCell(t *testing.T) {
+	_, data := sparseDisk(t, 1)
+	for seed, want := range map[uint64]client.Kind{1: 0, 2: client.Locked} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			disk, _ := sparseDisk(t, seed)
+			withSplitSourceOf(t, data, once, func(s *nodetest.Steered, _ func(string, uint64) error, finishFirst func() error) {
+				t, c, options := s.T, s.Client("west"), client.BackupOptions{}
+				for l, err := range c.List(t.Context(), "") {
+					require.NoError(t, err)
+					options.Source = l.Source
+				}
+				image, err := c.Backup(t.Context(), client.Image("first", disk), options)
+				require.NoError(t, err)
+				require.EqualValues(t, 1, image.ID.Cell())
+				err = finishFirst()
+				require.Equal(t, want, client.KindOf(err), "%v", err)
+			})
+		})
+	}
+}
+
+func TestR22_AnImageAndAStreamOfTheSameBytesAreTheSame(t *testing.T) {
+	disk, data := sparseDisk(t, 1)
 	withArchive(t, func(t *testing.T, a archive) {
 		_, err := a.Client("east").Backup(t.Context(), client.Image("disk", disk), client.BackupOptions{Source: source})
 		require.NoError(t, err)
