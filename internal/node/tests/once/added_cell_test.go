@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -83,4 +84,18 @@ func parkForAnOfficer(s *nodetest.Steered, source string) (admit func()) {
 		require.NoError(t, s.Client("").Admit(ctx, parked.ID))
 		s.Healthy()
 	}
+}
+
+func TestKnownBug_F303_AnOldClientsSecondBackupFailsTheRunningFirst(t *testing.T) {
+	var first error
+	beforeACellIsAdded(t, func(t *testing.T, s *nodetest.Steered, source string) {
+		require.NoError(t, s.Client("").SetQuota(t.Context(), client.Quota{Sources: "*", Bytes: 400 << 10}))
+		finish := startFirst(s, randomKiB(300), client.BackupOptions{Source: source})
+		addCell(s)
+		hideUncommitted(s)
+		_, err := saveAtEast(s, source, "files", 2)
+		require.NoError(t, err)
+		first = finish()
+	})
+	knowntest.Expect(t, first == nil, "a cell can be added while backups run")
 }
