@@ -8,7 +8,7 @@ Fixed. It needs level 3.
 
 **Cause.** While a cell's orders are ahead of the date, parked backups get orders up to a million above the cell's. The first commit after the cut got the very next one.
 
-**Fix.** That commit leaves the million free. It is known by a date 2 s from the last one's, or by following a parked one. An S3 object that comes first leaves no such room.
+**Fix.** That commit leaves the million free. It is known by a date 2 s from the last one's, or by following a parked one. An S3 object that came first left no such room, which was [F208](F208-object-left-no-room-for-parked.md).
 
 **What failed.** The first fix went by run time, which stands still at a site that is down, and the recorded check showed the bug again.
 

@@ -146,7 +146,7 @@ func (r *run) startReview() {
 // expectMounts tells the review of the parent's mounts, and of those that the last backup of the same paths had.
 func (r *run) expectMounts(ofSeries *api.Coverage) {
 	r.review.Expect(r.parent.coverage)
-	r.review.ExpectOwn(ofSeries.GetMounts(), r.parent.coverage.GetMounts())
+	r.review.ExpectOwn(ofSeries, r.parent.coverage.GetMounts())
 	if r.AllowEmpty {
 		r.review.AcceptMissing()
 		return

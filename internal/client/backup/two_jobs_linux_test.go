@@ -1,11 +1,15 @@
 package backup
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestR17_AnotherJobAcceptsNoMissingMountThatItDoesNotSave(t *testing.T) {
@@ -72,4 +76,39 @@ func TestR17_AJobThatExcludesEachFileOfAMountDoesNotForgetIt(t *testing.T) {
 	require.Empty(t, g.paths(source.Filter{Exclude: []string{"*.iso"}}, nil, dir))
 	unmount()
 	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
+}
+
+// missedAmongMany returns the notes of a backup whose parent is another job's, after one of many mounts has gone.
+func missedAmongMany(t *testing.T, withItsFolder bool) (notes []string, point string) {
+	g, dir, other := newGateway(t, 1024), t.TempDir(), t.TempDir()
+	var unmount func()
+	for i := range 60 {
+		point = fmt.Sprintf("%s/%s%02d", dir, strings.Repeat("x", 200), i)
+		unmount = mountMemory(t, point)
+		writeFiles(t, point, map[string]string{"chart": "1"})
+	}
+	writeFiles(t, other, map[string]string{"f": "3"})
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+	if unmount(); withItsFolder {
+		require.NoError(t, os.Remove(point))
+	}
+	g.ownMounts, g.backups = g.backups[0].manifest.Coverage, nil
+	require.NotEmpty(t, g.ownMounts.MoreMounts)
+	require.Empty(t, g.paths(source.Filter{}, nil, other))
+	require.Empty(t, g.backups[0].manifest.Coverage.MoreMounts, "they may have been accepted since")
+	return g.paths(source.Filter{}, nil, dir), point
+}
+
+func TestR17_OneOfManyMountsIsMissedThatOnlyItsOwnSeriesKnows(t *testing.T) {
+	if mayMount(t) {
+		notes, point := missedAmongMany(t, false)
+		require.Equal(t, []string{"unreadable " + point}, notes)
+	}
+}
+
+func TestKnownBug_F210_OneOfManyMountsGoesWithItsFolderWhileJobsOverlap(t *testing.T) {
+	if mayMount(t) {
+		notes, _ := missedAmongMany(t, true)
+		knowntest.Expect(t, len(notes) > 0, "a missing mount is named")
+	}
 }

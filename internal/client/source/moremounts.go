@@ -34,7 +34,11 @@ func (r *Review) Expect(last *api.Coverage) {
 	for _, digest := range d.further.GetMoreMounts() {
 		r.sought[digest&^identityBits] = digest
 	}
-	for _, p := range d.places {
+	r.recognizeAboveNamed()
+}
+
+func (r *Review) recognizeAboveNamed() {
+	for _, p := range r.disk.places {
 		for point := p.realPath; p.named && point != ""; point, _ = tree.Split(point) {
 			r.recognize(point)
 		}
@@ -44,29 +48,40 @@ func (r *Review) Expect(last *api.Coverage) {
 
 // ExpectOwn follows Expect. It takes the mounts that the last backup of the same paths knew of, beyond those that are
 // expected anyway. What that backup only carried for other jobs may be out of date.
-func (r *Review) ExpectOwn(own, expected []*api.Mount) {
-	for _, m := range own {
+func (r *Review) ExpectOwn(own *api.Coverage, expected []*api.Mount) {
+	r.soughtOwn = map[uint64]uint64{}
+	for _, digest := range own.GetMoreMounts() {
+		r.soughtOwn[digest&^identityBits] = digest
+	}
+	for _, m := range slices.Concat(expected, r.recognized) {
+		delete(r.soughtOwn, pointDigest(string(m.Point)))
+	}
+	for _, m := range own.GetMounts() {
 		isKnown := func(other *api.Mount) bool { return bytes.Equal(other.Point, m.Point) }
 		if len(r.disk.under(string(m.Point))) > 0 && !slices.ContainsFunc(expected, isKnown) {
 			r.recognized = append(r.recognized, m)
 		}
 	}
-	r.aboveNamed = r.recognized
+	r.recognizeAboveNamed()
 }
 
 // AcceptMissing has Finish forget the missing mounts of which it would have told. Those of other paths stay expected.
 func (r *Review) AcceptMissing() { r.accepts = true }
 
 func (r *Review) recognize(point string) {
-	if len(r.sought) == 0 {
+	if len(r.sought)+len(r.soughtOwn) == 0 {
 		return
 	}
 	key := pointDigest(point)
 	digest, found := r.sought[key]
+	if own, isOwn := r.soughtOwn[key]; isOwn && !found {
+		digest, found = own, len(r.disk.under(point)) > 0
+	}
 	if !found {
 		return
 	}
 	delete(r.sought, key)
+	delete(r.soughtOwn, key)
 	m := &api.Mount{Point: []byte(point), Identity: uint32(digest & identityBits)}
 	if now := r.disk.mounts[point]; now != nil && mountIdentity(now)&identityBits == m.Identity {
 		m.Identity = mountIdentity(now)

@@ -44,7 +44,7 @@ type Review struct {
 	marked  []uint64       // see api.Volumes.Mounts
 
 	// See Expect.
-	sought                 map[uint64]uint64
+	sought, soughtOwn      map[uint64]uint64
 	recognized, aboveNamed []*api.Mount
 	summed                 summed
 	readMarks              bool // see WithMountsAt
@@ -103,7 +103,7 @@ func (r *Review) Add(n *Node) {
 		r.entered = r.entered[:len(r.entered)-1]
 	}
 	d := r.disk
-	if len(r.sought) > 0 && (n.Kind == tree.Dir || n.mounted) {
+	if len(r.sought)+len(r.soughtOwn) > 0 && (n.Kind == tree.Dir || n.mounted) {
 		r.recognize(d.realPath(n.Path))
 	}
 	if len(r.summed.unsolved) > 0 && n.Kind == tree.Dir && n.empty && n.mount == 0 {

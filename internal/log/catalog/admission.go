@@ -69,6 +69,9 @@ type guard struct {
 
 func (c *Commit) waives(w Waivers) bool { return Waivers(c.Waived)&w != 0 }
 
+// isStrict reports whether the command was made at level 3.
+func (c *Commit) isStrict() bool { return c.Backup.Tracked || c.waives(NamesItsWaivers) }
+
 func needsNothing(*Commit) bool { return true }
 func hasFence(c *Commit) bool   { return c.Backup.Object == nil || c.BucketFence != nil }
 func hasUpload(c *Commit) bool {
@@ -109,12 +112,11 @@ var guards = []guard{
 
 // admission returns the first refusal of any guard.
 func (m *machine) admission(a *applicant) error {
-	isStrict := a.commit.Backup.Tracked || a.commit.waives(NamesItsWaivers)
 	for _, g := range guards {
 		if _, waived := g.waived[a.way]; waived {
 			continue
 		}
-		if isStrict && !g.isSet(a.commit) { // another try helps if the level has risen since its gateway began
+		if a.commit.isStrict() && !g.isSet(a.commit) { // another try helps if the level has risen since its gateway began
 			return vault.Errorf(vault.Busy, "backup %s has not been held against the guard %q", a.upload.ID(), g.name)
 		}
 		if err := g.check(m, a); err != nil {

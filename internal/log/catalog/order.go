@@ -44,18 +44,19 @@ func (b *Backup) firstOrder() uint64 {
 }
 
 // nextOrder returns the order of a backup that is being committed or parked.
-func (m *machine) nextOrder(b *Backup) uint64 {
+func (m *machine) nextOrder(c *Commit) uint64 {
+	b := c.Backup
 	order := max(orderAt(b.Created), m.meta.order+1)
 	switch {
 	case b.Parking != nil:
 		if totals := GetAloneTotals(m); totals.Parked > 0 {
 			return max(order, totals.LastOrder+1)
 		}
-	case b.Tracked && b.Object == nil && order > orderAt(b.Created)+aheadSpan:
+	case c.isStrict() && order > orderAt(b.Created)+aheadSpan:
 		if m.mayFollowACut(b) {
 			order += aheadSpan
 		}
-		if last := Newest(m, b.Source); last != nil {
+		if last := Newest(m, b.Source); last != nil && b.Object == nil {
 			return max(order, last.Order+leastRoom+uint64(Since(m, m.meta.now(), last.Made)/roomEvery))
 		}
 	}

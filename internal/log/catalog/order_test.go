@@ -39,3 +39,18 @@ func TestR24_AParkedBackupThatTiesWithTheNextStaysAtItsDate(t *testing.T) {
 	}
 	require.IsIncreasing(t, []uint64{wanted, GetBackup(w.at(east), ids[1]).Order, GetBackup(w.at(east), ids[2]).Order})
 }
+
+func TestR24_AnObjectThatComesFirstAfterACutLeavesRoomForWhatWasParked(t *testing.T) {
+	w := newWorld(t)
+	w.date += 10 * time.Minute.Milliseconds()
+	ahead := w.backup(east, laptop(), refsOf(1))
+	w.date -= 10 * time.Minute.Milliseconds()
+	u := w.begin(east, &Upload{Source: "bucket"})
+	command := w.commitCommands(u, 1, refsOf(1))[0]
+	c := command.GetCommit()
+	c.Backup.Object, c.Backup.NameHash, c.BucketFence = new(ObjectState), []byte("ab"), new(uint64)
+	c.Waived = uint32(NamesItsWaivers | AnyName | NoQuota | InNoUpload)
+	w.do(east, command)
+	w.carry(u.ID())
+	require.Greater(t, GetBackup(w.at(east), u.ID()).Order, orderAfter(GetBackup(w.at(east), ahead).Order, w.date-1000))
+}

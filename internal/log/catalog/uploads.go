@@ -271,7 +271,7 @@ func (m *machine) admit(way wayIn, u *Upload, c *Commit) (parts [][]byte, err er
 		return nil, err
 	}
 	b.Source = u.Source
-	b.Order = m.nextOrder(b)
+	b.Order = m.nextOrder(c)
 	if u.Replaces != nil {
 		err = b.inherit(m, u.Replaces)
 	}

@@ -278,7 +278,7 @@ func TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey(t *testing.T) {
 	withMounts(t, func(c nodetest.TwoSites, h *nodetest.ByHand, _ func()) {
 		outline := &api.Manifest{Paths: [][]byte{[]byte(srv)}}
 		h.Begin()
-		record := &api.Coverage{Mounts: []*api.Mount{{Point: []byte(srv + "/share")}}}
+		record := &api.Coverage{Mounts: []*api.Mount{{Point: []byte(srv + "/share")}}, MoreMounts: []uint64{7}}
 		_, err := h.Commit(&api.Manifest{Paths: outline.Paths, Coverage: record}, nodetest.FileOf("scan", 0))
 		require.NoError(c.T, err)
 		chartsFrom(0, 1).writeTo(t, srv)
@@ -291,6 +291,7 @@ func TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey(t *testing.T) {
 		begun, err := api.Begin.Call(h.Ctx, h.Route, &api.BeginRequest{Source: "ward", Outline: outline})
 		require.NoError(c.T, err)
 		require.Contains(c.T, begun.SeriesMounts.String(), srv+"/share", "the mount is still expected")
+		require.Contains(c.T, begun.SeriesMounts.MoreMounts, uint64(7))
 		require.Empty(c.T, begun.SeriesMounts.MountsOf)
 	})
 }
