@@ -39,7 +39,7 @@ func (n NormalBackups) With(l *Listing) NormalBackups {
 		return n
 	}
 	return append(slices.DeleteFunc(n, func(earlier *Listing) bool {
-		return l.omits.Within(earlier.omits) && earlier.Files <= l.Files
+		return l.omits.Within(earlier.omits) && !earlier.hasMuchMoreThan(l)
 	}), l)
 }
 

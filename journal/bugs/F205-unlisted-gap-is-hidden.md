@@ -4,7 +4,7 @@ Open. It is what [F119](F119-gap-hidden-among-many-unread-files.md) left.
 
 **Found by** a developer (a model), while fixing that.
 
-**How it shows.** A machine has over 4,096 unreadable paths every night, or over 16 KiB of them and a client of 0.6.0. A further path turns unreadable, which exit 7 names, and a policy expires its last copy. A new client lists missing mounts first, and then folders. A client of 0.6.0 lists no torn files either.
+**How it shows.** A machine has over 4,096 unreadable paths every night, or over 16 KiB of them and a client of 0.6.0. A further path turns unreadable, which exit 7 names, and a policy expires its last copy. A new client lists missing mounts first, and then folders. A client of 0.6.0 lists no torn files either. A record also has room for only 64 single files, so further torn ones keep no backup, and a crowd of unread ones keeps theirs only while one of the few that stand for it is unread.
 
 **Cause.** A manifest goes through the log, and is bounded. The nodes cannot tell a path that it does not list from a deleted one.
 

@@ -39,3 +39,5 @@
 | After an accepted empty quick job and a dump, an emptied full backup exits 0, where 0.6.0 refuses it. | Fixed | [F200](../bugs/F200-quick-job-accepted-an-emptied-folder.md) |
 | The WAL ends early if parked segments alternate between the sites, and one of those is down. | Fixed | [F201](../bugs/F201-wal-parked-in-turns-ended-early.md) |
 | A torn file is no gap, so a torn copy may displace the whole one on a machine that is always incomplete. | Fixed | [F202](../bugs/F202-last-whole-copy-expired.md) |
+| After fast clocks and a cut of 2.4 s, a parked backup was listed after its source's newer one. | Not settled | Seen once, before [F208](../bugs/F208-object-left-no-room-for-parked.md) was fixed, which may have been the cause. |
+| The habit for files that come back does not fade between returns, so after two such alarms a third may be missed. | Not settled | By reading `returnedChurn`. |

@@ -11,8 +11,8 @@ import (
 // Files that one backup finds deleted and a later one finds added are replaced in neither. So a backup that adds much
 // is also held against the last one before its series lost much, which is here called the former one (R30).
 
-// mostSinceLoss is how many backups back such a loss is looked for.
-const mostSinceLoss = 256
+// A search goes back so many backups, and finds so many losses.
+const mostSinceLoss, mostLosses = 256, 4
 
 // isMuchOf reports whether so many bytes or files of a backup could raise an alarm.
 func isMuchOf(b *Backup, bytes, files uint64) bool {
@@ -20,29 +20,36 @@ func isMuchOf(b *Backup, bytes, files uint64) bool {
 }
 
 func (b *Backup) hasMuchMoreThan(later *Backup) bool {
-	return b.Files > later.Files && isMuchOf(b, b.LogicalBytes-min(b.LogicalBytes, later.LogicalBytes), b.Files-later.Files)
+	return isMuchOf(b, b.LogicalBytes-min(b.LogicalBytes, later.LogicalBytes), b.Files-min(b.Files, later.Files))
 }
 
-// BeforeLoss returns the former backup for one with some filters and so much that is new, or nil.
-func (c Comparison) BeforeLoss(r rsm.Reader, filters policy.Omissions, bytes, files uint64) (former *Backup) {
-	after := c.lastAsFull(filters)
+// BeforeLosses returns those that may be the former backup, the latest first, for one with some filters and so much that is new.
+func (c Comparison) BeforeLosses(r rsm.Reader, filters policy.Omissions, bytes, files uint64) (formers []*Backup) {
+	after, isFalling := c.lastAsFull(filters), false
 	if !after.Tracked || !isMuchOf(after, bytes, files) {
 		return nil
 	}
 	for b, passed := after, 0; passed < mostSinceLoss && Since(r, Now(r), b.Made) <= policy.AlarmWindow; passed++ {
 		switch b = LastBefore(r, b.Source, b.Series, b); {
-		case b == nil:
-			return former
+		case b == nil, len(formers) == mostLosses && !isFalling:
+			return formers
 		case b.Damaged || !policy.Omissions(b.Filters).Within(filters):
 		case slices.ContainsFunc(c.Fuller, func(fuller *Backup) bool { return fuller.ID() == b.ID() }):
 			after = b
+		case b.hasMuchMoreThan(after) && isFalling:
+			formers[len(formers)-1], after = b, b
 		case b.hasMuchMoreThan(after):
-			former, after = b, b
-		case former != nil:
-			return former
+			formers, after, isFalling = append(formers, b), b, true
+		case isFalling:
+			after, isFalling = b, false
 		}
 	}
-	return former
+	return formers
+}
+
+// MuchHasReturned reports whether that could raise an alarm.
+func (c Comparison) MuchHasReturned() bool {
+	return isMuchOf(c.Former, c.ReturnedBytes, c.ReturnedFiles)
 }
 
 // returnedChurn has a habit of its own, for a folder that often empties and gets files of the same names again.

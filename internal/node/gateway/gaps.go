@@ -20,6 +20,9 @@ import (
 // mostGaps bounds what either kind adds to a record.
 const mostGaps = 64
 
+// standingTags is how many stand for a crowd of files that stay unread.
+const standingTags = 8
+
 // unreadPath is one that a backup has not saved whole.
 type unreadPath struct {
 	tag uint32
@@ -67,7 +70,7 @@ func (u unreadPaths) tags() (tags policy.Omissions) {
 
 // losses sorts the tags of the unread paths that earlier backups have.
 type losses struct {
-	gaps, lacks, torn, smallFiles policy.Omissions
+	gaps, lacks, stillTorn, torn, smallFiles policy.Omissions
 	// open holds the paths that none has been found to have yet.
 	open unreadPaths
 }
@@ -75,33 +78,38 @@ type losses struct {
 // lossesAmong returns a new backup's gaps, and the files that it lacks.
 func lossesAmong(ctx context.Context, n newcomer, unread unreadPaths, earlier []*openBackup) (gaps, lacks policy.Omissions, _ error) {
 	l := losses{open: maps.Clone(unread)}
-	maps.DeleteFunc(l.open, func(_ uint64, p unreadPath) bool { return l.carryOn(p.tag, earlier) })
+	maps.DeleteFunc(l.open, func(_ uint64, p unreadPath) bool { return l.carryOn(p, earlier) })
 	for _, b := range earlier {
 		if err := l.seekIn(ctx, b, n); err != nil {
 			return nil, nil, err
 		}
 	}
-	// Many small files make a gap, and so do more than there is room for. It has the tag of one of them.
-	fresh := slices.Concat(l.torn, l.smallFiles)
-	if len(l.smallFiles) >= policy.LeastFiles || len(fresh) > max(0, mostGaps-len(l.lacks)) {
-		l.gaps = append(l.gaps, slices.Max(fresh))
-	}
-	for _, tags := range []policy.Omissions{l.gaps, l.lacks, fresh} {
+	for _, tags := range []policy.Omissions{l.lacks, l.stillTorn, l.smallFiles, l.torn} {
 		slices.Sort(tags)
 	}
+	if len(l.smallFiles) >= policy.LeastFiles { // many make a gap, which has the tag of one of them
+		l.gaps = append(l.gaps, l.smallFiles[0])
+	}
+	if len(l.lacks) > mostGaps/2 { // so do many that stay unread, which leaves the room to each night's
+		l.gaps, l.lacks = append(l.gaps, l.lacks[:standingTags]...), nil
+	}
+	slices.Sort(l.gaps)
 	for ; len(l.gaps) > mostGaps; l.gaps = l.gaps[:len(l.gaps)-1] { // the last tag changes with any of the rest
 		l.gaps[mostGaps-1] += l.gaps[len(l.gaps)-1]
 	}
-	lacks = slices.Concat(l.lacks, fresh)
+	lacks = slices.Concat(l.lacks, l.stillTorn, l.smallFiles, l.torn)
 	return l.gaps, lacks[:min(len(lacks), mostGaps)], nil
 }
 
 // carryOn takes over a tag that an earlier backup has, and reports whether one does.
-func (l *losses) carryOn(tag uint32, earlier []*openBackup) bool {
+func (l *losses) carryOn(p unreadPath, earlier []*openBackup) bool {
+	tag := p.tag
 	for _, b := range earlier {
 		switch {
 		case slices.Contains(b.Gaps, tag):
 			l.gaps = append(l.gaps, tag)
+		case slices.Contains(b.Lacks, tag) && p.torn:
+			l.stillTorn = append(l.stillTorn, tag)
 		case slices.Contains(b.Lacks, tag):
 			l.lacks = append(l.lacks, tag)
 		default:

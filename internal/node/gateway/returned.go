@@ -15,11 +15,17 @@ import (
 // the earlier backups has. Only the paths tell such files from those of a spool that has emptied and filled again.
 func (g *Gateway) countReturned(ctx context.Context, n newcomer, fresh tree.Novelty, earlier []*openBackup, c *catalog.Comparison) error {
 	state, release := g.Log.Snapshot()
-	c.Former = c.BeforeLoss(state, n.filters, fresh.Bytes, fresh.Files)
+	formers := c.BeforeLosses(state, n.filters, fresh.Bytes, fresh.Files)
 	release()
-	if c.Former == nil {
-		return nil
+	for _, c.Former = range formers {
+		if err := g.countSinceFormer(ctx, n, earlier, c); err != nil || c.MuchHasReturned() {
+			return err
+		}
 	}
+	return nil
+}
+
+func (g *Gateway) countSinceFormer(ctx context.Context, n newcomer, earlier []*openBackup, c *catalog.Comparison) error {
 	former, err := g.openWhole(ctx, c.Former)
 	if err != nil {
 		return err

@@ -50,6 +50,7 @@ func TestR30_FilesThatVanishAndComeBackEncryptedRaiseAnAlarm(t *testing.T) {
 				good := saveShare(c, chartsFrom(0, files), "")
 				require.False(t, good.Unusual, "they came back as they were")
 				saveShare(c, charts{}, "")
+				saveShare(c, chartsFrom(5000, files/6), "-temporary")
 				saveShare(c, charts{}, "")
 				require.True(t, saveShare(c, chartsFrom(1000, files), suffix).Unusual)
 				require.False(t, saveShare(c, chartsFrom(1000, files), suffix).Unusual)

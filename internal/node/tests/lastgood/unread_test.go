@@ -71,6 +71,27 @@ func TestR17_TheLastWholeCopyStaysOnAMachineThatIsAlwaysIncomplete(t *testing.T)
 	}
 }
 
+func TestR17_ManyFilesThatStayUnreadStopNoExpiry(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		m := troubled{FS: chartsFrom(0, 300)}
+		good := m.save(c)
+		for i := range 71 {
+			m.unread = append(m.unread, fmt.Sprintf("%05d", i))
+		}
+		m.save(c)
+		var ids []client.BackupID
+		for night := range 6 {
+			m.unread[0] = fmt.Sprintf("%05d", 100+night)
+			ids = append(ids, m.save(c))
+		}
+		expiring := expiringAt(c, nodetest.East, "ward")
+		require.NotContains(t, expiring, good)
+		for _, id := range ids[:4] {
+			require.Contains(t, expiring, id)
+		}
+	})
+}
+
 // homes is so many folders, each with a file.
 type homes int
 
