@@ -174,3 +174,8 @@ Now only more than two disks of a cell do, at the site that took it, since `stat
 
 Sixteen of these seeds were run once more after their fixes, and passed. Since a seed does not replay exactly, the fixes' own tests are the better evidence.
 Nobody else has read the mends for 21454, 18214 and 18967.
+
+## After the fixes to keys and marks
+
+The three seeds that showed N77c passed three times each, and `forward` still runs in every `go test`. 292 further seeds, dealt over all kinds with and without parking, broke no promise.
+Of those, 208 were between 600000 and 600373, and 84 from 610000 ran after the fixes F260 to F267.

@@ -22,11 +22,11 @@ If one has dropped this side's cell 0, `status` says so, and cell 0 confirms no 
 **What failed.** At first only the replaced nodes were asked. A tester (a model) stopped just those, and this cluster acknowledged an erasure that the other's new site went on restoring. A node now also asks the new nodes in the rival's map, until it restarts.
 
 **Cell 0 alone.** If each site replaced only the other's cell 0, the other cells would merge the two maps after the cut, and by reading one pair would be retired.
-So such a replacement needs an answer from most of the second site's other cells, whichever site makes it (`reshape/rival.go`). Only one side of a cut can have that, and those cells answer no node that they know to be replaced.
+So the first site replaces the second's cell 0 only if another cell there answers (`reshape/rival.go`). In a cut between the sites, only the second can go on. A crosswise cut is [F268](F268-both-cells-zero-replaced-in-a-crosswise-cut.md).
 
 An earlier guard asked for the *old* site's other cells, and was undone: it refused both sides, and two older tests demanded one side each. Together those two demanded the fault, since neither side can tell its test from a cut. One of them now expects the refusal.
 
 **Cost.** The command waits for silent nodes once more, for up to ten seconds. After a replacement each node of cell 0 dials the old addresses every 30 seconds, for good.
-While half or more of the second site's other cells are down, a cell 0 is replaced only with its whole site, or with `--accept-loss`. 0.6.0 accepted that.
+While all of the second site is silent, its cell 0 is replaced only with the whole site, or with `--accept-loss`. 0.6.0 accepted that.
 
 **Tests.** `TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero`, `TestR8_AClientThatReachesASiteBehindACutDoesNotCallItLost` and `TestR8_TwoSitesThatHaveReplacedEachOtherSaySoAndEraseNothing`.

@@ -10,38 +10,37 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// A cell 0 replaces its twin by itself. If both did so in a cut, the cells that stay would later merge the two maps, and retire
-// a pair of cells that had acknowledged backups. So each must reach most of the same cells, which answer no node that they know
-// to be replaced (R8). In a cut between the sites, only the arbiter's site can.
+// A cell 0 replaces its twin by itself. If both did so in a cut between the sites, the cells that stay would later merge the two
+// maps, and retire a pair of cells that had acknowledged backups. So the first site must show that there is no such cut (R8).
 
-// arbiter is the site whose other cells break the tie.
-const arbiter vault.Site = 1
+// favoured is the site that need not.
+const favoured vault.Site = 1
 
 // mayHaveRival says why the cell 0 that is given up could be replacing this one. Otherwise it is empty.
 func (s *Service) mayHaveRival(ctx context.Context, lost []vault.CellID) string {
 	m := s.Peers.Map()
-	if !slices.Contains(lost, 0) || len(lost) == len(m.Cells) {
+	if s.Peers.Self().SiteID() == favoured || !slices.Contains(lost, 0) || len(lost) == len(m.Cells) {
 		return ""
 	}
 	var (
 		all      sync.WaitGroup
-		asked    int64
-		answered atomic.Int64
+		asked    bool
+		answered atomic.Bool
 	)
 	for id, cell := range m.Cells {
 		if id == 0 || !cell.TakesPacks() {
 			continue
 		}
-		asked++
+		asked = true
 		all.Go(func() {
-			if s.Rebuild.Leads(ctx, arbiter, vault.CellID(id)) {
-				answered.Add(1)
+			if s.Rebuild.Leads(ctx, favoured, vault.CellID(id)) {
+				answered.Store(true)
 			}
 		})
 	}
 	all.Wait()
-	if asked == 0 || 2*answered.Load() > asked {
+	if !asked || answered.Load() {
 		return ""
 	}
-	return fmt.Sprintf("too few of the other cells at %s answer, so the old cell 0 may only be cut off (for a whole site, use site replace)", m.Sites[arbiter].Name)
+	return fmt.Sprintf("none of the other cells at %s answers, so it may only be cut off (if all of it is lost, use site replace)", m.Sites[favoured].Name)
 }

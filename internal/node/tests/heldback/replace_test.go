@@ -112,7 +112,7 @@ func TestR8_ACellIsReplacedWhileHalfOfAnotherIsDown(t *testing.T) {
 				c.BootAndSettle(cellAt(c, east, 0)) // which has then not reached its twin since it started
 				if at == west {
 					// All of west is silent, as behind a cut in which it may be replacing east's cell 0. Nothing else is in the way.
-					require.ErrorContains(t, replace(c, 0), "last copies: too few of the other cells at west answer")
+					require.ErrorContains(t, replace(c, 0), "last copies: none of the other cells at west answers")
 					c.BootAndSettle(cellAt(c, west, 1))
 				}
 				require.NoError(t, replace(c, 0))

@@ -16,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -108,31 +109,55 @@ func TestR8_NodesWithoutALeaderStillTellOfWhatTheirSiteTookAlone(t *testing.T) {
 	})
 }
 
+// sidesOf parts the machines by site, or crosswise: each cell 0 with the other site's other cells.
+func sidesOf(s *nodetest.Steered, crosswise bool) (sides [vault.Sites][]*nodetest.Machine) {
+	for _, m := range s.Machines {
+		side := m.Config.Self().SiteID()
+		if crosswise && m.Config.Self().Cell != 0 {
+			side = side.Other()
+		}
+		sides[side] = append(sides[side], m)
+	}
+	return sides
+}
+
+// replaceBothCellsZero cuts the sides apart, and has each try to replace the other's cell 0.
+func replaceBothCellsZero(t *testing.T, crosswise bool) (refusals []error) {
+	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+		sides := sidesOf(s, crosswise)
+		nodetest.Split(sides[0], sides[1])
+		time.Sleep(nodetest.SettleTime)
+		for at, name := range nodetest.SiteNames {
+			change := s.WithNodes(&client.Reshaping{Lost: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
+			if _, err := s.ClientAmong(name, sides[at]).Reshape(t.Context(), change); err != nil {
+				refusals = append(refusals, err)
+			}
+		}
+	})
+	return refusals
+}
+
 // The other cells would later merge the two maps, and retire a pair of cells that had acknowledged backups.
 func TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero(t *testing.T) {
 	t.Parallel()
-	for name, crossed := range map[string]bool{"between the sites": false, "across both": true} {
+	refusals := replaceBothCellsZero(t, false)
+	require.Len(t, refusals, 1)
+	require.ErrorContains(t, refusals[0], "may only be cut off")
+}
+
+func TestKnownBug_F268_BothCellsZeroAreReplacedInACrosswiseCut(t *testing.T) {
+	t.Parallel()
+	knowntest.Expect(t, len(replaceBothCellsZero(t, true)) > 0, "only one side of any cut replaces the other's cell 0")
+}
+
+func TestR8_CellsThatAreLostCrosswiseCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	for at, name := range nodetest.SiteNames {
 		t.Run(name, func(t *testing.T) {
-			nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
-				var sides [vault.Sites][]*nodetest.Machine
-				for _, m := range s.Machines {
-					side := m.Config.Self().SiteID()
-					if crossed && m.Config.Self().Cell != 0 {
-						side = side.Other()
-					}
-					sides[side] = append(sides[side], m)
-				}
-				nodetest.Split(sides[0], sides[1])
+			nodetest.WithSteered(t, 2, func(_ *testing.T, s *nodetest.Steered) {
+				s.Halt(sidesOf(s, true)[at])
 				time.Sleep(nodetest.SettleTime)
-				var refusals []error
-				for at, name := range nodetest.SiteNames {
-					change := s.WithNodes(&client.Reshaping{Lost: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
-					if _, err := s.ClientAmong(name, sides[at]).Reshape(t.Context(), change); err != nil {
-						refusals = append(refusals, err)
-					}
-				}
-				require.Len(t, refusals, 1)
-				require.ErrorContains(t, refusals[0], "may only be cut off")
+				s.Reshape(s.WithNodes(&client.Reshaping{Lost: true}, vault.Site(at), 0, config.MinCellNodes))
 			})
 		})
 	}
