@@ -43,6 +43,8 @@ In that last run packs timed out in the disks' queues, and some nodes were demot
 
 **The steps were undone.** A tester (a model) found that they never grew on disks whose every sync takes over a second, however small. A backup of 48 MiB then took 171 to 198 s, against 27 s under 0.6.0. A cure must tell a disk's delay from its speed.
 
+**Longer deadlines were tried too.** The nodes' limits for an election, a call, a key and a pack were made ten times as long. With syncs of 30 s the simulated backup still failed, now because a node could not confirm with its cell which credentials are revoked. That check guards revocations, so it was left alone. A cure must keep the log's syncs short, and cannot just outwait them.
+
 **Tests.** `TestBackupsFinishOnDisksThatCannotTakeThemAllAtOnce`, `TestTheWindowNarrowsOnlyAfterATimeoutAndWidensAgain` and `TestAPutThatWasGivenUpInTheQueueIsNotWrittenUnlessItIsARepair`.
 `TestKnownBug_P23_NoBackupFinishesIfEachSyncOfTheLogTakesHalfAMinute` shows that slowness alone can still fail a backup.
 

@@ -33,3 +33,7 @@ The index takes twice the disk, memory and writes, and twice the rows cross the 
 ## With hubs and tables
 A large backup now [finds most chunks in their packs' tables](../index-hubs.md), and needs few owners. The known bug's test therefore saves the data again as small backups, which still show it.
 The test of convergence first stores part of its data in packs too small to have a table, so that its fault still makes second copies. Both wait until the hubs have forgotten the first backup. Their faults and assertions are the same.
+
+## Tables for the entries that have no owner
+A query's chunks that no owner had answered for were then sought in the tables of the packs of its hits. That takes no space, and passed the known bug's test in two runs of two.
+It was not kept. It misses a chunk whose pack has no other hit, and it was not built for groups of small backups. Its cost is unmeasured: while both sites' indexes refill, each query would read a table for every pack that it hits.

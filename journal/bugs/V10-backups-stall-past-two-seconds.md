@@ -1,21 +1,15 @@
-# V10: Some faults stall backups for longer than the two seconds that are promised
+# V10: A node whose host starves it stalls backups
 
-Open. No backup is lost.
+Open. No backup fails.
 
-**Found by** the recorded check and the simulation, as N78, N78a and N31.
+**Found by** a night on 128 machines, of which one lost 58% of its processor time. V10 first named three other stalls too: [N78a](N78a-cut-off-entry-node-held-backups.md), which is fixed, [N78](N78-node-freezes-again-and-again.md) and [N31](N31-crowd-slows-other-sources.md).
 
-**How it shows.** An entry node that is cut off from the other nodes, and not from clients, holds the backups that it has just taken for 4 to 8 seconds. A node that freezes again and again, or whose host starves it, is not demoted. [The recorded check](../recorded-check.md#stalls) and [slow nodes](../slow-nodes.md#a-host-that-starves-its-node) have the runs and the guesses.
+**Cause.** Probes excuse a wait for a processor, so the node is not demoted. It answers its pings, so its clients stay.
 
-**Test.** `TestKnownBug_V10_AnEntryNodeThatOnlyClientsReachStallsBackups` shows the first. A single cut showed it in one run of six, so the test cuts each node off in turn.
+**Tried.** To demote such a node [did harm](../slow-nodes.md#a-host-that-starves-its-node), and was removed.
 
-**What failed.** Two patterns of repeated freezes were tried in simulated time, on a leader and on a follower. The slowest backup took 1.8 s. The likely reason is that a muted node's timers run, so it reports no wait for a processor, and is demoted where a frozen one is not.
+Then the client moved the one request. It gave the first try of each call of a backup 0.7 s, unless that had over 256 KiB, and then repeated it at the next node. In simulated time the slowest backup fell from 8.7, 11.1 and 13.3 s to 1.8, 1.9 and 2.2 s.
 
-**Models of the others.** Simulated time has no processors, so these tests stand in for them. They show each mechanism, and their figures mean nothing.
+**Why that was not kept.** It still missed the two seconds in one run of three. And a client cannot tell one slow node from a slow cluster. By reading, slow disks, a thin link or a flood would have every `Save` and commit done twice, just when there is least to spare. The simulated flood passed, but has no processors to run short of. A move needs evidence that the next node is quicker, and a ration such as the stand-ins have.
 
-| Test | Stands in by | Slowest backup |
-| --- | --- | --- |
-| `TestKnownBug_N78_ANodeThatFreezesAgainAndAgainStallsBackups` | Switching demotion off, as a frozen node's excuse does | 7.7 to 14 s |
-| `TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver` | A queue for all the calls that one entry node makes | Over 2 s |
-| `TestKnownBug_N31_ACrowdThatSendsLateSlowsOtherSources` | One queue for the storing of all packs | 3.3 s |
-
-**Would a cure need a new protocol?** By reading, N78 and N78a do not: a caller's patience and a cut-off node's waits are local. The starved host needs a demotion that moves only clients, and N31 a turn for each put. Both would be new calls between nodes, but hints that no stored state depends on. Neither was built.
+**Test.** `TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver`. A queue for all the calls of one entry node stands in for its processor.
