@@ -56,7 +56,7 @@ func (c *Client) Release(ctx context.Context, id BackupID, name, reason string) 
 	}
 	request := &api.ChangeRequest{Hold: name, Reason: reason}
 	if err == nil && len(page.Backups) > 0 {
-		request.Seen = c.seenByRelease(page.Backups[0].Holds, "", name)
+		request.Seen = c.seenByRelease(ctx, page.Backups[0].Holds, "", name)
 	}
 	return changed(c.change(ctx, api.Release, id, request))
 }

@@ -53,12 +53,15 @@ func (c *Client) ReleaseSources(ctx context.Context, sources, name, reason strin
 	if err != nil && KindOf(err) != Denied { // the release's own refusal belongs in the audit trail
 		return nil, err
 	}
-	seen := c.seenByRelease(standing.GetHolds(), sources, name)
+	seen := c.seenByRelease(ctx, standing.GetHolds(), sources, name)
 	return c.changeHolds(ctx, &api.SourceHoldChange{Sources: sources, Name: name, Reason: reason, Release: true, Seen: seen})
 }
 
 // seenByRelease returns the holds that a release names, so that it ends no later one however long it waits (R26).
-func (c *Client) seenByRelease(standing []*api.Hold, sources, name string) (seen []*api.Hold) {
+func (c *Client) seenByRelease(ctx context.Context, standing []*api.Hold, sources, name string) (seen []*api.Hold) {
+	if c.cluster.Map().Level() < vault.GuardLevel { // the map may be from before the upgrade
+		_, _ = c.cluster.Refresh(ctx) // if no node answers, the release fails by itself
+	}
 	if c.cluster.Map().Level() < vault.GuardLevel {
 		return nil
 	}

@@ -10,6 +10,8 @@ Fixed. It needs format level 3.
 
 **Fix.** Only the client outlasts all tries of a release. So it first reads the holds of that name, and sends them with each try. A release that would end any other exits 5 and changes nothing.
 
+**A bug of the fix.** A tester (a model) showed that a client whose map was from before `upgrade finish` sent no holds. Below level 3 it now asks for the map first, which costs one more call: `TestF220_SoItIsWithAMapFromBeforeTheUpgrade`.
+
 **Options.** A mark in the ticket would cover old clients too, but each hold would need the log index of its arrival, and a renewed ticket would lose the mark.
 
 **Cost.** One more read for each release, whose time was not measured. One that begins just before the other site's hold of its name arrives exits 5, and works when it is repeated.

@@ -22,7 +22,7 @@ var (
 		"lock", "locked_by", "holds", "released", "parking",
 		// The log keeps these for each ID.
 		"replaced_by", "history", "reinstated", "sequence", "last_refusal", "generation", "root_index", "root_parts",
-		"damaged", "fresh_secret", "revision", "unconfirmed", "gone", "made",
+		"damaged", "fresh_secret", "revision", "unconfirmed", "gone", "made", "adopted_at",
 	}
 )
 

@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -161,30 +162,42 @@ func TestH8_AHoldThatWasTakenAloneCanBeReleasedFromAFullBackup(t *testing.T) {
 // The release is held up on its way, so the node that serves it knows nothing of the cut, like one that it has moved to.
 func TestF220_AReleaseEndsNoHoldThatWasPlacedSinceItBegan(t *testing.T) {
 	nodetest.EachHold(t, 1, func(t *testing.T, c nodetest.TwoSites, kind nodetest.HoldKind, at vault.Site, id client.BackupID) {
-		officer := c.Client("east")
-		require.NoError(t, kind.Place(c.Ctx, officer, id))
-		healed, released := make(chan struct{}), make(chan error, 1)
-		var first atomic.Pointer[api.TicketRequest]
-		c.Steer(func(call *nodetest.HeldCall) error {
-			if asked, ok := call.Request.(*api.TicketRequest); ok {
-				first.CompareAndSwap(nil, asked.CloneVT())
-				if bytes.Equal(asked.Request, first.Load().Request) {
-					return call.Until(healed)
-				}
-			}
-			return call.Send()
-		})
-		go func() { released <- kind.Release(c.Ctx, officer, id) }()
-		time.Sleep(time.Second)
-		c.Cut()
-		placed := kind.Place(c.Ctx, c.Client(nodetest.SiteNames[at]), id)
-		require.Empty(t, released, "the premise fails: the release has ended")
-		c.Heal()
-		close(healed)
-		require.ErrorIs(t, placed, client.OneSite)
-		require.ErrorIs(t, <-released, client.Unavailable)
-		require.ErrorIs(t, c.Erase(id), client.Locked)
-		require.NoError(t, kind.Release(c.Ctx, officer, id))
-		require.NoError(t, c.Erase(id))
+		requireOvertaken(t, c, c.Client("east"), kind, at, id)
 	})
+}
+
+func TestF220_SoItIsWithAMapFromBeforeTheUpgrade(t *testing.T) {
+	beforeUpgrade := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel - 1) }
+	nodetest.WithSteeredMap(t, 1, beforeUpgrade, func(t *testing.T, s *nodetest.Steered) {
+		c := nodetest.TwoSites{Steered: s, Ctx: t.Context()}
+		c.Must(c.Client("").FinishUpgrade(c.Ctx))
+		requireOvertaken(t, c, c.Client("east"), nodetest.HoldKinds["backup"], nodetest.West, c.Save("east", "records"))
+	})
+}
+
+func requireOvertaken(t *testing.T, c nodetest.TwoSites, officer *client.Client, kind nodetest.HoldKind, at vault.Site, id client.BackupID) {
+	require.NoError(t, kind.Place(c.Ctx, officer, id))
+	healed, released := make(chan struct{}), make(chan error, 1)
+	var first atomic.Pointer[api.TicketRequest]
+	c.Steer(func(call *nodetest.HeldCall) error {
+		if asked, ok := call.Request.(*api.TicketRequest); ok {
+			first.CompareAndSwap(nil, asked.CloneVT())
+			if bytes.Equal(asked.Request, first.Load().Request) {
+				return call.Until(healed)
+			}
+		}
+		return call.Send()
+	})
+	go func() { released <- kind.Release(c.Ctx, officer, id) }()
+	time.Sleep(time.Second)
+	c.Cut()
+	placed := kind.Place(c.Ctx, c.Client(nodetest.SiteNames[at]), id)
+	require.Empty(t, released, "the premise fails: the release has ended")
+	c.Heal()
+	close(healed)
+	require.ErrorIs(t, placed, client.OneSite)
+	require.ErrorIs(t, <-released, client.Unavailable)
+	require.ErrorIs(t, c.Erase(id), client.Locked)
+	require.NoError(t, kind.Release(c.Ctx, officer, id))
+	require.NoError(t, c.Erase(id))
 }
