@@ -279,7 +279,7 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 		switch {
 		case mayBeInUse && would[Adjusted]: // to adjust a file is to replace it
 		case !would[Replaced] && (t.earlier == recovery.Begun || mayBeInUse), toAdjust:
-			options.Overwrite, options.onlyAlike, options.onlyAdd = true, true, mayBeInUse
+			options.Overwrite, options.onlyAlike, options.onlyAdd = true, !toAdjust, mayBeInUse
 			restored, err = c.Restore(ctx, t.Backup.ID, t.Dest, options)
 		case hasAll && would[Adjusted] && os.Geteuid() == 0: // another user's restore never gives files their owners
 			err = fmt.Errorf("%s has its files, but with other owners, modes, times or attributes: %s", t.Dest, startAfresh)
@@ -301,7 +301,7 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	return restored, err
 }
 
-// folderAdjusted is Adjusted for a folder, whose time any use of it moves.
+// folderAdjusted is Adjusted for a folder that differs in more than its time.
 const folderAdjusted Action = "folder's metadata"
 
 // preview returns what a restore over dest would do. Unless it can tell, that is to replace.
@@ -314,7 +314,7 @@ func (c *Client) preview(ctx context.Context, id BackupID, dest string, options 
 		would[action] = true
 	}
 	found, err := c.Restore(ctx, id, dest, RestoreOptions{
-		ReadOptions: options.ReadOptions, NumericOwners: options.NumericOwners, Overwrite: true, DryRun: true, Changed: note,
+		ReadOptions: options.ReadOptions, NumericOwners: options.NumericOwners, Overwrite: true, DryRun: true, Changed: note, onlyAlike: true,
 	})
 	would[Replaced] = would[Replaced] || err != nil
 	return found, would

@@ -65,6 +65,7 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		run("sources: db")
 		for _, path := range []string{"/db/a/file", "/db/b"} {
 			require.NoError(t, os.Chmod(out+path, 0o777))
+			require.NoError(t, os.Chtimes(out+path, time.Now(), time.Now()))
 			require.Contains(t, run("sources: db", "--restart", "--only", "db"), "1 of 1")
 			require.Equal(t, e2e.DescribeTree(t, trees["db"]), e2e.DescribeTree(t, out+"/db"))
 		}
@@ -72,6 +73,13 @@ func TestARecoveryTouchesOnlyWhatIsNotBack(t *testing.T) {
 		before := e2e.DescribeTree(t, out)
 		require.Equal(t, os.Geteuid() == 0, strings.Contains(run("sources: db", "--restart"), "other owners, modes"))
 		require.Equal(t, before, e2e.DescribeTree(t, out))
+	})
+
+	t.Run("F247 a new file is no reason to restore again", func(t *testing.T) {
+		out, run := begin(t)
+		run("sources: db")
+		e2e.WriteFile(t, out+"/db/a/pid", nil)
+		require.Contains(t, run("sources: db", "--restart", "--only", "db"), "restored earlier")
 	})
 
 	t.Run("a source that another has half restored is no longer back", func(t *testing.T) {

@@ -26,7 +26,9 @@ Such folders are now searched in each look too. They count as restless only if t
 | Follow renames with fanotify | It needs root. Not built. |
 | **Follow renames with inotify** | Chosen. If none of the eight looks finds the tree unchanged, every folder is watched during a ninth. What is renamed meanwhile is followed until it lies still for one search of its folder. After 32 searches, or if the kernel drops events, the folders are named. |
 
-**Tests.** `TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed`, `TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed`, `TestC80_AFileThatMovesInStepWithEveryLookIsNamed`, `TestC80_AFileThatAnotherThreadKeepsMovingIsSavedOrNamed`, which allows no miss, and `TestC80_OrdinaryRenamesDuringEveryLookAreNoAlarm`.
+The watch first read its events only at changed folders. A tester of the fix (a model) overflowed the queue with a busy spool among 200,000 folders, and got a false exit 7. They are now read at every folder.
+
+**Tests.** `TestC80_ABusySpoolInALargeTreeIsNoAlarm`, `TestR17_AFileThatIsRenamedAgainAsItIsSoughtIsNamed`, `TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed`, `TestC80_AFileThatMovesInStepWithEveryLookIsNamed`, `TestC80_AFileThatAnotherThreadKeepsMovingIsSavedOrNamed`, which allows no miss, and `TestC80_OrdinaryRenamesDuringEveryLookAreNoAlarm`.
 
 **Cost.** If any folder has changed, a backup ends with two to eight looks at every folder's time, at least 20 ms apart. Those that change are listed up to four times in each.
 A very busy tree gives exit 7 though nothing has moved. A tester made 300 new files a second over 4,096 folders, and 3 of 5 backups did. At 150 a second none did.

@@ -123,6 +123,9 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedN
 		owner, group := j.owners.of(e)
 		j.noteOwners(e, append(inACLs, owner, group))
 	}
+	if j.OnlyAlike && folder != nil {
+		t.modified = e.ModTime // any new entry moves it
+	}
 	action := j.actionAt(e, t, opened)
 	if action == Adjusted && folder != nil {
 		if spared, err := j.sparesFolder(e, t.status, targetOf(opened)); spared || err != nil {

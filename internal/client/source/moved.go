@@ -33,6 +33,8 @@ type walkLog struct {
 	mounts  mounts // after the walk
 	// isLikeUnmet is set after the walk: see census.unmet.
 	isLikeUnmet func(n *Node, born time.Time) bool
+	// keepUp, if set, is called before each folder of a look.
+	keepUp func()
 	// entered has the folders that only a search has met, with their times as it entered them. That is zero if it was too recent to tell.
 	entered map[string]time.Time
 	// Each folder has its path in paths, as what it shares with the one before and the rest.
@@ -171,6 +173,9 @@ func (l *walkLog) findChanged(ctx context.Context, d *Disk, first bool, missed f
 	for i, path := range l.folderPaths {
 		if ctx.Err() != nil {
 			return nil
+		}
+		if l.keepUp != nil {
+			l.keepUp()
 		}
 		was := l.folders[i]
 		n := Node{Entry: tree.Entry{Path: path, Kind: tree.Dir}}

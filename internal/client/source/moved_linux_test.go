@@ -207,9 +207,9 @@ func TestKnownBug_C80a_AFileKeepsMovingWithoutARenameThatCanBeWatched(t *testing
 }
 
 // namedBeside returns what the review of a walk of dir/in names, if change is called at every 61st of its steps.
-// That has the folders 0 to 99, and the old file 0/saved. The old file dir/record lies outside.
-func namedBeside(t *testing.T, dir string, change func(turn int)) (named []string) {
-	for i := range 100 {
+// That has some numbered folders, and the old file 0/saved. The old file dir/record lies outside.
+func namedBeside(t *testing.T, dir string, folders int, change func(turn int)) (named []string) {
+	for i := range folders {
 		require.NoError(t, os.MkdirAll(fmt.Sprint(dir, "/in/", i), 0o755))
 	}
 	require.NoError(t, os.WriteFile(dir+"/in/0/saved", nil, 0o644))
@@ -233,7 +233,7 @@ func namedBeside(t *testing.T, dir string, change func(turn int)) (named []strin
 
 func TestC80_OrdinaryRenamesDuringEveryLookAreNoAlarm(t *testing.T) {
 	dir := t.TempDir()
-	require.Empty(t, namedBeside(t, dir, func(turn int) {
+	require.Empty(t, namedBeside(t, dir, 100, func(turn int) {
 		mail := fmt.Sprint("/mail", turn)
 		for _, way := range [][]string{{"/in/1/state.tmp", "/in/1/state"}, {"/in/2/job", "/in/3/job", "/done"}, {mail, "/in/4/last"}} {
 			require.NoError(t, os.WriteFile(dir+way[0], nil, 0o644))
@@ -242,6 +242,18 @@ func TestC80_OrdinaryRenamesDuringEveryLookAreNoAlarm(t *testing.T) {
 			}
 		}
 		require.NoError(t, os.Rename(fmt.Sprint(dir, "/in/", turn%2*99, "/saved"), fmt.Sprint(dir, "/in/", (turn+1)%2*99, "/saved")))
+	}))
+}
+
+// One look has more renames than the kernel's queue holds by default.
+func TestC80_ABusySpoolInALargeTreeIsNoAlarm(t *testing.T) {
+	dir := t.TempDir()
+	require.Empty(t, namedBeside(t, dir, 2000, func(int) {
+		names := [2]string{dir + "/in/1/new", dir + "/in/1/work"}
+		require.NoError(t, os.WriteFile(names[0], nil, 0o644))
+		for i := range 280 {
+			require.NoError(t, os.Rename(names[i%2], names[1-i%2]))
+		}
 	}))
 }
 

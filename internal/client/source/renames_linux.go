@@ -73,10 +73,9 @@ func (s *search) followRenames(busy []string) (restless []string) {
 	w.catchUp()
 
 	w.suspectsAll, w.lost = true, false
-	look := s.findChanged(s.ctx, s.disk, false, s.missed, func(path string) {
-		w.catchUp()
-		s.folder(path)
-	})
+	s.keepUp = w.catchUp // the kernel's queue is short
+	look := s.findChanged(s.ctx, s.disk, false, s.missed, func(path string) { s.folder(path) })
+	s.keepUp = nil
 	s.newFolders()
 	w.catchUp()
 	w.suspectsAll = false
