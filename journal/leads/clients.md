@@ -1,6 +1,6 @@
 # Leads on clients and connectors
 
-Testers (models) left these while they hunted in 669fe39e.
+Testers (models) left these.
 
 | Lead | Verdict | Why |
 | --- | --- | --- |
@@ -14,3 +14,5 @@ Testers (models) left these while they hunted in 669fe39e.
 | An open file of a mount gave one more read just after a revocation exited 9. | Not settled | Seen once. A second later it was refused. |
 | `redact --json` gives no replacement if the copy is redacted again before the answer. | Not settled | Seen once. |
 | A credential for `web1` gets exit 8 from a plan with `web*`. | Not settled | Seen once. |
+| A client repeats, for minutes and in silence, a backup's first call that an older node refuses. | Not settled | Seen in [F63](../bugs/F63-new-client-hung-beside-old-nodes.md). |
+| `client/away.go`, `client/image_flags.go` and `objects/store.go` may go by a format level that is out of date. | Not settled | By reading. The first fix of F220 did. |

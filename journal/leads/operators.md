@@ -1,6 +1,6 @@
 # Leads on the operator's tools
 
-Testers (models) left these while they hunted in 669fe39e.
+Testers (models) left these.
 
 | Lead | Verdict | Why |
 | --- | --- | --- |

@@ -18,10 +18,17 @@ import (
 
 // threeNodes serves the methods that any registrars add at a:1 and b:1 in the east, and at c:1 in the west.
 func threeNodes(t *testing.T, network wire.Network, registrars ...func(*site.Node, *wire.Server)) *Cluster {
-	m := &site.Map{
+	return serveMap(t, mapOfThree(), network, registrars...)
+}
+
+func mapOfThree() *site.Map {
+	return &site.Map{
 		Version: 1, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}, Cells: []*site.Cell{{}}, Settings: site.DefaultSettings(),
 		Nodes: []*site.Node{{Id: 1, Name: "a", Address: "a:1"}, {Id: 2, Name: "b", Address: "b:1"}, {Id: 3, Name: "c", Address: "c:1", Site: 1}},
 	}
+}
+
+func serveMap(t *testing.T, m *site.Map, network wire.Network, registrars ...func(*site.Node, *wire.Server)) *Cluster {
 	secrets, err := config.NewCluster(m)
 	require.NoError(t, err)
 	for _, n := range m.Nodes {

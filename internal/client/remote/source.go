@@ -18,6 +18,9 @@ func (c *Cluster) CellOf(ctx context.Context, m *site.Map, source string) (vault
 	}
 	// If no cell lists any, the earlier ones are asked again, for a backup that is running or parked.
 	for i, cell := range slices.Concat(cells, cells[1:]) {
+		if i == len(cells) && c.Map().Level() < vault.GuardLevel {
+			break
+		}
 		route := c.Anywhere(cell).Together(source).With(Query)
 		reply, err := api.List.Call(ctx, route, &api.ListRequest{Source: source, Limit: 1, Begun: i >= len(cells)})
 		if err != nil || len(reply.Backups) > 0 || reply.Begun {
