@@ -355,3 +355,11 @@ A tester (a model) who did not write these read them.
 | `judge/linear.py`, `not-expired` and `lone_site_approves_recovery` | See [the leads](leads/tests.md). | Stricter. |
 | The recorded check's frozen endpoints | A request that began before a long freeze ended may be told that its upload was silent. | A new excuse for a new fault, tied to one message. |
 | Its parked listings | Rows of sources that judge themselves are no phantoms, as in other listings. | Slightly laxer, and accepted. None of those sources parked before. |
+| `TestR17_AnIncompleteBackupIsNotDisplacedByOneThatLacksMore` | It has one more backup. | Slightly weaker, and rightly: it demanded that what may be a file's last copy expires. |
+| The admission table's row on emptiness | It is `yyy---` again. | Stricter. |
+| The known bugs' tests of C55, C80, I4a, F60, F61, F116, F122a and V10 | They became plain tests. | Stricter, or as strict. |
+| `TestASlowHandlerMayTakeHours` | Only a handler that advances, queues or is marked as lengthy gets two hours. | Narrower, and rightly: it demanded F58. |
+| `TestKnownBug_F24_...` | Its successor demands just one refusal of two. | Sound. It never heals the cut. |
+| `TestR8_ACellIsReplacedWhileHalfOfAnotherIsDown/west` | It expects F24's refusal, and then starts the other cell. | Weaker. The old one did conflict with the fix, but the new one hid a regression: two cells that were lost crosswise could not be replaced. That part of the fix was undone (F268). |
+| `TestKnownBug_F171_...` | Its successor leaves 2.5% of the disks free. | Accepted: no fix could meet capacities of one byte. It covers level 3 only. |
+| `withSplitSource` | It imitates a client of 0.6.0, where it relied on F301. | As strict. |

@@ -7,13 +7,13 @@ The IDs are those of the review of 0.6.0: B for the brief's promises, and K and 
 
 | Promises | Verdict | Evidence |
 | --- | --- | --- |
-| B8, K38, K39 | Broken | @1, by script |
+| B8, K38, K39 | Broken | F266, by script |
 | B13, K40 | Broken | 4 to 33 duplicates after the last gc: the known S16, or parking. Giving them up was not judged |
-| K17, K70 | Broken | @2, by script. Held in the records: 359 removals under a hold, 5 backups held back and reinstated |
-| K45 | Broken | @1, in run 5 (late by minutes at a 1 s cleanup interval). Held for 854 parked backups otherwise |
+| K17, K70 | Broken | F300, by script. Held in the records: 359 removals under a hold, 5 backups held back and reinstated |
+| K45 | Broken | F266, in run 5 (late by minutes at a 1 s cleanup interval). Held for 854 parked backups otherwise |
 | K46 | Broken | once, in run 7, of 2,095 listings; not reproduced. |
-| K66, K82 | Broken | @1: called healthy, and a large backup does not end |
-| K83 | Broken | @3 (run 8, and by script) and @1: writable, yet a backup does not end. 5 probes with nodes down held |
+| K66, K82 | Broken | F266: called healthy, and a large backup does not end |
+| K83 | Broken | F280 (run 8, and by script) and F266: writable, yet a backup does not end. 5 probes with nodes down held |
 | B1, K1, K6, U1 | Held | 2,577 restores at one site less two nodes a cell, after health. A kill at the very acknowledgement was tried only by the project's own check |
 | B2, B9, B10, B14, B18, B20, K37 | Held | 7,517 restores compared, with cleanup every second and dying chunks reused |
 | B3, B11, K7, K8, K18, K42, U2 | Held | 2,108 listings |

@@ -67,11 +67,12 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F55 | [An erased object could be read from its hidden parts](F55-erased-object-stayed-in-hidden-parts.md) | Fixed |
 | F56 | [Endpoints and mounts never learnt of a replaced site](F56-endpoints-never-learnt-of-a-new-site.md) | Fixed |
 | F57 | [A node began and ended lives of its cell without pause](F57-node-began-and-ended-lives-without-pause.md) | Fixed |
-| F58 | [A small backup hung in its commit, once](F58-small-backup-hung.md) | The endless wait is fixed |
+| F58 | [A small backup hung in its commit, once](F58-small-backup-hung.md) | Partly fixed |
 | F59 | [A release that waited out a cut ended a hold that was placed meanwhile](F59-waiting-release-ended-a-later-hold.md) | Fixed |
 | F60 | [A backup takes five minutes to fail beside a half-started twin](F60-backup-waits-beside-a-blank-twin.md) | Fixed |
 | F61 | [An unchanged full backup raises an alarm after a quick one](F61-false-alarm-after-a-quick-job.md) | Fixed |
 | F62 | [Fast clocks in another history passed the last guard of a lock](F62-fast-clocks-passed-the-last-guard.md) | Fixed |
+| F63 | [After a cell was added, a new client could not back up to nodes of 0.6.0](F63-new-client-hung-beside-old-nodes.md) | Fixed |
 | F100 | [A policy kept a quick backup in place of the full one](F100-quick-backup-displaced-the-full-one.md) | Fixed |
 | F101 | [An incomplete backup gave way to one that lacked more](F101-incomplete-backup-gave-way-to-a-worse-one.md) | Fixed |
 | F102 | [Jobs that ran at the same time forgot mounts](F102-overlapping-jobs-forgot-mounts.md) | Fixed |
@@ -156,6 +157,12 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F205 | [A gap that the client does not list is kept for only 30 days](F205-unlisted-gap-is-hidden.md) | Open |
 | F206 | [The pause in expiry was shorter than cell 0's outage](F206-pause-was-shorter-than-the-outage.md) | Fixed |
 | F207 | [Old disks held back the expiry of a backup from before the upgrade](F207-old-record-held-an-expiry-back.md) | Fixed |
+| F208 | [A parked backup was listed after a newer S3 object](F208-object-left-no-room-for-parked.md) | Fixed |
+| F209 | [Jobs that ran at the same time forgot one of many mounts](F209-overlapping-jobs-forgot-one-of-many-mounts.md) | Fixed |
+| F210 | [One of many mounts goes unnoticed while jobs overlap](F210-one-of-many-mounts-goes-with-its-folder.md) | Open |
+| F211 | [With 64 files unreadable for good, a policy expired nothing](F211-many-unread-files-stopped-expiry.md) | Fixed |
+| F212 | [A second loss hid files that came back encrypted](F212-second-loss-hid-returning-files.md) | Fixed |
+| F213 | [`last-normal` takes a quick backup if other files were added](F213-last-normal-takes-a-quick-backup.md) | Open |
 | F220 | [A release that was held up ended a hold that was placed meanwhile](F220-moved-release-ended-a-later-hold.md) | Fixed |
 | F221 | [A protected copy keeps a file if the other history's copy goes first](F221-protected-copy-outlives-the-other.md) | Open |
 | F222 | [A node that had lost its copies of holds passed for one that had none](F222-emptied-state-folder-vouched-for-holds.md) | Fixed |
@@ -165,6 +172,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F226 | [A case advised removing a folder that held a ruled-out one](F226-advice-to-remove-a-ruled-out-folder.md) | Fixed |
 | F227 | [restic's recipe could not restore while a site was away](F227-restic-recipe-needed-writes.md) | Fixed |
 | F228 | [The recipes for Barman and pgBackRest could go live without archived rows](F228-s3-recovery-went-live-early.md) | Fixed |
+| F229 | [In a cut, a report counted one site's parked backups as all](F229-report-counted-one-sites-parked.md) | Fixed |
+| F230 | [A ruling by 0.6.0 can pass to another backup of its millisecond](F230-old-ruling-passes-to-a-namesake.md) | Open |
 | F240 | [An erased trial of new paths failed a recovery](F240-erased-trial-failed-a-recovery.md) | Fixed |
 | F241 | [`latest` rolled back only one job's part of a `--path`](F241-rollback-of-part-of-a-path.md) | Fixed |
 | F242 | [`--delete` emptied a locked folder in a place that was no copy of the backup](F242-locked-folder-counted-as-one-file.md) | Fixed |
@@ -177,6 +186,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F249 | [A rollback failed on an unchanged symbolic link in an immutable folder](F249-unchanged-symlink-was-replaced.md) | Fixed |
 | F250 | [A default ACL on the destination stopped an ordinary user's restore](F250-default-acl-stopped-a-restore.md) | Fixed |
 | F251 | [An agent kept the time zone in which it started](F251-agent-kept-its-first-zone.md) | Fixed |
+| F252 | [`errors.Is` finds no kind in the error of a cancelled call](F252-cancelled-calls-lack-a-kind.md) | Open |
 | F260 | [A replacement took silent nodes to have their key shards](F260-unheard-node-vouched-for-keys.md) | Fixed |
 | F261 | [An `accept-old` on old disks stood in for silent nodes](F261-old-accept-old-stood-in-for-marks.md) | Fixed |
 | F262 | [A replacement undid a revocation that the old site had taken alone](F262-replacement-undid-a-lone-revocation.md) | Fixed |
@@ -185,10 +195,12 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F265 | [Status pointed to a fresh start while nodes with the log were down](F265-status-pointed-to-a-fresh-start.md) | Fixed |
 | F266 | [A cell whose cleanup cycle was ahead of its site's was never swept](F266-cell-ahead-of-its-sites-cleanup.md) | Fixed |
 | F267 | [A replaced site that had missed an upgrade kept erased keys](F267-replaced-site-missed-an-upgrade.md) | Fixed |
+| F268 | [Both cells 0 can be replaced in a crosswise cut](F268-both-cells-zero-replaced-in-a-crosswise-cut.md) | Open |
 | F280 | [A repeat of `--once` waited for its site's whole refill](F280-repeat-waited-for-the-whole-refill.md) | Fixed |
 | F300 | [A hold was dropped when it met a history with many more changes](F300-hold-lost-behind-many-changes.md) | Fixed |
 | F301 | [`cell add` split a source whose first backup was running or parked](F301-cell-add-splits-a-new-source.md) | Fixed |
 | F302 | [A dump's lost key stopped the recovery of its source's files](F302-lost-key-blocks-another-recovery.md) | Fixed |
+| F303 | [A second backup in an added cell fails a source's running first one](F303-split-source-fails-its-first-backup.md) | Open |
 | G1 | [A put was judged by its bucket as that was at the start](G1-put-judged-by-old-bucket.md) | Fixed |
 | G2 | [A multipart upload did not end with its commit](G2-upload-ends-twice.md) | Fixed |
 | G3 | [A legal hold was placed after the commit](G3-hold-after-the-commit.md) | Fixed |
@@ -239,8 +251,10 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | J7 | [Cases missed a backup that had been parked](J7-cases-missed-parked-backups.md) | Fixed |
 | J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Partly fixed |
 | J9 | [Erasing a delete marker brought the deleted object back](J9-erasure-uncovered-a-deleted-object.md) | Fixed |
+| N31 | [One source's crowd of large backups slows other sources](N31-crowd-slows-other-sources.md) | Open |
 | N60 | [A source that saves two things in turn reads all its files each time](N60-two-jobs-read-everything.md) | Open |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
+| N78 | [A node that freezes again and again stalls backups](N78-node-freezes-again-and-again.md) | Open |
 | N78a | [An entry node that only clients could reach held up its backups](N78a-cut-off-entry-node-held-backups.md) | Fixed |
 | Q1 | [A repeat of `--once` exited 0 and extended no lock](Q1-repeat-extended-nothing.md) | Fixed |
 | Q2 | [Policies expired backups that were saved once](Q2-policy-expired-names-saved-once.md) | Fixed |

@@ -16,3 +16,5 @@ Testers (models) left these.
 | A credential for `web1` gets exit 8 from a plan with `web*`. | Not settled | Seen once. |
 | A client repeats, for minutes and in silence, a backup's first call that an older node refuses. | Not settled | Seen in [F63](../bugs/F63-new-client-hung-beside-old-nodes.md). |
 | `client/away.go`, `client/image_flags.go` and `objects/store.go` may go by a format level that is out of date. | Not settled | By reading. The first fix of F220 did. |
+| One file that is replaced 20 times a second, in a folder of 50,000, gives exit 7. | Not settled | Seen by a tester. |
+| Two backups at once may take all of a user's inotify watches. | Not settled | By reading: each takes up to half. |

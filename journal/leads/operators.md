@@ -12,3 +12,4 @@ Testers (models) left these.
 | `status` calls a cell that is only refilling short of voters or shards. | Not settled | |
 | If the first administrator from the secrets file never connected, a later one may raise no alert. | Not settled | By reading: `enrol.Report`. |
 | If `cell add` splits a source after all, through a client of 0.6.0 or while a site is away, the first backup of a series in the new cell raises no ransomware alarm. | Not settled | Not run. Only its size and emptiness are known to be compared across cells (F301). |
+| An erasure just after a restart waits up to 10 s while replaced nodes' addresses are silent. | Not settled | It took 8 s once. It comes from the fix of F264. |
