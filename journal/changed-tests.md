@@ -357,7 +357,7 @@ A tester (a model) who did not write these read them.
 | Its parked listings | Rows of sources that judge themselves are no phantoms, as in other listings. | Slightly laxer, and accepted. None of those sources parked before. |
 | `TestR17_AnIncompleteBackupIsNotDisplacedByOneThatLacksMore` | It has one more backup. | Slightly weaker, and rightly: it demanded that what may be a file's last copy expires. |
 | The admission table's row on emptiness | It is `yyy---` again. | Stricter. |
-| The known bugs' tests of C55, C80, I4a, F60, F61, F116, F122a and V10 | They became plain tests. | Stricter, or as strict. |
+| The known bugs' tests of C55, C80, I4a, F60, F61, F116 and F122a | They became plain tests. | Stricter, or as strict. |
 | `TestASlowHandlerMayTakeHours` | Only a handler that advances, queues or is marked as lengthy gets two hours. | Narrower, and rightly: it demanded F58. |
 | `TestKnownBug_F24_...` | Its successor demands just one refusal of two. | Sound. It never heals the cut. |
 | `TestR8_ACellIsReplacedWhileHalfOfAnotherIsDown/west` | It expects F24's refusal, and then starts the other cell. | Weaker. The old one did conflict with the fix, but the new one hid a regression: two cells that were lost crosswise could not be replaced. That part of the fix was undone (F268). |

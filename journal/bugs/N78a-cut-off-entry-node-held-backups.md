@@ -1,6 +1,6 @@
 # N78a: An entry node that only clients could reach held up its backups
 
-Fixed. It was listed as part of [V10](V10-backups-stall-past-two-seconds.md).
+Partly fixed. Repeats of its test under load then showed a stall of 4.1 s in one run of six. That was not traced, so the test is expected to fail again, with its workload and limit unchanged.
 
 **Found by** the recorded check.
 
@@ -14,4 +14,4 @@ To hang up on the clients, as a demoted node does, was rejected. Where most of a
 
 **Cost.** A timer for each such call. A commit whose cell loses its majority starts to use up its client's patience up to 8 s sooner.
 
-**Tests.** `TestAnEntryNodeThatOnlyClientsReachStallsBackupsTwoSecondsAtMost` and `TestAnEntryNodeCutOffAtAnyStepOfABackupStallsItTwoSecondsAtMost`.
+**Tests.** `TestKnownBug_N78a_AnEntryNodeThatOnlyClientsReachStallsBackups` and `TestAnEntryNodeCutOffAtAnyStepOfABackupStallsItTwoSecondsAtMost`.

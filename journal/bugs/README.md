@@ -255,7 +255,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N60 | [A source that saves two things in turn reads all its files each time](N60-two-jobs-read-everything.md) | Open |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
 | N78 | [A node that freezes again and again stalls backups](N78-node-freezes-again-and-again.md) | Open |
-| N78a | [An entry node that only clients could reach held up its backups](N78a-cut-off-entry-node-held-backups.md) | Fixed |
+| N78a | [An entry node that only clients could reach held up its backups](N78a-cut-off-entry-node-held-backups.md) | Partly fixed |
 | Q1 | [A repeat of `--once` exited 0 and extended no lock](Q1-repeat-extended-nothing.md) | Fixed |
 | Q2 | [Policies expired backups that were saved once](Q2-policy-expired-names-saved-once.md) | Fixed |
 | Q3 | [One site took two contents under a name, if either was parked](Q3-two-contents-beside-a-parked-name.md) | Fixed |
