@@ -12,7 +12,7 @@ The rule since 0.6.0: every new life of its site ends a recovery credential. See
 It first has any voter that has seen more do so, and waits for a majority, of which one has each acknowledged revocation. Every node asks so once after its start, before it vouches for a credential.
 Without a majority's word in 5 seconds, or with its copy damaged, it ends them all as before. The leader does this before it takes the twin's records, which prove nothing about an end.
 
-**Tests.** `TestR16_OldDisksEndOnlyTheRecoveryCredentialsThatHadEnded`, with the twin and without, and `TestR16_NodesThatMissedARevocationDoNotPutItsCredentialBack`, in `access`.
+**Tests.** `TestR16_OldDisksEndOnlyTheRecoveryCredentialsThatHadEnded` (removed), with the twin and without, and `TestR16_NodesThatMissedARevocationDoNotPutItsCredentialBack` (removed), in `access`.
 
 **Cost.** While a recovery credential runs, each node of cell 0 rewrites a file every 10 seconds, of some 130 bytes for each that the site has ever issued. One more call to each voter after a start.
 The registry's command has one more field.
@@ -21,4 +21,6 @@ The registry's command has one more field.
 
 **What is left, and why.** A site is replaced, or loses its state folders along with the credential's issue. Take two pasts. In one, the link fails and the site is then destroyed. In the other, the credential is revoked between those two.
 The twin has the same record in both, and nothing else is left. So the credential works after both or after neither, and a revoked one that works is worse.
-`TestKnownBug_A25_ASiteThatIsReplacedEndsAGoodRecoveryCredential` shows it.
+`TestKnownBug_A25_ASiteThatIsReplacedEndsAGoodRecoveryCredential` (removed) shows it.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N14](N14-credentials-end-with-a-life.md) cover this now.

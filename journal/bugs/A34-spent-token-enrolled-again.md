@@ -14,8 +14,10 @@ Fixed. Each node of cell 0 keeps the spent tokens in its state folder until they
 
 **Limits.** The copies are written just after the enrolment is acknowledged. They do not help if both sites lose power in that moment and then go back, or go back with their state folders, which is [A38](A38-token-enrols-on-old-machines.md).
 
-**Test.** `TestR16_ATokenStaysSpentOnOldDataFolders` fails both ways without the fix.
+**Test.** `TestR16_ATokenStaysSpentOnOldDataFolders` (removed) fails both ways without the fix.
 
 **Cost.** One more file in the state folders of cell 0, which is written again after each batch of enrolments.
 
 **Since 0.6.0** the copies are gone, and [N14](N14-credentials-end-with-a-life.md) covers this case.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N14](N14-credentials-end-with-a-life.md) cover this now.

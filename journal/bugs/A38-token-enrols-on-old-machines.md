@@ -8,4 +8,6 @@ Fixed in 0.6.0 by [N14](N14-credentials-end-with-a-life.md): a token no longer h
 
 **Why there is no fix.** As for [X1](X1-whole-machines-go-back.md): the disks and the second machine are the same as in a run in which both sites only lost power, and the token was never spent. In that run it must work.
 
-**Test.** `TestKnownBug_A38_ATokenEnrolsAgainOnOldMachines`.
+**Test.** `TestKnownBug_A38_ATokenEnrolsAgainOnOldMachines` (removed).
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N14](N14-credentials-end-with-a-life.md) cover this now.

@@ -22,7 +22,7 @@ Three rules, since the twin may be away throughout:
 | Images of whole machines | The leader copies each change to the twin, and the comparison merges it back. |
 | Nothing | A record of its own that the site learns from anywhere but the request that issues it is stored as expired. |
 
-With images of whole machines, and a twin that never heard, nothing is left that knows. That is the limit which erasures have too, and `TestKnownBug_A4_*` shows it.
+With images of whole machines, and a twin that never heard, nothing is left that knows. That is the limit which erasures have too, and `TestKnownBug_A4_*` (removed) shows it.
 
 **Why no fix keeps both promises.** Take two pasts. In one, the site loses power at some moment and starts again. In the other its machines are copied at that moment, the credential is revoked while the twin is out of reach, and the copies are started.
 Every disk and every clock that is left, at both sites, is the same in both. The manual promises that the credential works after the first, since it "stands still while that site is off", and a power cut in mid-recovery must not stop every restore.
@@ -45,3 +45,5 @@ The gap is bounded by the credential's life, of 7 days at most. An ordinary `rev
 
 - Ending them at every start of the cell. It needs no mark, but a power cut in the middle of a recovery would stop every server's restore.
 - Leaving live records out of the comparison, and copying only revocations. Old disks would still give used time back, and forget what was revoked during an outage.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N14](N14-credentials-end-with-a-life.md) cover this now.

@@ -10,6 +10,8 @@ Fixed. A named folder on a mount with no files of its own is marked as a mask, h
 
 **Limits.** A named mount with a regular file of its own counts as the real thing, as the manual says. So does a plain named folder in a mask that is not in memory: see [C117](C117-mask-with-a-file-of-its-own.md). Backups made before this fix lack the mark.
 
-**Tests.** `TestANamedFolderInAMaskThatLeadsToAMountIsMarked`, and `TestDeleteTellsAVolumeThatLedToVolumesFromAMask`, which needs root. `TestDeleteSparesATopThatAMountHidFromTheBackup` and `TestDeleteWorksInAVolumeThatHeldOnlyVolumes` now ask for the failure too.
+**Tests.** `TestANamedFolderInAMaskThatLeadsToAMountIsMarked` (removed), and `TestDeleteTellsAVolumeThatLedToVolumesFromAMask` (removed), which needs root. `TestDeleteSparesATopThatAMountHidFromTheBackup` and `TestDeleteWorksInAVolumeThatHeldOnlyVolumes` (removed) now ask for the failure too.
 
 **Cost.** If a real volume was backed up alone while it had no files, `--delete` needs `--path` to delete in it, and exits 1 without. A backup reads a tmpfs that holds a named folder up to its first file, if that folder is its top or it has a mount in it.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N12](N12-rollback-guessed-at-mounts.md) cover this now.

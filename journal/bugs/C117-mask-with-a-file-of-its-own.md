@@ -13,8 +13,10 @@ Fixed by [N12](N12-rollback-guessed-at-mounts.md), which records each mount's vo
 - Mark every named mount. This marks real volumes too. A marked top with files of its own is always spared, so no volume could be rolled back without `--path`, and each such rollback would exit 1.
 - Mark every named tmpfs. This does the same to real ones, and leaves the bug for a mask on a disk.
 
-Each fails `TestAnEmptyMountOverANamedFolderOrAFileIsMarked` and `TestANamedFolderInAMaskThatLeadsToAMountIsMarked`, which require that a mount with files is not marked.
+Each fails `TestAnEmptyMountOverANamedFolderOrAFileIsMarked` (removed) and `TestANamedFolderInAMaskThatLeadsToAMountIsMarked` (removed), which require that a mount with files is not marked.
 
 **Left to try.** Record which file system a named mount was, and have `--delete` ask for `--path` wherever the destination is another. That needs a new field, and would also stop a rollback on a replaced disk.
 
-**Test.** `TestKnownBug_C117_ANamedMaskWithAFileOfItsOwnIsNotMarked`.
+**Test.** `TestKnownBug_C117_ANamedMaskWithAFileOfItsOwnIsNotMarked` (removed).
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N12](N12-rollback-guessed-at-mounts.md) cover this now.

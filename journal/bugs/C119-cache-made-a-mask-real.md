@@ -10,6 +10,8 @@ Fixed. Files in the client's cache no longer count as a mask's own, so `--delete
 
 **Limits.** Any other regular file still makes a mask count as real (C117). That includes a receipt or a recovery's journal that another command wrote in the same sandbox, and the files of a program's own `Cache` that is no `CacheFolder`. Backups made before this fix lack the mark.
 
-**Test.** `TestTheClientsCacheDoesNotMakeAMaskReal`.
+**Test.** `TestTheClientsCacheDoesNotMakeAMaskReal` (removed).
 
 **Cost.** A real tmpfs whose only files are the cache counts as a mask, so `--delete` needs `--path` to delete in it.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N12](N12-rollback-guessed-at-mounts.md) cover this now.

@@ -11,8 +11,10 @@ Fixed by [N12](N12-rollback-guessed-at-mounts.md), which records each mount's vo
 
 **Fix.** `isMasked` in `source/hollow.go` looks at the named folder too. `mayBeMasked` in `restore/prune.go` compares links and special files by inode number, as it does folders. It is first asked before anything is placed, since a restore replaces every link. `isUnsure` extends the failure of a masked top to each named path.
 
-**Still open.** If such a link was changed or replaced since the backup, as by an earlier rollback, the mount is not recognized: all stays, with exit 1, until `--path` names it. Comparing links after the placing was tried first, and never matches. Passing over links would take more masks for the real thing, and delete what they hid. `TestKnownBug_C122AVolumeOfVolumesWithAReplacedLinkIsNotRolledBack` shows it.
+**Still open.** If such a link was changed or replaced since the backup, as by an earlier rollback, the mount is not recognized: all stays, with exit 1, until `--path` names it. Comparing links after the placing was tried first, and never matches. Passing over links would take more masks for the real thing, and delete what they hid. `TestKnownBug_C122AVolumeOfVolumesWithAReplacedLinkIsNotRolledBack` (removed) shows it.
 
-**Tests.** `TestAFolderWithAFileIsNoMaskThoughItsMountLooksHollow`, `TestDeleteNamesWhatStaysInOneOfSeveralPathsThatWasAMask`, and `TestDeleteKnowsAVolumeOfVolumesByItsLinksToo`, which needs root.
+**Tests.** `TestAFolderWithAFileIsNoMaskThoughItsMountLooksHollow` (removed), `TestDeleteNamesWhatStaysInOneOfSeveralPathsThatWasAMask`, and `TestDeleteKnowsAVolumeOfVolumesByItsLinksToo` (removed), which needs root.
 
 **Cost.** A rollback that spares something in a named mask now exits 1, though the mask was a true one. It was exit 0 with a note. A top that is marked and not recognized costs one more walk of the tree.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N12](N12-rollback-guessed-at-mounts.md) cover this now.

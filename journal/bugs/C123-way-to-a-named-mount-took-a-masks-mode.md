@@ -13,6 +13,8 @@ Its second half alone cannot help the first case, where nothing in the backup sa
 
 **Left to try.** A new [stand-in](../../docs/formats/tree.md#stand-ins-for-the-change-time) for a mask that is only on the way, which `maskFinder` reads and `--delete` does not, with that second half. It changes the format, and does not help backups that exist.
 
-**Test.** `TestKnownBug_C123_TheWayToANamedMountTakesTheModesOfItsMask` shows the second case.
+**Test.** `TestKnownBug_C123_TheWayToANamedMountTakesTheModesOfItsMask` (removed) shows the second case.
 
 **Workaround.** Back up outside the sandbox, or name the mask itself and nothing in it.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N12](N12-rollback-guessed-at-mounts.md) cover this now.

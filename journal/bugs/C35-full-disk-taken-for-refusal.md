@@ -10,6 +10,6 @@ Fixed. A restore that meets a full disk exits 5 and leaves the folder as it was,
 
 **Fix.** The first counts as a full disk if under 1 MiB is free, and `EDQUOT` always does. The second keeps its kind. The last name takes over the staging's own.
 
-**Tests.** `TestADiskThatFillsAtAnyPointLeavesTheFolderAsItWas`, which needs root, and `TestAFileWithAsManyNamesAsItsVolumeAllows`.
+**Tests.** `TestADiskThatFillsAtAnyPointLeavesEachEntryOldOrNewAndResumes`, which needs root, and `TestAFileWithAsManyNamesAsItsVolumeAllows`.
 
 **Cost.** None.

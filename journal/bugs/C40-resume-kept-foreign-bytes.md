@@ -11,7 +11,7 @@ It also wrote through a hard link to a file outside, and changed the mode of wha
 
 **Fix.** A staged file is cut to its size. It is dropped and fetched again if it has data in a hole, another attribute, or a further name while it needs a write. So is anything of another kind.
 
-**Test.** `TestAResumeTrustsNothingThatWasInPlaceForAWhile`.
+**Test.** `TestAResumeTrustsNothingInTheHiddenFolder`.
 
 **Cost.** A resume lists each staged file's attributes. On a system that labels every new file, other than by SELinux, it fetches those files again.
 

@@ -20,10 +20,12 @@ If the backup is gone, it goes all the same, and is named. Any failure to put an
 Now the files move into new folders and the old ones are removed (`restore/rehouse.go`), so such a write fails. One that comes first makes the removal fail, and the folder returns to `DEST` with it. The new folders have the metadata of the old ([C69](C69-rehoused-folders-lost-metadata.md)).
 That costs a rename for each file. On a share or FUSE, where no lease tells of a writer, Linux's lists of open files are read once (`restore/writers_linux.go`).
 
-**Still open.** A writer on another machine, outside Linux, or that those lists do not show. A descriptor cannot be revoked, and its write lands in the staged file: `TestKnownBug_C41_AnotherMachineWritesLaterToAFileThatWasTakenBack`, which needs root and FUSE.
-`TestKnownBug_C41_AProgramReopensAFileThatWasTakenBack` needs neither: its program holds the file without opening it for writing, and reopens it through `/proc`.
+**Still open.** A writer on another machine, outside Linux, or that those lists do not show. A descriptor cannot be revoked, and its write lands in the staged file: `TestKnownBug_C41_AnotherMachineWritesLaterToAFileThatWasTakenBack` (removed), which needs root and FUSE.
+`TestKnownBug_C41_AProgramReopensAFileThatWasTakenBack` (removed) needs neither: its program holds the file without opening it for writing, and reopens it through `/proc`.
 A resume could set aside each staged file that differs, but cannot tell those from the ones that a power cut has torn. An edit that puts back both size and time is missed too.
 
 **Not taken.** Taking nothing back unless the backup is gone. A restore that is cut off cannot know that, and would leave erased files in place.
 
 **Attacked.** A real restore of 4,000 files was stopped by a signal six times while a program appended to those in place. None of 596 writes was lost, and every old file came back.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. Since [a stopped restore only rolls forward](../restore-rolls-forward.md), the tests of that rule stand in.

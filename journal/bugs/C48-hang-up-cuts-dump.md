@@ -21,4 +21,4 @@ For a command, the same holds of any program that feeds it from outside, as thro
 
 **Failed attempts.** Having the command always ignore SIGHUP let a shell hide its child's death ([C67](C67-hang-up-still-cut-a-dump.md)). A session of its own kept `timeout` from stopping it ([C71](C71-timeout-misses-a-commands-programs.md)).
 
-**Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestAJobUnderNohupOutlivesHangUps` and `TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn`.
+**Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestAJobInASessionOfItsOwnOutlivesHangUps` and `TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn`.

@@ -8,4 +8,6 @@ Fixed. The rows so far are printed, in an array that stays open.
 
 **Fix.** `rows.end` always flushes, for every command that prints rows.
 
+**Cost.** None is known.
+
 **Test.** `TestRowsBeforeAFailureArePrintedInAnOpenArray`.

@@ -12,6 +12,8 @@ Fixed. A file's stamps count only on the volume on which the last backup found t
 
 **Open.** A file server can exchange two volumes inside one share while their files have the same inode numbers, sizes and times, or lose a write's times in a crash. The client is then shown just what it is shown of an unchanged file, so only reading every file of every share at each backup would tell. `--reread` does that.
 
-**Tests.** `TestR17_ATwinThatTakesAFilesPathIsRead` and `TestR17_FilesOnAShareAreDoubtedUnderFoldersThatMayHaveBeenExchanged`. `TestKnownBug_C54_AVolumeShowsTheSameStampsForOtherBytes` shows what is open.
+**Tests.** `TestR17_ATwinThatTakesAFilesPathIsRead` and `TestR17_FilesOnAShareAreDoubtedUnderFoldersThatMayHaveBeenExchanged`. `TestKnownBug_C54_AVolumeShowsTheSameStampsForOtherBytes` (removed) shows what is open.
 
 **Cost.** One full reading after the upgrade, which mends what was stale. A backup of a new btrfs or ZFS snapshot reads all of it. On FUSE, and on a share with `--ignore-inode`, a folder is read again if it and the one above it have both changed, and all is if the share's top has. Only chunks that differ are sent. 8 bytes of the manifest for each volume.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N13](N13-unproved-files-were-not-read.md) cover this now.

@@ -8,4 +8,6 @@ Fixed. A recovery keeps only to its own choices, and learns from others just wha
 
 **Fix.** `Journal.Own` in `recovery/journal.go`. If the other recovery's files are still there and a newer backup exists, the source fails and nothing changes, as the manual says.
 
+**Cost.** A plan fails a source that another recovery has brought back from an older backup.
+
 **Test.** `TestANewPlanDoesNotTakeAnotherPlansChoice`.

@@ -8,4 +8,6 @@ Fixed. Each choice may start with `/` or `./`, as a whole pattern may.
 
 **Fix.** `unroot` in `api/find.go` goes into a first `{a,b}`. Only the choices with a slash are matched from the source's root.
 
+**Cost.** None is known.
+
 **Test.** `TestAChoiceInAPatternMayStartWithASlash`.

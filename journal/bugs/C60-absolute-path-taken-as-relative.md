@@ -8,6 +8,8 @@ Fixed. An absolute path that lies in the backup's top is the source's own, or is
 
 **Fix.** `Layout.Select` decides by the path and the top alone, so a path means the same in each night's backup.
 
+**Cost.** None is known.
+
 **Test.** `TestAnAbsolutePathInTheTopIsNeverTakenForARelativeOne`.
 
 **Not taken.** Refusing a path outside the top, such as `/www/index.html`. Every release has read that from the top, as `find` does, and two tests of the command line demand it. The manual now says so.

@@ -8,4 +8,6 @@ Fixed. It lists them as `metadata`.
 
 **Fix.** They are read by name, as they are set.
 
+**Cost.** A dry run also reads the attributes of special files. No time was measured.
+
 **Test.** `TestADryRunSeesTheAttributesOfASpecialFile`.

@@ -17,4 +17,6 @@ A writer in another session can have no witness, so `dump | setsid lockvault bac
 **Open.** A writer is not found if it is on another host or in another container, belongs to another user, or writes through another descriptor, nor on macOS. If its hang-up also misses the backup's process group, the end of the pipe looks like any other.
 On Linux, a backup under `timeout` then goes by the loss of its terminal. A hang-up in the moment before the backup has started to watch is missed too. So is one that leaves the terminal alone and reaches only another session, if its writers trap it, or before Linux 6.15. A pipe carries no word of how its writer ended, so use `--`.
 
-**Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestR17_ALostTerminalFailsAPipedBackupThatGetsNoSignal`, `TestR17_AHangUpThatKillsAWriterInAnotherSessionFailsTheBackup` and `TestKnownBug_C67AHiddenWriterInAnotherSessionDiesUnseen`.
+**Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestR17_ALostTerminalFailsAPipedBackupThatGetsNoSignal` (removed), `TestR17_AHangUpThatKillsAWriterInAnotherSessionFailsTheBackup` (removed) and `TestKnownBug_C67AHiddenWriterInAnotherSessionDiesUnseen` (removed).
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N2](N2-failed-pipe-is-committed.md) cover this now.

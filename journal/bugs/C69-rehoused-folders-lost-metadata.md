@@ -8,6 +8,8 @@ Fixed. Since 0.6.0 no folder is taken back at a stop, so this code and its test 
 
 **Fix.** `makeLike` in `restore/rehouse.go` copies the metadata from the disk, since the backup may be out of reach. If that fails, as on a full disk, a changed folder does not return: it stays in the hidden folder, and the error says so.
 
-**Test.** `TestAFolderThatReturnsWithALateWriteKeepsItsMetadata`.
+**Test.** `TestAFolderThatReturnsWithALateWriteKeepsItsMetadata` (removed).
 
 **Cost.** About ten more system calls for each folder that is taken back.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. Since [a stopped restore only rolls forward](../restore-rolls-forward.md), the tests of that rule stand in.

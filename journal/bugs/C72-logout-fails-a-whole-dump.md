@@ -10,6 +10,8 @@ Fixed. Since [N2](N2-failed-pipe-is-committed.md) the backup does not look at te
 
 **Fix.** A witness in the writer's process group tells whether the signal came ([C70](C70-trapped-hang-up-cuts-dump.md)).
 
-**Test.** `TestALogoutThatSignalsNobodyFailsNoBackup`.
+**Test.** `TestALogoutThatSignalsNobodyFailsNoBackup` (removed).
 
 **Cost.** The loss of the terminal still stands for a hang-up if the writer is in another session, or under `timeout` if it is another user's. Nothing else would show that it was killed.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N2](N2-failed-pipe-is-committed.md) cover this now.

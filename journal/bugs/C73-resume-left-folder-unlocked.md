@@ -9,7 +9,7 @@ The same held for a folder that was being taken back, looked into or pruned, for
 
 **Fix.** `restore/unlocked.go`. A slip in the hidden folder holds the folder's path and mode while it is unlocked. A resume locks each such folder whose mode is still the unlocked one.
 
-**Tests.** `TestAResumeLocksTheFoldersThatAKillLeftUnlocked`, `TestASlipIsOnTheDiskWhileItsFolderIsUnlocked` and `TestKnownBug_C73_AKillAtTheVeryEndLeavesTheDestinationUnlocked`. Root unlocks nothing, so they run only as an ordinary user.
+**Tests.** `TestAResumeLocksTheFoldersThatAKillLeftUnlocked`, `TestASlipIsOnTheDiskWhileItsFolderIsUnlocked` and `TestKnownBug_C73_AKillAtTheVeryEndLeavesTheDestinationUnlocked` (removed). Root unlocks nothing, so they run only as an ordinary user.
 
 **Cost.** One small file is made, synced against a power cut, and removed each time. Slips are a new format, with version 1.
 
@@ -17,3 +17,5 @@ The same held for a folder that was being taken back, looked into or pruned, for
 Only the same command reads the slips, and only that is promised to resume.
 
 **Not taken.** Locking every placed folder whose mode is the backup's plus 0700. That would undo a `chmod u+w` by its owner.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. Since [a stopped restore only rolls forward](../restore-rolls-forward.md), the tests of that rule stand in.

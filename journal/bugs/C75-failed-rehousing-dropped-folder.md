@@ -8,6 +8,8 @@ Fixed. Since 0.6.0 no folder is taken back at a stop, so this code and its test 
 
 **Fix.** `restore/rehouse.go` puts back what it has moved, and the folder returns as a changed one does. If it cannot be put together, both parts stay in the hidden folder, and the error says so.
 
-**Test.** `TestAFolderThatCannotBeRehousedReturnsWithItsLateWrites`.
+**Test.** `TestAFolderThatCannotBeRehousedReturnsWithItsLateWrites` (removed).
 
 **Cost.** Such a folder stays in `DEST` even if nobody wrote to it, and a later erasure does not reach it.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. Since [a stopped restore only rolls forward](../restore-rolls-forward.md), the tests of that rule stand in.

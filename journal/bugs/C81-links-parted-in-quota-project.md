@@ -10,6 +10,8 @@ Fixed in 0.6.0: a link that cannot be made is named, with exit 1. See [A stopped
 
 **Open.** A name outside the project is made first, of a file that belongs to no project, and XFS refuses to link that into one. Both names have the right bytes.
 
-**Tests.** `TestHardLinksInAQuotaProjectStayJoined` and `TestKnownBug_C81_AHardLinkLeadsOutOfAQuotaProject`. Both need root.
+**Tests.** `TestHardLinksInAQuotaProjectStayJoined` and `TestKnownBug_C81_AHardLinkLeadsOutOfAQuotaProject` (removed). Both need root.
 
 **Cost.** One trial link for each such pair of folders.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. Since [a stopped restore only rolls forward](../restore-rolls-forward.md), the tests of that rule stand in.

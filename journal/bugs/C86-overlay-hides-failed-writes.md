@@ -8,6 +8,6 @@ Fixed. On an overlay each file is synced by itself.
 
 **Fix.** Overlays are no longer among the file systems that are synced whole.
 
-**Test.** `TestAWriteThatFailsUnderAnOverlayFailsTheRestore`, which needs root.
+**Test.** `TestAWriteThatFailsAsItIsWrittenBackFailsTheRestore`, which needs root.
 
 **Cost.** 20,000 files of 4 kB took about 2.9 s into an overlay, and 1.7 s before. A disk with slow flushes will lose more.

@@ -10,6 +10,8 @@ Fixed. A backup marks an empty mount over a named folder or over a file, and a r
 
 **Limits.** A named mount that held files of its own is taken for what the user meant (see C106). So is a mounted file that has bytes or several names. Older backups have no marks.
 
-**Tests.** `TestAnEmptyMountOverANamedFolderOrAFileIsMarked`, `TestDeleteSparesATopThatAMountHidFromTheBackup` and `TestAFileThatAMountHidFromTheBackupIsReplacedOnlyByName`.
+**Tests.** `TestAnEmptyMountOverANamedFolderOrAFileIsMarked` (removed), `TestDeleteSparesATopThatAMountHidFromTheBackup` and `TestAFileThatAMountHidFromTheBackupIsReplacedOnlyByName`.
 
 **Cost.** `--delete` does not empty a volume that was backed up alone while it was empty. A rollback that meets a hidden file exits 1 and deletes nothing. The stand-in change time 2 now occurs on files too.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N12](N12-rollback-guessed-at-mounts.md) cover this now.

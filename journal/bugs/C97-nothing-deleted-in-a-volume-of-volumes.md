@@ -10,6 +10,8 @@ Fixed. `--delete` works in such a volume while it is still mounted with those vo
 
 **Limits.** If one of those volumes is gone, the top is spared, with exit 1 since C106. A mask is taken for the real volume if both have the same inode number and mounts at the same names.
 
-**Tests.** `TestDeleteWorksInAVolumeThatHeldOnlyVolumes`, which needs root, and `TestDeleteWorksInAHiddenTopThatIsChosenByName`.
+**Tests.** `TestDeleteWorksInAVolumeThatHeldOnlyVolumes` (removed), which needs root, and `TestDeleteWorksInAHiddenTopThatIsChosenByName`.
 
 **Cost.** None.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N12](N12-rollback-guessed-at-mounts.md) cover this now.

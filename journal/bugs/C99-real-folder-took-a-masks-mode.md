@@ -18,7 +18,9 @@ So does a folder where the backup has a mount without any permission. No mask re
 **Why it stays.** Take a sandbox whose `/home` is a tmpfs with one file, and a machine whose real `/home` is that tmpfs. Their backups are the same, and so can be the folders that they are restored to. The second must get its owner and mode back, so no rule at the restore can spare the first.
 For the same inode number, a stored device number would tell the two apart only until the next restart, after which a real volume would pass for a mask.
 
-**Tests.** `TestFoldersTakeTheModesOfAMountOnlyIfItHeldSomethingOfItsOwn`, `TestAVolumeTakesTheModeOfAnEmptyMountOnlyIfItIsThatMount`, `TestAnEmptyFileDoesNotTakeTheModeOfAnEmptyFileThatHidIt`, `TestAFolderDoesNotTakeTheModeOfAClosedMask`,
-`TestAnEmptyFileIsNotReplacedByAMaskOfAnotherKind` and `TestAnEmptyMountOverANamedFolderOrAFileIsMarked`. `TestKnownBug_C99AFolderTakesTheModeOfAMaskWithAFile` shows what is open.
+**Tests.** `TestFoldersTakeTheModesOfAMountOnlyIfItHeldSomethingOfItsOwn` (removed), `TestAVolumeTakesTheModeOfAnEmptyMountOnlyIfItIsThatMount`, `TestAnEmptyFileDoesNotTakeTheModeOfAnEmptyFileThatHidIt`, `TestAFolderDoesNotTakeTheModeOfAClosedMask` (removed),
+`TestAnEmptyFileIsNotReplacedByAMaskOfAnotherKind` and `TestAnEmptyMountOverANamedFolderOrAFileIsMarked` (removed). `TestKnownBug_C99AFolderTakesTheModeOfAMaskWithAFile` (removed) shows what is open.
 
 **Cost.** Unless `--path` names it, a real volume of mode 000 does not get that mode back, and `--delete` does not empty a new ext4 that was backed up alone. Nor does a real volume that held only other volumes, or nothing, give its owner and mode to a folder or another kind of volume that is not empty.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N12](N12-rollback-guessed-at-mounts.md) cover this now.

@@ -20,7 +20,7 @@ Found by a developer who read every change of format.
 what it always did. A mark has a checksum wherever an earlier release looks for one, so that release sees a version that it does not know and leaves the file alone.
 
 **Tests.** `TestCommandsOfVersionThreeWriteWhatTheyAlwaysDid` replays 226 logs that the earlier build wrote, and compares the state after every command. It fails without each of the three guards.
-`TestNodesOfThePreviousReleaseAreRefusedAndItsClientsAreNot`, `TestEarlierReleasesRefuseAFolderFromItsFirstStart` and `TestR16_NoReleaseTakesALaterOnesMarkForARottenOne` cover the rest.
+`TestOnlyThisReleaseAndClientsOfTheLastGetThroughTheHandshake`, `TestEarlierReleasesRefuseAFolderFromItsFirstStart` and `TestR16_NoReleaseTakesALaterOnesMarkForARottenOne` cover the rest.
 
 **Attacked.** The state machines of both builds ran side by side through some of the earlier one's whole-node tests: in 20,972 commands, to all machines but the rehearsal's, they wrote the same bytes.
 A loaded cluster of the earlier build was killed with changes under way, once just after a cut, and started with this one. Both sites then had every acknowledged backup, lock, hold, case and erasure.

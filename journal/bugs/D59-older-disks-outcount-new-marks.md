@@ -21,6 +21,6 @@ The first version of that check never ended if each site had a different cell ru
 **Cost.** One call and two fields between nodes, and one in a cell's report. A node of an earlier version ignores them, and answers as before. A replacement walks the roots of every catalog once for each cell that it replaces, even with `--accept-loss`.
 A cell that is alone repeats the walk every two minutes, or for a tenth of the time at most. If a catalog answers at neither site, the replacement needs `--accept-loss`. The walk has not been timed on a large store.
 
-**Tests.** `TestR16_DisksThatOutcountNewMarksDoNotPassForTheLastCopy`, and the three in `shapes/walks_test.go`. Each fails without its part of the fix.
+**Tests.** `TestR16_DisksThatOutcountNewMarksDoNotPassForTheLastCopy`, and the three in `absence/walks_test.go`. Each fails without its part of the fix.
 
 **Attacked.** The guard held in 19 runs.

@@ -10,6 +10,8 @@ Fixed. A node stays while such a record names it, whether it answers or not.
 
 **Fix.** The drain counts the nodes that the record names in the log (`reshape/service.go`), and `status` says what they wait for.
 
-**Test.** `TestR13_StoppedNodesDoNotLeaveWithAKeyThatIsHeldBack` fails without the fix, and the tester's script passes with it.
+**Test.** `TestR13_StoppedNodesDoNotLeaveWithAKeyThatIsHeldBack` (removed) fails without the fix, and the tester's script passes with it.
 
 **Cost.** A dead node with such a shard stays `leaving` until `reinstate`, or `node remove --accept-loss`.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. `TestR13_AKeyThatIsHeldBackMovesOffNodesThatLeave` covers this now.

@@ -2,7 +2,7 @@
 
 Fixed.
 
-**Found by** a reviewer of the fix of [I5](I5-timer-stops-for-unsaved-paths.md) (a model), by reading.
+**Found by** a tester of the fix of [I5](I5-timer-stops-for-unsaved-paths.md) (a model), by reading.
 
 **How it showed.** The timer saved `/home`. A job for `/home` that excluded `*.docx` stopped it, and nothing saved the documents any more.
 

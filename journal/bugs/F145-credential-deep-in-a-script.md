@@ -2,7 +2,7 @@
 
 Fixed.
 
-**Found by** a reviewer of the known limits (a model).
+**Found by** a tester of the known limits (a model).
 
 **How it showed.** A setup script with a client's config at its end was saved, with no note.
 

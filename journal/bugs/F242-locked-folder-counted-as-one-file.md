@@ -2,7 +2,7 @@
 
 Fixed.
 
-**Found by** a reviewer (a model), by reading.
+**Found by** a tester (a model), by reading.
 
 **How it showed.** An ordinary user rolled back a folder that shared one file with the backup, and had many more in a folder of mode 000. It passed for a copy, and they were deleted.
 

@@ -2,7 +2,7 @@
 
 Fixed.
 
-**Found by** a reviewer (a model), by reading.
+**Found by** a tester (a model), by reading.
 
 **How it showed.** The timer saved `cache/app`. A job with `exclude-caches` named the folder above `cache`, and `cache/app/settings`. The timer stood down, and nothing saved the rest of `app`. A pattern did the same.
 

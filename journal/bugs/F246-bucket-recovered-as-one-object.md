@@ -2,7 +2,7 @@
 
 Fixed.
 
-**Found by** a reviewer (a model), by reading.
+**Found by** a tester (a model), by reading.
 
 **How it showed.** A step for `s3:*` restored the newest object of each bucket and exited 0. A rehearsal passed.
 

@@ -1,4 +1,4 @@
-# F26: Revoking a helper's restore credential silenced a source's missed backups
+# F26: Revoking an operator's restore credential silenced a source's missed backups
 
 Fixed. Only a credential that can back up counts for a source in the report.
 

@@ -2,7 +2,7 @@
 
 Fixed. The rest is in [N63](N63-one-job-hides-another.md) and [F141](F141-job-that-never-ended-was-hidden.md).
 
-**Found by** a reviewer of the known issues (a model), by reading.
+**Found by** a tester of the known issues (a model), by reading.
 
 **How it showed.** After a node's restart, the timer's backups hid an agent that had stopped ([N63](N63-one-job-hides-another.md)). A job that never got its turn showed nothing either.
 `cp -r` of a mount's `latest` got files of a backup that committed meanwhile ([N64](N64-latest-moves-during-a-copy.md)).

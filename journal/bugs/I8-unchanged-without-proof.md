@@ -2,7 +2,7 @@
 
 Partly fixed. A file that keeps moving where its renames cannot be watched can still be missed with exit 0 ([C80a](C80a-moves-that-cannot-be-watched.md)).
 
-**Found by** a reviewer of the known limits (a model), by reading.
+**Found by** a tester of the known limits (a model), by reading.
 
 **How it showed.** A file whose blocks were written while its ext4 volume was unmounted kept its old bytes for up to 30 backups ([N34a](N34a-edit-of-an-unmounted-disk.md)).
 A backup whose searches for moved files never came to rest exited 0 ([C80](C80-file-eludes-second-look.md)).

@@ -10,6 +10,6 @@ Fixed. Where a config holds a copy of the map that the site has sent, the client
 
 **Fix.** A known map of the same version is a copy if it has no lineage, or if its random number is the same after rounding. The two listings then use the site's map. The client's other uses keep the config's, whose addresses an operator may have corrected.
 
-**Test.** `TestR16_ALoneSiteListsQuotasWhateverAConfigHasKeptOfTheLineage` fails without the fix. It also shows that another history's map of that version still gives exit 5.
+**Test.** `TestR16_ALoneSiteListsPoliciesWhateverAConfigHasKeptOfTheLineage` fails without the fix. It also shows that another history's map of that version still gives exit 5.
 
 **Cost.** None.

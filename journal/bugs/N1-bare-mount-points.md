@@ -2,6 +2,8 @@
 
 Fixed. A node starts only while its folders are on the mounts that it has used.
 
+**Found by** a model that went through the known issues, limits and leads of 0.5.0.
+
 **How it showed.** Three nodes at each site started once without their disks, on mount points that they could write. `status` said "Healthy". Of 80 locked backups that were made then, 31 to 43 restored at neither site once the disks were mounted. [D32](D32-repairs-on-the-wrong-disks.md) had named this as a limit, and the manual relied on the mount points being root's.
 
 **Cause.** An empty folder is what a swapped disk looks like, and a node must rejoin on one without help. A bare mount point looks the same, but is temporary: all three nodes lose their new shards at one moment, which is one more than a cell can bear.

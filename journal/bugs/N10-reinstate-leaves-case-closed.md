@@ -2,6 +2,8 @@
 
 Fixed. It first reopens each case of the backup's source that has closed since the removal.
 
+**Found by** a tester of 0.5.0 under faults (a model).
+
 **How it showed.** On images from before a lock, a case redacted the backup and closed. West's own disks returned, and held the original back. After `reinstate` the patient's file restored, and the case was still closed.
 
 **Cause.** A held-back backup stopped a closing, but nothing looked at the cases that had closed before it was held back.

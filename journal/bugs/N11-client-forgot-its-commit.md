@@ -2,6 +2,8 @@
 
 Fixed. A client remembers its last backup, and refuses a restarted, lone cell that has no record of it, until `accept-old`.
 
+**Found by** a model that went through the known issues, limits and leads of 0.5.0.
+
 **How it showed.** A machine saved Monday's backup, and east's machines were copied. An officer erased that backup, and the machine saved Tuesday's. East then started from the copies while west was down. `cat latest` gave Monday's bytes, with exit 0.
 
 **Cause.** This is [X1](X1-whole-machines-go-back.md): the site cannot know. But the client could, and only the machine that had erased a backup kept a note.

@@ -2,6 +2,8 @@
 
 Fixed. A backup reads what it cannot prove unchanged, and reads twice what it cannot prove still. This closes [C54](C54-twin-taken-as-unchanged.md), and the gap that [C2](C2-long-write-stays-stale.md) left.
 
+**Found by** a model that went through the known issues, limits and leads of 0.5.0.
+
 ## How it showed
 
 - A file server that has crashed, or has had a volume exchanged for a clone, can show the same inode, size and times for other bytes. Every later backup then kept the old bytes, with exit 0.

@@ -2,6 +2,8 @@
 
 Fixed. It closes [A4](A4-recovery-credential-returns.md) and [A38](A38-token-enrols-on-old-machines.md), and makes [A25](A25-recovery-credential-ends-early.md) the rule.
 
+**Found by** a model that went through the known issues, limits and leads of 0.5.0.
+
 **The problem.** A site that starts on images of whole machines looks just like one that lost power. 0.5.0 promised that these credentials
 outlast a power cut, so they also outlasted their own revocation or use. Its pages call that unfixable, and it is, under that promise.
 

@@ -20,4 +20,6 @@ The high-water marks know a lock by its entry's digest, at or after its number. 
 
 **A bug of the fix.** If a repeat and its original were both moved again, a check that had ended between the two moves reported a difference. The check now leaves the mark on an entry whose original has moved with it: `TestN16c_ACheckHoldsAfterARepeatAndItsOriginalHaveMovedAgain`.
 
+**Cost.** The trail has a new action, and each moved entry is compared with the others. No time was measured.
+
 **Test.** `TestAChangeThatTwoSetsOfDisksHaveRecordedCountsOnce` counts two expiries without the fix. It also verifies against a check from before the move.

@@ -2,6 +2,8 @@
 
 Fixed. A leaving node is barred in its cell's log before its shards are counted for the last time, and the log gives a barred node no shard.
 
+**Found by** a model that went through the known issues, limits and leads of 0.5.0.
+
 **How it was found.** [D72](D72-removed-nodes-took-a-key.md), [D79](D79-group-key-left-with-silent-nodes.md) and [D80](D80-rewritten-key-left-with-its-nodes.md) each left "a moment" between a look at the map and the log.
 Tests on whole nodes now hold that one command up for 5 to 7 seconds, and remove its nodes meanwhile. Every case failed in every run:
 

@@ -2,6 +2,8 @@
 
 Fixed. A failed sync of a store's folder now ends the node with a message, as a failed write of its manifest does. No data was lost or wrong.
 
+**Found by** a model that went through the known issues, limits and leads of 0.5.0.
+
 **How it showed.** A run of [power cuts](../power-loss.md) noted that Pebble had "panicked a few times on an index", and kept no trace.
 Eight nodes of 0.5.0 on ext4 and XFS were cut 14 times under load, once they were healthy, with no panic. Cut 40 times within 0.6 s of their start, they panicked 3 times, each at the same line.
 

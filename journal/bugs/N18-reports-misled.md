@@ -2,6 +2,8 @@
 
 Fixed. None of these lost data.
 
+**Found by** testers of 0.5.0 (models).
+
 | What was wrong | Now | Test |
 | --- | --- | --- |
 | A backup that ended after the window was left out of the time used, so the worst night looked shortest. | A backup that began by the window's end belongs to it, and is counted as `overran`. | `TestABackupThatOverrunsTheWindowCountsInTheTimeUsed` |

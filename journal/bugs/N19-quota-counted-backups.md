@@ -2,6 +2,8 @@
 
 Fixed. A quota limits only bytes, and a source that it refuses is named.
 
+**Found by** a tester of 0.5.0 (a model), who started from public reports of faults.
+
 **How it showed.** Following the manual, WAL archiving stopped after 20,022 segments, at 81 MiB of a 20 TiB quota. Each try exited 5, so PostgreSQL repeated it for ever, and `status` said "Healthy".
 
 **Cause.** A commit added up all of its source's backups, at least once in 16, and the limit bounded that work.

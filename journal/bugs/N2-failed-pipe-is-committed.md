@@ -2,6 +2,8 @@
 
 Fixed. A pipe or socket on standard input is refused with exit 2, unless the caller vouches for it.
 
+**Found by** a model that went through the known issues, limits and leads of 0.5.0.
+
 **How it showed.** In `dump | lockvault backup --stdin-name dump`, a dump that was killed at 60% became `latest`, with exit 0. At that size it was not even marked as shrunk. The manual only warned of it.
 
 **Cause.** A pipe ends in the same way whether its writer finished or died. 0.5.0 searched `/proc` for the writers and kept an idle `cat` in each of their process groups ([C67](C67-hang-up-still-cut-a-dump.md), [C70](C70-trapped-hang-up-cuts-dump.md)). That could see one cause of death, the hang-up, and not always. It could not see a lack of memory, a lost connection or an error.

@@ -2,6 +2,8 @@
 
 Fixed. A lookup has its own time, and is made once for each node.
 
+**Found by** a tester of 0.5.0 (a model), who started from public reports of faults.
+
 **How it showed.** With the first name server in `resolv.conf` silent, as when it stood at a lost site, every command exited 5 and said that a node did not answer. Other programs worked after 5 s.
 
 **Cause.** The wait for the resolver counted as the node's silence, and a dial was given up after one second of that.

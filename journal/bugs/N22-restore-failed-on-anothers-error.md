@@ -2,6 +2,8 @@
 
 Fixed. A failed sync of the whole volume makes the restore check its own files, and only those can fail it.
 
+**Found by** a tester of 0.5.0 (a model), who started from public reports of faults.
+
 **How it showed.** A thin disk had filled and been freed. A restore of 100 files then exited 5, "the destination is full", and dropped its work. The same command worked next time.
 
 **Cause.** Past 64 entries a restore calls `syncfs`, which reports any failed write on the volume that no earlier call has reported.

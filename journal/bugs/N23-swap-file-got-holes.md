@@ -2,6 +2,8 @@
 
 Fixed. Room that was allocated and never written is saved as zeros, and so is restored as data.
 
+**Found by** a tester of 0.5.0 (a model).
+
 **How it showed.** A swap file of 64 MiB that `fallocate` had made came back with 1 MiB allocated. `swapon` refuses a file with holes.
 
 **Cause.** `SEEK_DATA` calls such room a hole, unless its pages are in memory.

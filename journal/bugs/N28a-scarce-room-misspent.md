@@ -14,6 +14,8 @@ That is no fix, as it never repairs the other packs.
 
 **Fix.** A node adds up the shards of all packs with no parity left for which it might have to step in. Its other takeovers leave that much room. On roomy disks this holds nothing back.
 
+**Cost.** Where room is scarce, other repairs wait.
+
 **Tests.** `TestScarceRoomIsKeptForPacksThatAFullNodeCannotRepair` gives one node no spare room, so that it does not depend on chance. The four tests of the reserve run their first workload again, beside the smaller packs.
 
 **That workload found another fault.** In 1 run of 10, the warning came so late that one pack could not be repaired. It counted all spare bytes, but a shard can go to only two nodes of eight.

@@ -2,6 +2,8 @@
 
 Fixed, also for a cell that has restarted without its twin (N28c, below). No data was lost, but the only copy of some packs could outlast no further failure.
 
+**Found by** a model, before 0.6.0 was released. Whether it was testing or developing was not recorded.
+
 **How it showed.** With the twin gone and two of eight nodes down, 46 large packs need about 95% of the other disks to get one spare shard each.
 In about one run in 45 of `TestTheOnlyCopyWithNoParityLeftComesBeforeTheRoomForBackups`, some pack still had none after twelve minutes.
 

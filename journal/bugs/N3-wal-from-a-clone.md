@@ -2,6 +2,8 @@
 
 Fixed. The recipe archives with `--once`, and its recovery stops at a name with two contents.
 
+**Found by** a tester of 0.5.0 (a model), who started from public reports of faults.
+
 **How it showed.** A copy of a server started with the same settings, and archived 2 rows under the names of the real one's 4. The recovered server took writes with the clone's rows, and no error. A lock on the real segments made no difference.
 
 **Cause.** A name meant nothing to the servers, and `cat --by-name` took the newest backup that had it.

@@ -9,6 +9,8 @@ A replay of the journal without a mount had the same effect, and so had another 
 
 **Fix.** A third hook marks the running mounts early in the shutdown, with the boot's ID. Snapshots are told from their origin by their LVM name.
 
+**Cost.** A shutdown runs one more hook.
+
 **Tests.** `TestR28_ThePackageProvesRestartsAndLVMSnapshotsAreRemoved`, and two more histories in `TestR28_AVolumeIsReadAgainUnlessEachUnmountWasClean`.
 
 **Limit.** A disk that is lost and replayed between the mark and the note of one boot would still pass. In a shutdown those are seconds apart.

@@ -10,4 +10,6 @@ Fixed before any release. An independent check found them.
 
 The check also gave `--since` a backup of a clone of the disk. That is [N37](N37-bitmap-of-a-clone.md).
 
+**Cost.** The manifest records one more mount. No time was measured.
+
 **Tests.** `TestR28_ACleanRangeThatHasTurnedToZerosInsideAChunkIsSaved`, and "what is missing" in `TestR28_Snapshots`.

@@ -8,3 +8,5 @@ A denial of the later try cannot settle the doubt: the credential may have been 
 So the client now counts no doubt for a call that its own roles rule out. It still sends the call, so that a node denies it and the audit trail records that.
 
 The test is `TestR18_AForbiddenChangeIsDeniedThoughItsFirstTryGotNoAnswer`.
+
+**Cost.** None is known.

@@ -14,3 +14,5 @@ Its quotas were then made ten times as large, which a second reader judged to be
 
 The client keeps a running hash of a stream that is saved once. After a refusal for room it reads as much of the stored backup, which the audit trail shows as a restore. If that cannot be read, the refusal stands.
 A full cluster is covered in the same way. The test is `TestR22_AFullQuotaHidesNoLargeClash`, which has the old quota.
+
+**Cost.** A refusal for room reads a part of the stored backup.

@@ -2,6 +2,8 @@
 
 Fixed. A recovery stops if a segment is missing and later WAL is stored.
 
+**Found by** a tester of 0.5.0 (a model), who started from public reports of faults.
+
 **How it showed.** With one segment in the middle erased, the recovered server took writes with 1 row of 4. The manual even advised dropping the recovery's target when it was not reached.
 
 **Cause.** The recipe told PostgreSQL that the WAL had ended whenever a name was not found.
@@ -18,6 +20,6 @@ Fixed. A recovery stops if a segment is missing and later WAL is stored.
 
 `wal-fetch` is not told why PostgreSQL asks, or from which base backup. So it also stops some recoveries that would have been right, as when two timelines were archived side by side and the later one's history has expired. The manual gives the way on.
 
-**Tests.** `TestAGapIsToldFromTheEnd`, `TestAGapInTheWALIsNotItsEnd` and `TestThePostgreSQLRecipeStopsAtAClonesWALAndAtAGap`.
+**Tests.** `TestI1_TheEndIsToldFromAGapAndFromABranch`, `TestAGapInTheWALIsNotItsEnd` and `TestThePostgreSQLRecipeStopsAtAClonesWALAndAtAGap`.
 
 **Cost.** The end of a recovery opens every manifest of the source, once for each missing file that it asks for. A base backup that is older than the WAL now starts only without `recovery.signal`.

@@ -2,6 +2,8 @@
 
 Fixed. A backup makes no call on a source file that takes the report of a failed write.
 
+**Found by** a tester of 0.5.0 (a model), who started from public reports of faults.
+
 **How it showed.** A thin disk under ext4 filled, so 8 MiB of a table never reached it. A backup then read the table and exited 0. The next `fsync` of the table succeeded. With `cat` in place of the backup it failed, as it should. PostgreSQL's checkpointer opens and syncs files in this way. Releases 0.4.0 and 0.5.0 have the bug.
 
 **Cause.** Before it reads a file, a backup starts to write out its dirty pages, so that the next write through a memory map moves the file's times. It called `sync_file_range` with `WAIT_BEFORE`. Linux reports a failed write to each descriptor that was open at the time, and to later ones only until somebody has been told. The wait counts as being told, and the backup dropped the error.

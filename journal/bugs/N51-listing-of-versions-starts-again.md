@@ -10,3 +10,5 @@ only the tombstone, the answer is `InvalidArgument` and never a repeat. Uploads 
 The first fix called the first version of each later page the latest. It filtered a slice in the same statement that read its first element, and Go made the call first. versitygw's suite caught that.
 
 The test is `TestN51_AListingGoesOnFromAVersionThatHasBeenDeleted`.
+
+**Cost.** An object's tombstone keeps its order.

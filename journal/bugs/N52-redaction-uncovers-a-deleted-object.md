@@ -7,3 +7,5 @@ The redaction of a marker is now refused as locked while any older version of it
 Refusing only above a locked version would have needed no second try, but a run that was interrupted would have left an unlocked one showing.
 
 The test is `TestN52_ARedactionUncoversNoDeletedVersion`.
+
+**Cost.** `case redact` asks twice for each such marker.

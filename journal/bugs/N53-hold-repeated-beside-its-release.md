@@ -11,4 +11,6 @@ Fixed. No release had it.
 **Fix.** A hold whose release is open counts as absent, both for a new lone hold and for one that comes from the twin. The home then asks for that release to be cancelled.
 The second part matters since [N39](N39-change-before-the-hold-arrives.md): lone holds now cross before the release is settled.
 
+**Cost.** Such a release is cancelled, and must be repeated.
+
 **Test.** `TestR26_AHoldThatIsRepeatedAfterAReleaseInDoubtStands`.

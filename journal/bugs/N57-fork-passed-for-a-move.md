@@ -5,3 +5,5 @@ If the twin went away just then, and both sites' histories later parted, the for
 
 It showed as a rare failure of `TestR16_ARunningSiteTakesUpTheEntriesOfItsTrailThatReturnWithTheTwin`. With that job delayed by 3 s the test failed 4 times of 4.
 The change now logs the note itself, once for each batch, and the test then passed 6 times of 6 with the same delay.
+
+**Cost.** Each batch of changes logs one more note. No time was measured.

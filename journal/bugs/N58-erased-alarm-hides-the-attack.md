@@ -2,6 +2,8 @@
 
 Fixed before any release.
 
+**Found by** a model, before 0.6.0 was released. Whether it was testing or developing was not recorded.
+
 ## What happened
 
 An officer erased the backup that ransomware had encrypted, which is a natural step. The next night's backup was as bad, but had changed little, so it had no mark.
@@ -17,3 +19,5 @@ For 30 days, each later backup of the series carries the date of the last alarm.
 A first version passed the mark on only where the marked backup had a short `--keep`, and missed erasure.
 
 `TestR30_RansomwareDayAsTheManualPrintsIt` fails without the fix.
+
+**Cost.** For 30 days, each later record of the series carries one more date.

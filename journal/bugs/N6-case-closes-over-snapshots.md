@@ -2,6 +2,8 @@
 
 Fixed. A backup in which another path ends as the case's does keeps the case open until an officer includes it or rules it out.
 
+**Found by** a tester of 0.5.0 (a model).
+
 **How it showed.** One source had a backup of `/m/srv` and one of its btrfs snapshot `/m/snap`. A case on `/m/srv/patients/4471` redacted the first and closed. The scan still restored from the second. The README advises snapshots, so this was the normal setup.
 
 **Cause.** A case compared absolute paths, and a snapshot has the same files under another. Nothing in the backup says that it is a snapshot.

@@ -7,3 +7,5 @@ Fixed before any release.
 
 **The fix.** The cluster [cannot tell who holds a key](../approvals.md#what-it-cannot-do), so the procedure has to be right. The first officer is now invited with both roles, and sets the policies herself.
 The auditor's check asks that the administrator holds no name with the compliance role.
+
+**Cost.** Setting up policies that lock takes an officer.

@@ -20,3 +20,5 @@ The check's first form hid the advice on resuming an unfinished restore, and tha
 N67 was found beside it: during an outage, `latest` and `recover` said nothing of newer backups that were parked at the site which answered. They now name the newest.
 
 The test is `TestN62_ASourceThatSavesSeveralThingsIsNotCalledBackWithOne`.
+
+**Cost.** A plan needs a step with `saved` for each thing that such a source saves.

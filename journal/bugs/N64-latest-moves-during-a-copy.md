@@ -2,6 +2,8 @@
 
 [I12](I12-silent-jobs-and-a-moving-latest.md) has the present state. What follows is as of 0.6.0.
 
+**Found by** a model that [tried the manual's warnings](../warnings.md).
+
 Found before any release. It is a limit with no fix.
 
 **How it showed.** `cat MOUNT/SOURCE/latest/*` ran while a backup committed. It printed 17 files of the old backup and 183 of the new, and exited 0.

@@ -18,3 +18,5 @@ Two ways remain, and the manual names both.
 - The administrator makes each machine's first credential. The cluster cannot tell whether he has kept it, or a spare token.
 
 The test is `TestN65_ACredentialForASourceWithBackupsNeedsAnOfficer`.
+
+**Cost.** Enrolling a reinstalled machine needs an approval.

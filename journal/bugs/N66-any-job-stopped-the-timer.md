@@ -4,4 +4,6 @@ The packaged timer saves `/etc` and `/home`. It stood down as soon as a job save
 
 The agent's unit now passes it the timer's `PATHS`, and the timer goes on until the jobs save them all. A job that keeps to one file system counts only for the folders that it names.
 
-The test is `TestN66_TheTimerGoesOnUntilJobsSaveAllItsPaths`.
+The test is `TestI5_TheTimerStandsDownOnlyForPathsThatAJobHasSaved`.
+
+**Cost.** A machine may run both the timer and its jobs.

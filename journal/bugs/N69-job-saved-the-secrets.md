@@ -5,3 +5,5 @@ The agent left `/etc/lockvault` out by an exclusion, and a named path is never e
 The agent now refuses a path that leads into a secret folder, or through a link to a folder above one. An image of a whole disk holds whatever is on it, which is its purpose, so the manual says to run no agent on a node's host.
 
 The test is `TestN69_NoJobSavesTheSecrets`.
+
+**Cost.** None is known.

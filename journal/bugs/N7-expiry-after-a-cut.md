@@ -2,6 +2,8 @@
 
 Fixed. Nothing expires until the sites have been in touch again for as long as they were apart, up to a day.
 
+**Found by** a tester of 0.5.0 (a model).
+
 **How it showed.** A backup had 30 s to live. The link was cut for 80 s, and a legal hold exited 5. The backup expired 2 s after the link returned.
 
 **Cause.** A hold needs both sites, and the countdown does not. Expiry is automatic, so it always won the race with the officer.

@@ -8,3 +8,5 @@ The short recorded check found it once, in CI. It had passed dozens of times bef
 A loop of small backups then showed it at the 35th.
 
 `list`, `find`, `recover` and `report` now always write three digits, through `human.Exact`. The test is `TestN70_ADateFromJSONNamesOneInstant`.
+
+**Cost.** None is known.

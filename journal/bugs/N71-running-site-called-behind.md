@@ -8,4 +8,6 @@ Fixed, by reading. No answer was wrong.
 
 **Fix.** If a cell that has not restarted seems behind, the client asks once more after 1.25 s. The second answer is checked like the first. A site that really is behind is refused that much later.
 
+**Cost.** A site that is behind is refused 1.25 s later.
+
 **Test.** `TestR16_ARunningSiteThatSeemsBehindOnlyForAMomentIsAskedAgain`, with mock nodes.

@@ -19,4 +19,6 @@ A site takes its trail back before it gives out tickets, so the leader has the e
 **What is left.** If the twin had not yet copied the entry, and the site later gets its own disks back, the two histories have each logged the issue, at different times. Both entries stay, as [all moved entries do](../audit-events.md#one-change-two-entries),
 and a `trail-moved` follows them. That was found by reading. Repeats that are already in a trail stay too.
 
+**Cost.** The leader looks up each event's nonce. No time was measured.
+
 **Tests.** `TestN72_AnIssueThatIsRepeatedOnOldDisksIsRecordedOnce` counts two entries without the fix, for both kinds of credential. `TestABatchThatBeginsWithAnEarlierSerialIsRecordedToo` guards the second row of the table.

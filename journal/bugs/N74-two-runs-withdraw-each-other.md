@@ -31,3 +31,5 @@ Neither lets a new request use an approval, so one still acts at most once.
 | No taking over until the first ticket has perished | The repeat after an exit 5 would wait two minutes. |
 
 The tests are `TestN74_ARunThatHasLostItsApprovalCannotTakeItBack`, which gave both messages before the fix, and `TestN74_AfterARestartAnApprovalStaysWithTheRequestThatHasIt`.
+
+**Cost.** It was not measured.

@@ -14,4 +14,6 @@ The home then ends its row in the entry that records the release, and has the tw
 
 **Not built.** The release could be an intent that the twin decides. A hold of the same name that was placed while a cut left that intent open would then have passed for the old one, and ended with it.
 
+**Cost.** It was not measured.
+
 **Tests.** `TestR26_AHoldIsReleasedFromABackupThatWaitsForAnOfficer` and `TestR24_ADamagedParkedBackupHasAWayOut`.

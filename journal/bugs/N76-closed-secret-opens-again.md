@@ -18,3 +18,5 @@ A parked record now starts at revision 2^32. The node that parks it sets that, s
 The plainer fix, a commit that keeps the parked record's revision, was rejected. It changes how a log is applied, and a replay would then refuse a rewrite that had once succeeded, and lose that key.
 
 The test is `TestR14_ASecretThatAParkedBackupsCommitHasClosedNeverOpensAgain`.
+
+**Cost.** None is known.

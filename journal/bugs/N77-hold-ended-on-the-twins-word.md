@@ -15,4 +15,6 @@ A first version also refused the twin's word when the home's own record agreed w
 
 Holds on sources did not have the bug: their rows end only after every cell of both sites has logged the ordinary hold.
 
+**Cost.** It was not measured.
+
 **Test.** `TestR26_AHoldOutlastsATwinThatDecidedItAndLostItsDisks`.

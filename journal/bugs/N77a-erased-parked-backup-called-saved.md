@@ -12,4 +12,6 @@ Fixed. Nothing was lost that an officer had not erased.
 
 **Fix.** A client that has asked to park takes that answer for an unknown outcome, and exits 6.
 
+**Cost.** Such a backup exits 6, so its caller has to look.
+
 **Test.** `TestR24_AnErasedBackupThatMayHaveBeenParkedIsNotCalledSaved`.

@@ -2,6 +2,8 @@
 
 Fixed. [The last guard](D1-last-guard-for-locks.md) spares a hold as it does a lock.
 
+**Found by** a tester of 0.5.0 under faults (a model).
+
 **How it showed.** Both sites started from images older than a hold, and the backup expired. West got its own disks back, copied the tombstone and destroyed the key. `status` was healthy.
 
 **Cause.** Old disks could not tell a hold that was lost from one that was released, so the guard left holds out.

@@ -11,3 +11,5 @@ The endpoint now lists the bare arguments that it serves, and refuses any other.
 Arguments with values are still passed over, since clients add their own.
 
 The test is the step `N89` of `TestEndpoints`.
+
+**Cost.** A call with a bare argument that the endpoint does not know is refused.

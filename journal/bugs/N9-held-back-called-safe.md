@@ -2,6 +2,8 @@
 
 Fixed. Its key is repaired like any other's, and `status` says that data is at risk.
 
+**Found by** a tester of 0.5.0 under faults (a model).
+
 **How it showed.** While a locked backup was held back, `status` said "No data is at risk" and "Wait". Five disks were then swapped one at a time, and the key was lost for good.
 
 **Cause.** A held-back record lies inside a tombstone. Key repair, the scrub and the bar against late shards all took it for removed. The advice knew only of nodes and shards.

@@ -19,3 +19,5 @@ Failing the search would have done too, but a key that is written all the time c
 
 `TestR25_ADeleteDoesNotPassAConditionalPut` fails without the fix, and the race now prints the steps around a failure.
 Without the fix 2 of 21 further races failed, both with a delete passing a conditional put. With it, none of 41 did.
+
+**Cost.** It was not measured.

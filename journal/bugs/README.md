@@ -49,7 +49,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F23 | [A case closed while its redactions were unfinished](F23-case-closed-over-unfinished-redactions.md) | Fixed |
 | F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Fixed |
 | F25 | [Key shards of replaced nodes stayed on hosts in service](F25-replaced-nodes-keys-stayed.md) | Fixed |
-| F26 | [Revoking a helper's restore credential silenced a source's missed backups](F26-restore-credential-retired-a-source.md) | Fixed |
+| F26 | [Revoking an operator's restore credential silenced a source's missed backups](F26-restore-credential-retired-a-source.md) | Fixed |
 | F27 | [`audit verify --since` took an export of the trail, and checked nothing](F27-export-passed-for-a-check.md) | Fixed |
 | F40 | [`--once` took other bytes under a name that its source had in another cell](F40-name-saved-in-two-cells.md) | Fixed |
 | F41 | [A site destroyed a backup that its own record kept for a year](F41-extended-keep-lost-when-histories-met.md) | Fixed |

@@ -11,4 +11,4 @@ Fixed in 0.6.0: see [N18](N18-reports-misled.md). The rest of this page describe
 **Weighed, and not built.** Within the grace the index cannot tell a failed pack from a slow one, and to drop a slow one's entries would have its chunks stored twice.
 To leave recent entries out of the count hides real duplicates just after the backups that made them. To ask the directory makes each node's report wait for other cells.
 
-**Test.** `TestKnownBug_T40_APackThatWasNeverStoredCountsAsDuplicates`.
+**Test.** `TestAPackThatWasNeverStoredAddsNoDuplicates`.

@@ -10,4 +10,4 @@ Fixed in 0.6.0: see [N18](N18-reports-misled.md). The rest of this page describe
 
 **Weighed, and not built.** A source that really is new gives the same listing, so no rule of the report's can tell them apart. To keep each source's first date changes what the log stores at a commit or an expiry, and would leave the name of a source whose backups were all erased.
 
-**Test.** `TestKnownBug_T43_ASourceWhoseOlderBackupsHaveExpiredPassesForNew`.
+**Test.** `TestASourceWhoseOlderBackupsHaveExpiredIsNotNew`.

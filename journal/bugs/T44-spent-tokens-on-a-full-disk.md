@@ -12,6 +12,8 @@ Fixed. `status` reports a copy of spent tokens or recovery credentials that had 
 
 **Limits.** A token is still forgotten if both sites go back before any of their state disks has had room for it. The copy of rehearsals is still written only at its next change.
 
-**Test.** `TestR16_ATokenThatIsSpentOnFullStateDisksIsReportedAndKept`, which fails on both counts without the fix. The retry of the recovery credentials' copy has no test of its own.
+**Test.** `TestR16_ATokenThatIsSpentOnFullStateDisksIsReportedAndKept` (removed), which fails on both counts without the fix. The retry of the recovery credentials' copy has no test of its own.
 
 **Cost.** None while the folder has room.
+
+**Since 0.6.0.** What is marked as removed went with the code that it tested. The tests of [N14](N14-credentials-end-with-a-life.md) cover this now.

@@ -2,6 +2,8 @@
 
 Fixed. The code for macOS and Windows compiles, and has never been run: there was no such machine.
 
+**Found by** a model that [tried the manual's warnings](../warnings.md).
+
 **How it showed.** An append-only log came back as a plain file, with exit 0 and no note. ACLs on macOS and Windows were not read at all.
 
 **Fix.** The tree holds flags and those ACLs as reserved extended attributes. So its encoding is unchanged, unchanged files inherit them, and `diff` sees them. A restore sets them after all is in place, since an immutable entry can be neither renamed into place nor taken back at an erasure. It reads each flag back, and counts a refusal as it does for other metadata. Flags that work only on an empty file, such as `C` on btrfs, are also set when the file is made.

@@ -2,6 +2,8 @@
 
 Fixed. A node that cannot keep its state folder does not start.
 
+**Found by** a model that [tried the manual's warnings](../warnings.md).
+
 **How it showed.** Nodes ran without systemd, from a config folder that they could not write. `status` said "Healthy", with a warning. One site then went back to old data disks while the other was down, and restored an erased backup with exit 0.
 
 **Cause.** The state folder was optional, so that a cluster of 0.3.0 would start after an upgrade without a change to its configs. Only the mark in it tells old disks from a loss of power.
