@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Chunks take space before any commit, and an upload need never commit. So each
@@ -119,6 +120,9 @@ func (s *Service) recount(source string, from *sender) {
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	from.counted, from.stored = time.Now(), catalog.GetAccount(state, source).AtLeast+catalog.ParkedBytes(state, source)
+	if api.IsBucket(source) {
+		from.stored -= min(from.stored, catalog.ChargedTwice(state, source, nil, nil))
+	}
 	from.open, from.wasted, from.logged = 0, 0, 0
 	for id, upload := range from.uploads {
 		switch {
