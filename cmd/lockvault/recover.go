@@ -156,9 +156,30 @@ func (a *app) recover(ctx context.Context, c *client.Client, plan *client.Recove
 		}
 	})
 	if err != nil {
-		return fmt.Errorf("%w; run the same command again to carry on", err)
+		return fmt.Errorf("%w; %s", err, adviceAfter(result))
 	}
 	return nil
+}
+
+// adviceAfter says what to do about an unfinished recovery. A repeat keeps to the backups that were chosen, so it cannot get past a damaged one.
+func adviceAfter(r *client.Recovery) string {
+	const repeat = "run the same command again to carry on"
+	const chooseAnother = `a repeat takes the same damaged backup, so restore an earlier one by its ID, or give its step an earlier "at"`
+	damaged, others := false, false
+	for _, s := range r.Sources {
+		if client.KindOf(s.Err) == client.Damaged {
+			damaged = true
+		} else if s.State != client.Recovered {
+			others = true
+		}
+	}
+	switch {
+	case !damaged:
+		return repeat
+	case others:
+		return chooseAnother + "; for the other sources, " + repeat
+	}
+	return chooseAnother
 }
 
 func (a *app) rehearse(ctx context.Context, c *client.Client, plan *client.RecoveryPlan, options client.RecoverOptions) error {

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+)
+
+func TestF340_ARecoveryAdvisesARepeatOnlyWhereOneCanHelp(t *testing.T) {
+	const repeat, earlier = "run the same command again", "restore an earlier one"
+	back := client.RecoveredSource{State: client.Recovered}
+	lost := client.RecoveredSource{State: client.NotRecovered, Err: client.Damaged}
+	advice := func(sources ...client.RecoveredSource) string { return adviceAfter(&client.Recovery{Sources: sources}) }
+
+	require.NotContains(t, advice(back, lost), repeat)
+	require.Contains(t, advice(back, lost), earlier)
+	for _, other := range []client.RecoveredSource{{State: client.Waiting}, {State: client.NotRecovered, Err: client.Unavailable}} {
+		require.Contains(t, advice(back, other), repeat)
+		require.NotContains(t, advice(back, other), earlier)
+		require.Contains(t, advice(lost, other), repeat)
+		require.Contains(t, advice(lost, other), earlier)
+	}
+}
