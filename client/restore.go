@@ -76,6 +76,11 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 		return Restored{}, err
 	}
 	defer s.Close()
+	if options.Overwrite || options.Delete {
+		if err := checkFolderMarker(s.Manifest.GetObject().GetKey(), dest); err != nil {
+			return Restored{}, err
+		}
+	}
 	result, err := restore.Run(s, dest, restore.Options{
 		Paths: options.Paths, Overwrite: options.Overwrite, Progress: options.Progress, Missed: options.Missed,
 		OnlyAlike: options.onlyAlike, OnlyAdd: options.onlyAdd,

@@ -9,7 +9,7 @@ Testers (models) left these.
 | A restore with another cluster's config, or of a parked backup whose site is down, discards the hidden folder of an interrupted one. | Not settled | By reading: `DiscardErased`. |
 | A half-placed `restore latest` cannot be resumed by the same command once a newer backup exists. | Not settled | By reading. |
 | A recovery's journal does not name its cluster. | Not settled | By reading. |
-| The S3 key `dir/` restores as an empty file, which `--overwrite` may put in a folder's place. | Not settled | By reading. |
+| The S3 key `dir/` restores as an empty file, which `--overwrite` may put in a folder's place. | Shown and fixed | [F341](../bugs/F341-folder-marker-replaced-a-folder.md) |
 | Under a hold on its bucket, a multipart object of 12 MiB is charged 18, and an aborted upload's part stays charged. | Not settled | Seen once. |
 | An open file of a mount gave one more read just after a revocation exited 9. | Not settled | Seen once. A second later it was refused. |
 | `redact --json` gives no replacement if the copy is redacted again before the answer. | Not settled | Seen once. |
