@@ -14,4 +14,4 @@ Fixed. It needs level 3 and a new client. [F205](F205-unlisted-gap-is-hidden.md)
 
 **Cost.** Up to 32 KiB in the manifest of such a backup, and one more reading of the changed part of the earlier tree.
 
-**Tests.** `TestR17_AMissingMountIsListedAlthoughItsFolderStandsForAllThatIsLeftOut` for the client, and `TestR17_AGapCountsHoweverManyThereAreAlready` for the nodes.
+**Tests.** `TestR17_AMissingMountIsListedAlthoughItsFolderStandsForAllThatIsLeftOut` for the client, and `TestR17_AGapCountsHoweverManyThereAreAlready` for the nodes. The client's test fails if the manifest gets no digests.
