@@ -73,6 +73,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F61 | [An unchanged full backup raises an alarm after a quick one](F61-false-alarm-after-a-quick-job.md) | Fixed |
 | F62 | [Fast clocks in another history passed the last guard of a lock](F62-fast-clocks-passed-the-last-guard.md) | Fixed |
 | F63 | [After a cell was added, a new client could not back up to nodes of 0.6.0](F63-new-client-hung-beside-old-nodes.md) | Fixed |
+| F64 | [A PUT that fitted its quota was refused until another upload's parts were dropped](F64-put-refused-before-parts-were-dropped.md) | Fixed |
 | F100 | [A policy kept a quick backup in place of the full one](F100-quick-backup-displaced-the-full-one.md) | Fixed |
 | F101 | [An incomplete backup gave way to one that lacked more](F101-incomplete-backup-gave-way-to-a-worse-one.md) | Fixed |
 | F102 | [Jobs that ran at the same time forgot mounts](F102-overlapping-jobs-forgot-mounts.md) | Fixed |

@@ -171,7 +171,7 @@ func (c *checker) file(e *Event) {
 	case e.Answer == damaged:
 		c.violate(cleanupIsSafe, e, nil, "%s found damage", e.Verb)
 	case e.Answer == hung:
-		c.violate(workResumes, e, nil, "%s hung", e.Verb)
+		c.violate(workResumes, e, nil, "%s hung (%s): %s", e.Verb, e.What, e.Error)
 	case e.BadReceipt != "":
 		c.violate(trueAnswers, e, nil, "the receipt for %s is not valid", e.ID)
 	case e.Wrong != "":
