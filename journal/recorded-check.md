@@ -579,8 +579,8 @@ Nothing sent `--once` with `--park` or under a policy, no endpoint was frozen, a
 | --- | --- | --- | --- | --- |
 | 33 | e991509c | 16 | 3,164 | G1 as `s3-wrong-object`, G2 as `s3-not-linearizable`, and G4 as `change-accepted-while-cut`. G3 did not show, so a client now watches each object for its hold. |
 | 35 | e991509c | 5 | 1,792 | The same, and G3 as `hold-forgotten`. |
-| 32 | 669fe39e | 15 | 3,057 | 10. One was a 503 from an endpoint that was frozen for longer than an upload may be silent, which now passes. The others followed a SIGHUP to an endpoint. |
-| 34 | 669fe39e | 16 | 3,634 | 4, after another SIGHUP. It came as the shell that had started the run ended. |
+| 32 | 669fe39e | 15 | 3,057 | 10. One was a 503 from an endpoint that was frozen for longer than an upload may be silent, which now passes. The others followed the end of an endpoint by SIGHUP. |
+| 34 | 669fe39e | 16 | 3,634 | 4, after another SIGHUP. The shell that had started the run ended at that time, so it probably sent the signal. That was not proved. |
 | 34 | 669fe39e | 17 | 4,001 | None, with the run detached from that shell. |
 
 The archived logs showed no violation on e991509c either, so only the judge's own tests show that it can fail. Two short runs with all clients called their parked backups phantoms, which was the judge's error.

@@ -49,4 +49,16 @@ def names(h: History) -> None:
         one_name(h, events)
 
 
-CHECKS = (names,)
+def phantoms(h: History) -> None:
+    """A parked log whose ID no client was told comes from a request that was told of no new backup."""
+    for source in {e["source"] for e in h.by["log"]}:
+        own = [e for e in h.by["log"] if e["source"] == source]
+        told = {e["out"]["id"] for e in own if e["rc"] in (0, ONE_SITE)}
+        untold = [e for e in own if e["rc"] not in (0, ONE_SITE) or e["out"].get("already_saved")]
+        for e in done(h.by["parked"]):
+            strangers = {row.id for row in e["out"] if row.source == source} - told
+            if len(strangers) > sum(made["t0"] < e["t1"] for made in untold):
+                h.violation("phantom", e, f"one of {sorted(strangers)} of {source} was never sent")
+
+
+CHECKS = (names, phantoms)

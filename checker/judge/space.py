@@ -5,6 +5,7 @@ from checker.judge.history import NEVER, History, done
 from checker.rig.record import QUOTA, SITES, UNIT, Event, Row
 
 KEY_SHARDS = 6
+FEW = 0.2  # the share of a site's chunks that the known issue S16 may account for
 SiteStatus = dict[str, Any]
 
 
@@ -63,7 +64,8 @@ def chunks(h: History, end: Event, site: SiteStatus, rows: list[Row], solo: list
         f"{site['chunks']}, {shards} bytes of shards, {site['key_slots']} key slots for {site['backups']} backups"
     )
     if site["duplicate_chunks"]:
-        h.violation("duplicates", end, f"{name} keeps {site['duplicate_chunks']} chunks twice after gc --wait")
+        kind = "duplicates" if site["duplicate_chunks"] <= FEW * site["chunks"] else "many-duplicates"
+        h.violation(kind, end, f"{name} keeps {site['duplicate_chunks']} chunks twice after gc --wait")
     duplicates = 2 * site["duplicate_chunks"] * stored / max(site["chunks"], 1)
     trees = UNIT * len(rows) + 100 * files
     if stored > distinct * 1.08 + trees + duplicates:  # sealing adds a little to each chunk

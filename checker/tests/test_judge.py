@@ -203,6 +203,16 @@ class Logs(unittest.TestCase):
         self.assertEqual(kinds(*self.parked(), log(2, "B", 3)), set())
         self.assertEqual(kinds(*self.parked(), log(2, "B", 9)), {"once-accepted-other-bytes"})
 
+    def test_a_parked_log_was_sent(self):
+        def shown(id):
+            return request("parked", 3, site="east", out=[[id, "solo-s", "parked", 1, None, [], True, "2027"]])
+
+        cut, sent, unsure = fault("cut", 0, 5, spared=()), log(1, rc=9), log(2, rc=6)
+        sent["source"] = unsure["source"] = "solo-s"
+        self.assertNotIn("phantom", kinds(cut, sent, shown(ID)))
+        self.assertIn("phantom", kinds(cut, sent, shown("b" * 32)))
+        self.assertNotIn("phantom", kinds(cut, sent, unsure, shown("b" * 32)))
+
     def test_a_repeat_locks(self):
         self.assertEqual(kinds(log(0), log(1, lock=9), about_log("change", "erase", 5, id=ID)), {"lock-broken"})
         self.assertEqual(kinds(log(0), log(1, lock=9), about_log("change", "erase", 11, id=ID)), set())
