@@ -103,3 +103,19 @@ func TestR26_AReplacementUndoesNoRevocationThatTheOldNodesCanTellOf(t *testing.T
 		require.ErrorIs(t, c.ListAs(laptop[nodetest.West]), client.Denied)
 	})
 }
+
+func TestF400_AcceptLossIsAuditedThoughTheSurvivorKnowsOfNoLoss(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		east, admin := slices.Clone(c.At(nodetest.East)), c.Client("west")
+		c.Issue("laptop", vault.RoleSource)
+		c.Cut()
+		require.ErrorIs(t, c.Revoke("east"), client.OneSite)
+		c.Halt(east)
+		time.Sleep(nodetest.SettleTime)
+		change := replacing(c.Steered, nodetest.East)
+		change.AcceptLoss = true
+		c.Boot(c.ReshapeBy(admin, change))
+		c.Healthy()
+		c.RequireAudited("accept-loss", "only the replaced nodes had")
+	})
+}
