@@ -167,7 +167,7 @@ func (a *agent) obey(orders *api.Orders) {
 			t.Saved = nil
 		}
 		if asked || !proto.Equal(t.Job, job) { // a mended job need not wait out its failures
-			t.Job, t.Asked, t.Failures, t.notBefore = job, t.Asked || asked, 0, time.Time{}
+			t.Job, t.Asked, t.Failures, t.notBefore = job, t.Asked || asked || t.Failures > 0, 0, time.Time{}
 		}
 		tasks[i] = t
 	}

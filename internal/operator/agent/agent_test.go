@@ -3,6 +3,7 @@ package agent
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,4 +45,19 @@ func TestARestartedAgentKnowsItsJobsWithoutTheCluster(t *testing.T) {
 	a, stop = agentIn(t, dir)
 	defer stop()
 	require.Equal(t, []string{"/a"}, a.nextDue().Job.Paths)
+}
+
+func TestF403_AChangeTriesAJobAtOnceOnlyIfItHasFailed(t *testing.T) {
+	for _, saved := range []bool{false, true} {
+		a, stop := agentIn(t, t.TempDir())
+		t.Cleanup(stop)
+		a.obey(orders(""))
+		ran := wallClock().Add(time.Hour) // ahead, so that no window comes due during the test
+		a.Tasks[0].Served = ran
+		a.Tasks[0].end(ran, ran, saved)
+		mended := orders("")
+		mended.Jobs[0].Paths = []string{"/b"}
+		a.obey(mended)
+		require.Equal(t, !saved, a.nextDue() != nil)
+	}
 }
