@@ -218,6 +218,7 @@ func (n *node) openSettings() (err error) {
 		Trail:         trailOf{n},
 		Open:          func() bool { return n.rebuild.Compared() },
 		ReachLevel:    n.level.Reach,
+		Dial:          n.peers.Dial,
 		OnChange: func(m *site.Map) {
 			if n.config.Lend {
 				return
@@ -237,7 +238,7 @@ func (n *node) openSettings() (err error) {
 	if err == nil {
 		n.oldQuotas.Settings = n.settings
 		n.start(n.settings.Run)
-		n.start(func(ctx context.Context) { n.settings.WatchReplaced(ctx, n.peers.Dial) })
+		n.start(n.settings.WatchReplaced)
 		n.reporters = append(n.reporters, n.settings.Report)
 		n.closers = append(n.closers, n.settings.Close)
 	}
@@ -316,7 +317,8 @@ func (n *node) openCatalog() (err error) {
 	})
 	if n.twin, err = twin.New(twin.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger, Keys: n.keys, Credential: n.config.Credential,
-		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, RaiseMarks: n.rebuild.RaiseMarks, Raw: n.host.Raw, ConfirmMap: n.settings.Confirm,
+		Fetch: n.rebuild.Fetch, Resupply: n.rebuild.Resupply, Compared: n.rebuild.Compared, RaiseMarks: n.rebuild.RaiseMarks, Raw: n.host.Raw,
+		ConfirmMap: n.settings.Confirm, ConfirmForRemoval: n.settings.ConfirmForRemoval,
 		MarkCommit:  n.rebuild.MarkCommit,
 		MarkHold:    n.rebuild.MarkHold,
 		Revocations: n.settings, MayLackHolds: n.rebuild.MayLackHolds,
@@ -339,7 +341,7 @@ func (n *node) openCatalog() (err error) {
 	n.watchTheWayOut()
 	n.server.OnDenied(n.twin.AuditDenial)
 	keeper = retention.New(retention.Config{
-		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, ConfirmMap: n.settings.Confirm, UpdateMap: n.settings.Update,
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, ConfirmMap: n.settings.ConfirmForRemoval, UpdateMap: n.settings.Update,
 		Guard: n.guard,
 	})
 	cleaner, err := cleanup.New(cleanup.Config{

@@ -21,6 +21,10 @@ If one has dropped this side's cell 0, `status` says so, and cell 0 confirms no 
 
 **What failed.** At first only the replaced nodes were asked. A tester (a model) stopped just those, and this cluster acknowledged an erasure that the other's new site went on restoring. A node now also asks the new nodes in the rival's map, until it restarts.
 
+**The 30 s after the link returns.** Until the next round of questions, both clusters still erased. Now each erasure, redaction and batch of a policy's expiries asks the replaced nodes itself (`ConfirmForRemoval`). Nodes that take over a second to answer count as cut off until a regular round hears them.
+Asking in every confirmation of the map was rejected: each cell asks for one every few seconds, and counts a slow one as time apart.
+Where the old addresses swallow traffic, each such removal takes a second more, for good. `TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns` fails without the fix.
+
 **Cell 0 alone.** If each site replaced only the other's cell 0, the other cells would merge the two maps after the cut, and by reading one pair would be retired.
 So the first site replaces the second's cell 0 only if another cell there answers (`reshape/rival.go`). In a cut between the sites, only the second can go on. A crosswise cut is [F268](F268-both-cells-zero-replaced-in-a-crosswise-cut.md).
 

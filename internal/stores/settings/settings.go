@@ -44,6 +44,8 @@ type Config struct {
 	ReachLevel func(vault.Level) error
 	// Open reports whether the cell has caught up with its twin (R16).
 	Open func() bool
+	// Dial reaches a node that the map no longer lists.
+	Dial func(*site.Node) (to wire.Caller, done func())
 }
 
 // Service is one node's part in keeping the map.
@@ -81,6 +83,7 @@ func New(config Config) (*Service, error) {
 		return new(api.GetMapReply), nil
 	})
 	s.confirmations = batch.New(confirmLimits, s.confirmBatch)
+	s.split.removals = batch.New(confirmLimits, s.askForRemovals)
 	s.lease.renewals = batch.New(leaseLimits, s.renewLease)
 	api.CurrentMap.Handle(config.Server, s.serveCurrent)
 	borrowMethod.Handle(config.Server, s.serveBorrow)

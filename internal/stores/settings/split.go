@@ -7,19 +7,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // In a cut neither site can tell the other from a destroyed one, so each may be made to replace the other. That leaves two
 // clusters of one identity, which never call each other. So the nodes of cell 0 keep asking those that were given up (R8).
 // While one of them answers for such a cluster, status says so, and nothing is removed here that it would go on restoring.
 
-// splitCheck is how often a node asks.
-const splitCheck = 30 * time.Second
+const (
+	// splitCheck is how often a node of cell 0 asks.
+	splitCheck = 30 * time.Second
+	// splitPatience is how long a removal waits for replaced nodes, which are nearly always gone for good.
+	splitPatience = time.Second
+)
 
 var errSplit = vault.Errorf(vault.Unavailable, "nodes that were replaced run on as a second cluster: see lockvault status")
 
@@ -29,6 +33,26 @@ type splitWatch struct {
 	askedBy atomic.Pointer[site.Map] // the map of the last round of questions
 	wanted  pace.Bell                // a round is
 	asked   pace.Broadcast
+	// rivals has the last map of a second cluster, by the site that this one has replaced. Its new nodes may outlast the old.
+	rivals   [vault.Sites]atomic.Pointer[site.Map]
+	removals *batch.Batcher[struct{}, struct{}] // which share a round of questions
+}
+
+// ConfirmForRemoval is Confirm that first asks the replaced nodes itself, since a link may have returned since cell 0 last did.
+func (s *Service) ConfirmForRemoval(ctx context.Context) error {
+	if len(replacedIn(s.Map())) > 0 {
+		if _, err := s.split.removals.Do(ctx, struct{}{}, 1); err != nil {
+			return vault.Errorf(vault.Unavailable, "%s", err.Error())
+		}
+	}
+	return s.Confirm(ctx)
+}
+
+func (s *Service) askForRemovals(waiting []struct{}) ([]struct{}, error) {
+	if s.findRival(context.Background(), s.Map(), splitPatience) {
+		return waiting, errSplit
+	}
+	return waiting, nil
 }
 
 // checkNoSplit answers only once this node has asked the replaced nodes, which one that has just started has not.
@@ -69,43 +93,47 @@ func (w *splitWatch) awaitRound(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// WatchReplaced runs until ctx ends. reach dials a node that the map no longer lists.
-func (s *Service) WatchReplaced(ctx context.Context, reach func(*site.Node) (to wire.Caller, done func())) {
-	// rivals has the last map of a second cluster, by the site that this one has replaced. Its new nodes may outlast the old.
-	var rivals [vault.Sites]atomic.Pointer[site.Map]
+// WatchReplaced runs until ctx ends.
+func (s *Service) WatchReplaced(ctx context.Context) {
 	for live := s.config.Peers.Self().Cell == 0; live; live = s.split.awaitRound(ctx) {
-		var all sync.WaitGroup
-		var found atomic.Bool
 		m := s.Map()
-		for at, info := range m.Sites {
-			survivor, asked := vault.Site(at).Other(), info.Replaced
-			if rival := rivals[at].Load(); rival != nil {
-				asked = slices.Concat(asked, rival.Members(survivor, 0))
-			}
-			for _, other := range asked {
-				if slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return n.Address == other.Address }) {
-					continue // a successor listens there
-				}
-				all.Go(func() {
-					to, done := reach(other)
-					defer done()
-					ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-					defer cancel()
-					reply, err := fetchMethod.Call(ctx, to, new(FetchRequest))
-					if err == nil && reply.Map != nil && reply.Map.Node(other.NodeID()) != nil && hasGivenUp(reply.Map, m.Members(survivor, 0)) {
-						found.Store(true)
-						rivals[at].Store(reply.Map)
-					}
-				})
-			}
-		}
-		all.Wait()
-		if was := s.split.found.Swap(found.Load()); found.Load() && !was {
+		found := s.findRival(ctx, m, stepTimeout)
+		if was := s.split.found.Swap(found); found && !was {
 			s.config.Logger.Error(errSplit.Error())
 		}
 		s.split.askedBy.Store(m)
 		s.split.asked.Raise()
 	}
+}
+
+// findRival reports whether a node that m has given up answers for a second cluster.
+func (s *Service) findRival(ctx context.Context, m *site.Map, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var all sync.WaitGroup
+	var found atomic.Bool
+	for at, info := range m.Sites {
+		survivor, asked := vault.Site(at).Other(), info.Replaced
+		if rival := s.split.rivals[at].Load(); rival != nil {
+			asked = slices.Concat(asked, rival.Members(survivor, 0))
+		}
+		for _, other := range asked {
+			if slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return n.Address == other.Address }) {
+				continue // a successor listens there
+			}
+			all.Go(func() {
+				to, done := s.config.Dial(other)
+				defer done()
+				reply, err := fetchMethod.Call(ctx, to, new(FetchRequest))
+				if err == nil && reply.Map != nil && reply.Map.Node(other.NodeID()) != nil && hasGivenUp(reply.Map, m.Members(survivor, 0)) {
+					found.Store(true)
+					s.split.rivals[at].Store(reply.Map)
+				}
+			})
+		}
+	}
+	all.Wait()
+	return found.Load()
 }
 
 // hasGivenUp reports whether a map has dropped a whole cell, and is not merely older than all its nodes.

@@ -128,7 +128,8 @@ func simulate(t *testing.T, test func(*rig)) {
 			require.NoError(t, err)
 			s, err := New(Config{
 				Peers: lossy{node, node, r}, Server: lossy{node, node, r}, Log: node.Log, Clock: new(clock.Wall),
-				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(), ConfirmMap: r.confirmMap,
+				Logger: slog.New(slog.DiscardHandler), Keys: &r.keys[self.Site], Credential: credential, Raw: r.rawClock(),
+				ConfirmMap: r.confirmMap, ConfirmForRemoval: r.confirmMap,
 				QuotaOf:      func(string) uint64 { return 0 },
 				Admit:        func(*vault.Identity) error { return nil },
 				Stranded:     func(context.Context) bool { return false },

@@ -84,6 +84,8 @@ type Config struct {
 	Guard api.Guard
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
+	// ConfirmForRemoval is ConfirmMap that also looks for a second cluster, which can take a second (R8).
+	ConfirmForRemoval func(context.Context) error
 	// LockOwed sets the locks that the policies owe this home's backups of a source, or with no source of all.
 	LockOwed func(ctx context.Context, source string) error
 	// PrepareObject is called before an object is erased, and completes the intent. It sees to it that nothing shows again

@@ -20,30 +20,60 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
+// replaceEachOther leaves two clusters, still cut apart.
 // Neither administrator's machine reaches the other site, so ConfirmLost would stop neither.
+func replaceEachOther(t *testing.T, s *nodetest.Steered, wholeSite bool) (halves [][]*nodetest.Machine, admins []*client.Client) {
+	first := s.Secrets.Map
+	halves = [][]*nodetest.Machine{slices.Clone(s.Site(0)), slices.Clone(s.Site(1))}
+	nodetest.Split(halves[0], halves[1])
+	time.Sleep(nodetest.SettleTime)
+	for at, name := range nodetest.SiteNames {
+		s.Secrets.Map = first
+		change := s.WithNodes(&client.Reshaping{Lost: true, WholeSite: wholeSite}, vault.Site(at).Other(), 0, config.MinCellNodes)
+		for _, n := range change.Add {
+			n.Address = name + "s-" + n.Address
+		}
+		added := s.ReshapeBy(s.ClientAmong(name, halves[at]), change)
+		admins = append(admins, s.Client(""))
+		s.Boot(added)
+		halves[at] = append(halves[at], added...)
+		nodetest.Split(halves[0], halves[1])
+		require.NoError(t, admins[at].WaitHealthy(t.Context(), nodetest.Patience))
+	}
+	return halves, admins
+}
+
+func TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		ids := []client.BackupID{s.Save("east", "records"), s.Save("west", "ward")}
+		halves, admins := replaceEachOther(t, s, true)
+		for _, admin := range admins {
+			for _, id := range ids {
+				time.Sleep(pace.ToBeat(30*time.Second) + 11*time.Second) // a regular round of questions has just failed
+				nodetest.Join(halves[0], halves[1])
+				_, err := admin.Erase(t.Context(), id)
+				require.ErrorContains(t, err, "second cluster")
+				nodetest.Split(halves[0], halves[1])
+			}
+		}
+
+		// Addresses that swallow all traffic, as those of a destroyed site may, cost an erasure little.
+		time.Sleep(time.Minute)
+		began := time.Now()
+		_, err := admins[0].Erase(t.Context(), ids[0])
+		require.NoError(t, err)
+		require.Less(t, time.Since(began), 3*time.Second)
+	})
+}
+
 func TestR8_TwoSitesThatHaveReplacedEachOtherSaySoAndEraseNothing(t *testing.T) {
 	t.Parallel()
 	for name, wholeSite := range map[string]bool{"sites": true, "cells": false} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-				id, first := s.Save("east", "records"), s.Secrets.Map
-				halves := [][]*nodetest.Machine{slices.Clone(s.Site(0)), slices.Clone(s.Site(1))}
-				nodetest.Split(halves[0], halves[1])
-				time.Sleep(nodetest.SettleTime)
-				var admins []*client.Client
-				for at, name := range nodetest.SiteNames {
-					s.Secrets.Map = first
-					change := s.WithNodes(&client.Reshaping{Lost: true, WholeSite: wholeSite}, vault.Site(at).Other(), 0, config.MinCellNodes)
-					for _, n := range change.Add {
-						n.Address = name + "s-" + n.Address
-					}
-					added := s.ReshapeBy(s.ClientAmong(name, halves[at]), change)
-					admins = append(admins, s.Client(""))
-					s.Boot(added)
-					halves[at] = append(halves[at], added...)
-					nodetest.Split(halves[0], halves[1])
-					require.NoError(t, admins[at].WaitHealthy(t.Context(), nodetest.Patience))
-				}
+				id := s.Save("east", "records")
+				halves, admins := replaceEachOther(t, s, wholeSite)
 				nodetest.Join(halves[0], halves[1])
 				time.Sleep(40 * time.Second)
 				for _, admin := range admins {
