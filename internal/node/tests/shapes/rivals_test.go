@@ -43,6 +43,9 @@ func replaceEachOther(t *testing.T, s *nodetest.Steered, wholeSite bool) (halves
 	return halves, admins
 }
 
+// awaitFailedRound returns just after cell 0 has given up a regular round of questions to the replaced nodes.
+func awaitFailedRound() { time.Sleep(pace.ToBeat(30*time.Second) + 11*time.Second) }
+
 func TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
@@ -50,7 +53,7 @@ func TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns(t *testing.T) {
 		halves, admins := replaceEachOther(t, s, true)
 		for _, admin := range admins {
 			for _, id := range ids {
-				time.Sleep(pace.ToBeat(30*time.Second) + 11*time.Second) // a regular round of questions has just failed
+				awaitFailedRound()
 				nodetest.Join(halves[0], halves[1])
 				_, err := admin.Erase(t.Context(), id)
 				require.ErrorContains(t, err, "second cluster")
@@ -64,6 +67,21 @@ func TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns(t *testing.T) {
 		_, err := admins[0].Erase(t.Context(), ids[0])
 		require.NoError(t, err)
 		require.Less(t, time.Since(began), 3*time.Second)
+	})
+}
+
+func TestKnownBug_F24_ASecondClusterThatIsSlowToAnswerIsMissedJustAfterTheLinkReturns(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.Save("east", "records")
+		halves, admins := replaceEachOther(t, s, true)
+		for _, m := range halves[1] {
+			m.Process.Ailing.Store(&nodetest.Ailment{Delay: 700 * time.Millisecond}) // a handshake and a call take twice that
+		}
+		awaitFailedRound()
+		nodetest.Join(halves[0], halves[1])
+		_, err := admins[0].Erase(t.Context(), id)
+		knowntest.Expect(t, err != nil, "nothing is erased while a second cluster answers")
 	})
 }
 
