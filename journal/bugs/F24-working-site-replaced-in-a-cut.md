@@ -1,6 +1,6 @@
 # F24: In a cut, a working site could be replaced
 
-Fixed. Noticing two clusters needs format level 3.
+Fixed, but for a second cluster that is slow to answer just after the link returns. Noticing two clusters needs format level 3.
 
 **Found by** a tester of the operator's tools (a model).
 
@@ -24,6 +24,9 @@ If one has dropped this side's cell 0, `status` says so, and cell 0 confirms no 
 **The 30 s after the link returns.** Until the next round of questions, both clusters still erased. Now each erasure, redaction and batch of a policy's expiries asks the replaced nodes itself (`ConfirmForRemoval`). Nodes that take over a second to answer count as cut off until a regular round hears them.
 Asking in every confirmation of the map was rejected: each cell asks for one every few seconds, and counts a slow one as time apart.
 Where the old addresses swallow traffic, each such removal takes a second more, for good. `TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns` fails without the fix.
+
+**Still open.** A second cluster that needs over a second for a handshake and an answer is missed until the next regular round, up to 30 s later (`TestKnownBug_F24_ASecondClusterThatIsSlowToAnswerIsMissedJustAfterTheLinkReturns`).
+A longer wait only moves that bound, since a destroyed site is as silent as a slow one. The regular round's ten seconds would be added to every erasure and S3 delete for good, and are all the time that an erasure has before it is refused.
 
 **Cell 0 alone.** If each site replaced only the other's cell 0, the other cells would merge the two maps after the cut, and by reading one pair would be retired.
 So the first site replaces the second's cell 0 only if another cell there answers (`reshape/rival.go`). In a cut between the sites, only the second can go on. A crosswise cut is [F268](F268-both-cells-zero-replaced-in-a-crosswise-cut.md).
