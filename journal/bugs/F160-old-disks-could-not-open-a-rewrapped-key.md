@@ -12,6 +12,10 @@ Fixed. It needs format level 3.
 
 **What is left.** Disks from before more than four repairs of a key do not open it. The key is served only once it has been rewritten, which takes six nodes.
 
+Nor do disks that had only three of its shards. A test that put five nodes on old disks, let the key be repaired, and then gave them their own disks back and stopped the twin, failed in 8 of 24 runs.
+In all 8 the five had held three shards; all 13 runs with four or five passed. The other three holders had destroyed theirs after the repair, and had three of the new secret. So no secret had four, and the site rightly listed the backup as `copying`.
+That is the loss of five disks and the other site. Keeping the old shards would not do: two nodes may miss an erasure, and their shards and the three on the disks that were taken out would open the key.
+
 **Cost.** About 85 bytes of a backup's record for each repair of its key, and 340 at most. Erasure is no weaker, since old wraps were in old log files anyway, and R15 destroys the shards of every secret.
 
-**Test.** `TestR21_OldDisksOpenAKeyThatWasWrappedAnewSince`.
+**Tests.** `TestR21_OldDisksOpenAKeyThatWasWrappedAnewSince` and `TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisksIsListedAsCopying`, which picks its five nodes by the shards that they hold.

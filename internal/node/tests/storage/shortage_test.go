@@ -10,6 +10,8 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -52,25 +54,70 @@ func TestR8_ABackupThatFiveOldDisksLackIsListedAsCopying(t *testing.T) {
 	})
 }
 
-// Repair gives the key a new secret, whose shards go with the wrong disks. The right ones have only the old secret's.
-// From level 3 on those would open the key.
-func TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisksIsListedAsCopying(t *testing.T) {
-	beforeUpgrade := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel - 1) }
-	nodetest.WithSteeredMap(t, 1, beforeUpgrade, func(t *testing.T, s *nodetest.Steered) {
-		five := s.Site(0)[:5]
-		s.Save("east", "before")
-		old := s.CopyDisks(five)
-		later := s.Save("east", "afterwards")
-		own := s.CopyDisks(five)
-		s.PutBack(five, old)
-		s.Boot(five)
-		s.Healthy()
-		s.Halt(s.Site(1))
-		s.PutBack(five, own)
-		s.BootAndSettle(five)
-		require.Equal(t, []client.BackupID{later}, requireTrueRows(t, s, 2))
-		requireAllRepaired(t, s, 2)
+// fiveWith returns the places in east of five nodes that hold that many shards of a backup's key.
+func fiveWith(s *nodetest.Steered, id client.BackupID, shards int) []int {
+	var holders, others []int
+	s.ViewCurrent(s.Site(0)[0], func(r rsm.Reader) {
+		for place, m := range s.Site(0) {
+			if slices.Contains(catalog.GetBackup(r, id).Wraps[0].Nodes, m.Config.Self().Id) {
+				holders = append(holders, place)
+			} else {
+				others = append(others, place)
+			}
+		}
 	})
+	return slices.Concat(holders[:shards], others[:5-shards])
+}
+
+func pick[T any](all []T, places []int) (some []T) {
+	for _, place := range places {
+		some = append(some, all[place])
+	}
+	return some
+}
+
+// Repair gives the key a new secret, whose shards go with the wrong disks. The right ones have only the old secret's.
+// From level 3 on, four of those open the key, until it has been repaired more than four times.
+func TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisksIsListedAsCopying(t *testing.T) {
+	for _, c := range []struct {
+		level           vault.Level
+		repairs, shards int
+		opens           bool
+	}{
+		{vault.GuardLevel - 1, 1, 3, false},
+		{vault.GuardLevel - 1, 1, 5, false},
+		{vault.GuardLevel, 1, 4, true},
+		{vault.GuardLevel, 5, 5, false},
+	} {
+		t.Run(fmt.Sprintf("level %d, %d repairs, %d shards", c.level, c.repairs, c.shards), func(t *testing.T) {
+			atLevel := func(m *site.Map) { m.Settings.FormatLevel = uint32(c.level) }
+			nodetest.WithSteeredMap(t, 1, atLevel, func(t *testing.T, s *nodetest.Steered) {
+				s.Save("east", "before")
+				old := make([][]*disktest.Disk, c.repairs)
+				for i := range old {
+					old[i] = s.CopyDisks(s.Site(0))
+				}
+				later := s.Save("east", "afterwards")
+				places := fiveWith(s, later, c.shards)
+				five := pick(s.Site(0), places)
+				own := s.CopyDisks(five)
+				for _, disks := range old {
+					s.PutBack(five, pick(disks, places))
+					s.Boot(five)
+					s.Healthy()
+				}
+				s.Halt(s.Site(1))
+				s.PutBack(five, own)
+				s.BootAndSettle(five)
+				if copying := requireTrueRows(t, s, 2); c.opens {
+					require.Empty(t, copying)
+				} else {
+					require.Equal(t, []client.BackupID{later}, copying)
+				}
+				requireAllRepaired(t, s, 2)
+			})
+		})
+	}
 }
 
 // oneCatalogCell puts both cells on eight hosts, so that the second holds only packs.
