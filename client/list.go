@@ -57,6 +57,8 @@ type Listing struct {
 	omits policy.Omissions
 	// replacedSince is as in api.Churn.ReplacedSince.
 	replacedSince time.Time
+	// fullerSince is the date of a backup with many of its files that the one before it left out, if the totals hide that.
+	fullerSince time.Time
 	// Took is how long the source was read, if its program said. DatedEarly is set if the sites' clocks were over a day apart,
 	// so that the earlier gave Created, while the source's agreed with the later. Both rest on the source's clock.
 	Took, DatedEarly time.Duration
@@ -103,7 +105,8 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
 		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, omits: b.Omits, seriesBefore: dateOf(b.Timing.GetSeriesBefore()),
 		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()), replacedSince: dateOf(b.Churn.ReplacedSince()),
-		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
+		fullerSince: dateOf(b.Churn.GetWider().GetSince()),
+		Parked:      b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 	}
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))

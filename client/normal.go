@@ -53,13 +53,21 @@ func (n NormalBackups) Before(alarmed *Listing) (last *Listing) {
 	}
 	for _, l := range slices.Backward(n) {
 		if last = cmp.Or(last, l); alarmed == nil || l.omits.Within(alarmed.omits) {
-			if alarmed != nil && l.hasMuchMoreThan(last) && alarmed.hasMuchMoreThan(last) {
+			if alarmed != nil && alarmed.sharesMoreWith(l, last) {
 				return l
 			}
 			break
 		}
 	}
 	return last
+}
+
+// sharesMoreWith reports whether l and a fuller backup both have much that the last one lacks.
+func (l *Listing) sharesMoreWith(fuller, last *Listing) bool {
+	if !l.fullerSince.IsZero() && fuller.Created.Equal(l.fullerSince) {
+		return true
+	}
+	return fuller.hasMuchMoreThan(last) && l.hasMuchMoreThan(last)
 }
 
 // hasMuchMoreThan reports whether the difference is enough to raise an alarm.

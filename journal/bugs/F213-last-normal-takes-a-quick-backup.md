@@ -1,13 +1,15 @@
-# F213: `last-normal` takes a quick backup if other files were added
+# F213: `last-normal` took a quick backup if other files were added
 
-Open. No fix was tried.
+Fixed. It needs format level 3 and a new client.
 
 **Found by** a tester of the fixes (a model).
 
-**How it shows.** A quick backup left out 500 files on a day on which 480 others were added. After an attack, `last-normal` gave that backup, although the full one was still kept.
+**How it showed.** A quick backup left out 500 files on a day on which 480 others were added. After an attack, `last-normal` gave that backup, although the full one was still kept.
 
-**Cause.** The client compares the backups' totals, so growth elsewhere cancels what was left out.
+**Cause.** The client compared the backups' totals, so growth elsewhere cancelled what was left out.
 
-**A way to fix it.** The node that raises the alarm can count what the predecessor left out, and name the fuller backup, as it does for files that come back.
+**Fix.** The node counts what the predecessor lacks of the files that the new backup and the fuller one both have. If that is much, and the totals hide it, the record names the fuller backup, and the client goes back to it.
 
-**Test.** `TestKnownBug_F213_GrowthElsewhereHidesWhatAQuickBackupLeftOut`.
+**Cost.** One more reading of the changed part of the tree, only for a backup that follows a quick one and has much that is new. Its time was not measured. If that reading fails, the totals decide as before.
+
+**Test.** `TestF213_GrowthElsewhereDoesNotHideWhatAQuickBackupLeftOut`, on whole nodes. It replaces the expected failure, which gave the client only totals.

@@ -29,6 +29,8 @@ type Comparison struct {
 	// Fuller are the earlier backups that may hold what Last has left out. Unseen is what they and Last all lack.
 	Fuller                   []*Backup
 	UnseenBytes, UnseenFiles uint64
+	// LeftOutMuch says that Last lacks much of what both the new backup and the fullest of those have.
+	LeftOutMuch bool
 	// Former, if set, has files that those all lack. Returned is what is new in the ones that have come back.
 	Former                       *Backup
 	ReturnedBytes, ReturnedFiles uint64
@@ -79,6 +81,9 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	before := c.Last.Churn
 	churn, _ := churnSince(c.Last, b, c.NewBytes, c.ChangedFiles, 1)
 	wider, _ := c.widerChurn(b)
+	if c.LeftOutMuch {
+		wider.Since = c.Fuller[len(c.Fuller)-1].Created
+	}
 	if b.Tracked {
 		churn.Wider, churn.Returned, churn.Turn = wider, c.returnedChurn(b), c.turn(b)
 	}

@@ -119,11 +119,24 @@ func (g *Gateway) compareWithAll(
 	if err == nil && len(fuller) > 0 {
 		fresh, err = n.NewSince(ctx, treesOf(earlier)...)
 		compared.UnseenBytes, compared.UnseenFiles = fresh.Bytes, fresh.Files
+		compared.LeftOutMuch = err == nil && leftOutMuch(ctx, n, earlier[0], earlier[len(earlier)-1], compared)
 	}
 	if err == nil && g.countReturned(ctx, n, fresh, earlier, &compared) != nil {
 		compared.Former, compared.Suspect = nil, true
 	}
 	return compared, -1, err
+}
+
+// leftOutMuch reports whether the last backup lacks many files that the new one and a fuller one have, although the totals
+// do not show it. If a tree cannot be read, the totals decide.
+func leftOutMuch(ctx context.Context, n newcomer, last, fuller *openBackup, c catalog.Comparison) bool {
+	isMuch := func(bytes, files uint64) bool { return bytes >= policy.LeastBytes || files >= policy.LeastFiles }
+	totalsShowIt := fuller.Files >= last.Files+policy.LeastFiles || fuller.LogicalBytes >= last.LogicalBytes+policy.LeastBytes
+	if totalsShowIt || !isMuch(c.NewBytes, c.ChangedFiles) {
+		return false
+	}
+	lacked, err := n.NewAmong(ctx, cameBack(fuller, []*openBackup{last}), last.tree)
+	return err == nil && isMuch(lacked.Bytes, lacked.Files)
 }
 
 // emptiedSince returns which of the deserted folders had contents in an earlier backup, if nobody has accepted that, or -1.

@@ -30,17 +30,22 @@ func (g *Gateway) countSinceFormer(ctx context.Context, n newcomer, earlier []*o
 	if err != nil {
 		return err
 	}
-	returned, err := n.NewAmong(ctx, func(file string) (bool, error) {
+	returned, err := n.NewAmong(ctx, cameBack(former, earlier), append(treesOf(earlier), former.tree)...)
+	c.ReturnedBytes, c.ReturnedFiles = returned.Bytes, returned.Files
+	return err
+}
+
+// cameBack returns a test for whether a file is one that a former backup has, and that some later ones lack.
+func cameBack(former *openBackup, later []*openBackup) func(string) (bool, error) {
+	return func(file string) (bool, error) {
 		// Ransomware often adds an extension.
 		for _, name := range slices.Compact([]string{strings.TrimSuffix(file, path.Ext(file)), file}) {
-			if gone, err := wasGone(name, former, earlier); gone || err != nil {
+			if gone, err := wasGone(name, former, later); gone || err != nil {
 				return gone, err
 			}
 		}
 		return false, nil
-	}, append(treesOf(earlier), former.tree)...)
-	c.ReturnedBytes, c.ReturnedFiles = returned.Bytes, returned.Files
-	return err
+	}
 }
 
 // wasGone reports whether one backup has a file that all of some later ones lack.

@@ -40,7 +40,7 @@ type Churn struct {
 	Turn uint32 `protobuf:"varint,821,opt,name=turn,proto3" json:"turn,omitempty"`
 	// Level 3: the same counts for the files that were gone and have come back. Later backups carry its habit on.
 	Returned *Churn `protobuf:"bytes,822,opt,name=returned,proto3" json:"returned,omitempty"`
-	// Only in returned: the date of the backup that had those files.
+	// In returned: the date of the backup that had those files. In wider: the same, if they are many and the totals hide that.
 	Since         int64 `protobuf:"varint,823,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

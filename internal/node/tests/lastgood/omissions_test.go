@@ -279,3 +279,22 @@ func TestR17_APatternThatMatchesNothingChangesNoVerdict(t *testing.T) {
 		saveWithout(c, srv, client.Filter{Exclude: []string{"*.temp"}})
 	})
 }
+
+func TestF213_GrowthElsewhereDoesNotHideWhatAQuickBackupLeftOut(t *testing.T) {
+	srv := t.TempDir()
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		chartsFrom(9000, 400).writeTo(t, srv)
+		chartsFrom(0, 40).writeTo(t, filepath.Join(srv, "archive"))
+		var good *client.BackupResult
+		for range 10 {
+			good = save(c, "east", client.Paths(srv))
+			time.Sleep(time.Millisecond)
+		}
+		chartsFrom(5000, 30).writeTo(t, filepath.Join(srv, "new"))
+		require.False(t, saveWithout(c, srv, noArchive).Unusual)
+		chartsFrom(1000, 40).writeTo(t, filepath.Join(srv, "archive"))
+		chartsFrom(2000, 400).writeTo(t, srv)
+		require.True(t, save(c, "east", client.Paths(srv)).Unusual)
+		requireLastNormal(c, good.ID)
+	})
+}
