@@ -209,10 +209,14 @@ func findingStatus(f *client.Finding) string {
 	return "due"
 }
 
+func allLocked(found []*client.Finding) bool {
+	return !slices.ContainsFunc(found, func(f *client.Finding) bool { return findingStatus(f) != "locked" })
+}
+
 // reviewed returns the case with a state that agrees with what a search has just found.
 func reviewed(ctx context.Context, c *client.Client, of *client.Case, found []*client.Finding) (*client.Case, error) {
 	var until time.Time
-	if len(found) > 0 && !slices.ContainsFunc(found, func(f *client.Finding) bool { return findingStatus(f) != "locked" }) {
+	if len(found) > 0 && allLocked(found) {
 		until = slices.MinFunc(found, func(a, b *client.Finding) int { return a.Backup.LockedUntil.Compare(b.Backup.LockedUntil) }).Backup.LockedUntil
 	}
 	if until.Equal(of.RetainedUntil) {
@@ -274,6 +278,9 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 			return
 		}
 		human.Table(w, []string{"ID", "CREATED", "STATUS", "LOCKED UNTIL", "SOURCE"}, rows)
+		if of.RetainedUntil.IsZero() && allLocked(found) {
+			human.Printf(w, "Parked backups are not listed here: see \"lockvault list --parked\".\n")
+		}
 		if undecided := withLookalikes(found); len(undecided) > 0 {
 			human.Printf(w, "\nRun \"case include\" or \"case rule-out\" for each of these backups.\n")
 			printLookalikes(w, undecided)

@@ -262,6 +262,17 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 	if len(share.After) == 0 { // before the pass, in which one may be reinstated at a place that it has left behind
 		share.Due += s.heldBack(search.Sources)
 	}
+	if len(share.After) == 0 && !request.Close { // a closing waits for every parked backup
+		in, err := s.checkScope(search.Paths, search.Links)
+		if err != nil {
+			return nil, err
+		}
+		stuck, err := s.stuckHolders(ctx, in, search.Sources)
+		if err != nil {
+			return nil, err
+		}
+		share.Due += stuck
+	}
 	search.After = share.After
 	page, err := s.search(ctx, search, request.Reserve, func(id vault.BackupID) bool { return id.Home() == s.Peers.Self().SiteID() })
 	if err != nil {

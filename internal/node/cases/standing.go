@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/guard"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -115,6 +116,9 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 	if err := f.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
+	if stuck, err := f.stuckHolders(ctx, in, search.Sources); err != nil || stuck > 0 {
+		return &Share{Due: stuck, Passed: true}, err
+	}
 	key := trailKey{reference: request.Reference, names: len(search.Links), scope: sha256.Sum256(fmt.Appendf(nil, "%q %q", search.Paths, search.Sources))}
 	key.returns = f.returns.Load()
 	f.Log.View(func(r rsm.Reader) {
@@ -155,6 +159,28 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 	}
 	share.Passed = more == nil || share.Due+share.Held > 0 || len(share.Links) > 0
 	return share, nil
+}
+
+// stuckHolders counts the parked backups that may hold a case's paths, and may never be committed. No lock protects those.
+func (s *service) stuckHolders(ctx context.Context, in scope, sources []string) (count uint32, _ error) {
+	var parked []*catalog.Backup
+	state, release := s.Log.Snapshot()
+	for b := range catalog.Parked(state) {
+		if b.Stuck() && policy.Matches(sources, b.Source) {
+			parked = append(parked, b)
+		}
+	}
+	release()
+	for _, b := range parked {
+		finding, err := s.examine(ctx, b, in, new(api.SearchRequest))
+		if err != nil && vault.Transient(err) {
+			return 0, err
+		}
+		if err != nil || finding != nil && !finding.OnlyLinks {
+			count++
+		}
+	}
+	return count, nil
 }
 
 func (s *service) holdersAmong(

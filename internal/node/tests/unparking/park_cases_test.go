@@ -116,3 +116,26 @@ func TestJ8_ABackupThatWaitsForAnOfficerKeepsNothingOfItsErasedParent(t *testing
 		nodetest.Restores(t, c.Client("west"), waiting.ID, nodetest.NoiseBytes(2, parkedBytes))
 	})
 }
+
+func TestF321_ACaseIsNotRetainedOverABackupThatAwaitsAnOfficer(t *testing.T) {
+	for file, state := range map[string]string{"chart": "overdue", "menu": "retained"} {
+		t.Run(file, func(t *testing.T) {
+			nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+				admin, laptop := c.Client("east"), c.Issue("laptop", client.RoleSource)[nodetest.East]
+				_, err := admin.Backup(c.Ctx, nodetest.Text("chart"), client.BackupOptions{Source: "records", Lock: client.Span{Duration: time.Hour}})
+				require.NoError(t, err)
+				c.Cut()
+				require.ErrorIs(t, c.Revoke("west"), client.OneSite)
+				_, err = laptop.Backup(c.Ctx, nodetest.Text(file), client.BackupOptions{Source: "laptop", Park: true})
+				require.ErrorIs(t, err, client.OneSite)
+				c.Heal()
+				require.Len(t, c.Parked(""), 1)
+				_, err = admin.OpenCase(c.Ctx, "DSR", []string{"chart"}, []string{"*"}, time.Now().AddDate(0, -2, 0))
+				require.NoError(t, err)
+				open, err := admin.Case(c.Ctx, "DSR")
+				require.NoError(t, err)
+				require.Equal(t, state, open.State())
+			})
+		})
+	}
+}
