@@ -1,6 +1,6 @@
 # F220: A release that was held up ended a hold that was placed meanwhile
 
-Fixed. It needs format level 3.
+Fixed for new clients, at format level 3. Open for a client of 0.6.0.
 
 **Found by** the developer of [F59](F59-waiting-release-ended-a-later-hold.md)'s fix (a model), by reading. The test below then showed it, and so did a tester (a model) with a script.
 
@@ -18,3 +18,10 @@ Fixed. It needs format level 3.
 A release that saw no hold of its name, or comes from a client of 0.6.0, names no placing. It ends those that stand when it takes effect, but for F59's note.
 
 **Test.** `TestF220_AReleaseEndsNoHoldThatWasPlacedSinceItBegan`.
+
+**What is open.** A release by a client of 0.6.0 still ends a hold that was placed while it waited. `TestKnownBug_F220_AnOldClientsReleaseThatArrivesLateEndsALaterHold` shows it.
+
+| Way out | Outcome |
+| --- | --- |
+| The node notes the holds on sources as the release arrives | Built, and dropped. The hold was still lost when the client repeated its tries through the cut, since each try makes a new note. A try that is delayed on its way defeats it too. |
+| Refuse an old client whenever two holds have the name | Not built. That client could never release them. |

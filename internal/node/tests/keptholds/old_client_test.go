@@ -1,0 +1,45 @@
+package keptholds_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// The release names no placing, like those of 0.6.0.
+func TestKnownBug_F220_AnOldClientsReleaseThatArrivesLateEndsALaterHold(t *testing.T) {
+	var erased error
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		kind, id, officer := nodetest.HoldKinds["source"], c.Save("east", "records"), c.Client("east")
+		require.NoError(t, kind.Place(c.Ctx, officer, id))
+		healed, released := make(chan struct{}), make(chan error, 1)
+		hand, done := nodetest.Office{T: t, Client: officer, Cluster: c.Cluster, Ctx: c.Ctx}.ByHand(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
+		defer done()
+		route := hand.Route.At(nodetest.East).With(remote.RetryPolicy{Patience: time.Minute, OnceReached: remote.ElectionPatience})
+		nodetest.Split(c.At(nodetest.East), c.At(nodetest.West))
+		go func() {
+			released <- route.Change(c.Ctx, remote.Judge{}, func(to wire.Caller, ticket *api.Ticket) error {
+				<-healed
+				_, err := api.HoldSources.Call(c.Ctx, to, &api.SourceHoldChange{Sources: "records*", Name: "court", Reason: "settled", Release: true, Ticket: ticket})
+				return err
+			})
+		}()
+		time.Sleep(time.Second)
+		placed := kind.Place(c.Ctx, c.Client("east"), id)
+		c.Heal()
+		close(healed)
+		t.Log("the release:", <-released)
+		require.ErrorIs(t, placed, client.OneSite)
+		erased = c.Erase(id)
+	})
+	knowntest.Expect(t, client.KindOf(erased) == client.Locked, "a hold outlasts a release that began before it")
+}
