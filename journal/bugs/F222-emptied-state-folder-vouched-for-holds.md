@@ -10,6 +10,8 @@ Fixed. It needs format level 3.
 
 **Fix.** Each node writes the file, even an empty one, once it has heard enough of its cellmates. One without it counts as unknown, as a lost mark does. That does not apply in a cell that has committed nothing, or if a cellmate has heard enough since it started, so new nodes stop no erasure.
 
-**Cost.** One synced file for each node, once. If a whole cell starts with half of its nodes silent or without the file, nothing is removed until one more answers or is removed. A cellmate that has kept running is believed even if it missed a later hold.
+**What that left.** A node that had kept running, cut off, still said that it had heard enough. It had missed a later hold, and so vouched for an emptied folder when the others came back on old disks. Now a node says so only while a read of its log succeeds. That costs up to 250 ms for each question, and the asker tries again.
 
-**Test.** `TestF222_AnEmptiedStateFolderVouchesForNoLostHold`.
+**Cost.** One synced file for each node, once. If a whole cell starts with half of its nodes silent or without the file, nothing is removed until one more answers or is removed.
+
+**Tests.** `TestF222_AnEmptiedStateFolderVouchesForNoLostHold` and `TestF222_ANodeThatKeptRunningVouchesForNoEmptiedStateFolder`.

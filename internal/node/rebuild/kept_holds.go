@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -26,6 +27,8 @@ const (
 	holdsVersion = 1
 	// keptEnded is how many copies a node keeps of holds that have ended. The marks may not yet cover the ordinary holds in their place.
 	keptEnded = 256
+	// vouchPatience is how long a node that is asked for its copies waits for its log.
+	vouchPatience = 250 * time.Millisecond
 )
 
 var keptHoldsCall = wire.NewMethod[Nothing, catalog.LoneHolds]("rebuild.kept-holds", vault.RoleNode, wire.AnyStage)
@@ -55,8 +58,15 @@ func (s *Service) keptHolds() (*catalog.LoneHolds, error) {
 }
 
 // serveKeptHolds fails if the file is damaged, so that the node does not pass for one that never had a copy.
-func (s *Service) serveKeptHolds(context.Context, *vault.Identity, *Nothing) (*catalog.LoneHolds, error) {
-	return s.keptHolds()
+// A node speaks for its cell only while its log works. Otherwise its life may be over, and the next one on old disks.
+func (s *Service) serveKeptHolds(ctx context.Context, _ *vault.Identity, _ *Nothing) (*catalog.LoneHolds, error) {
+	kept, err := s.keptHolds()
+	if kept.GetGathered() {
+		ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+		defer cancel()
+		kept.Gathered = s.Log.Barrier(ctx) == nil
+	}
+	return kept, err
 }
 
 // keepHolds returns once this node's copies of some holds are on disk. The log's take the place of any that cannot be read.
