@@ -8,7 +8,7 @@ Fixed. It needs format level 3.
 
 **Cause.** A site alone judged the name by its own copy, and cannot know what the other has released.
 
-**Fix.** A site alone refuses a name only for another lone hold, which no release can have seen. Beside an ordinary one it takes a second placing, and exits 9.
+**Fix.** A site alone refuses a name only for another lone hold, which no release can have seen. Beside an ordinary one it takes a second placing, and exits 9. A lone hold on sources can have been seen after all: that was [F320](F320-repeated-lone-hold-was-released.md).
 
 **Cost.** The name is then listed twice. One release ends both.
 

@@ -5,7 +5,7 @@ Testers (models) left these.
 | Lead | Verdict | Why |
 | --- | --- | --- |
 | When two histories meet, fast clocks in the one that erased may pass the last guard of the other's lock. | A bug | [F62](../bugs/F62-fast-clocks-passed-the-last-guard.md) |
-| A lone hold on a source may be taken for a repeat of one that the other site released just before the cut. | Not settled | By reading: `holdAlone`. |
+| A lone hold on a source may be taken for a repeat of one that the other site released just before the cut. | A bug | [F320](../bugs/F320-repeated-lone-hold-was-released.md) |
 | A replaced site's refill stood still for 60 to 85 s. | Not settled | Seen in four of nine runs on overloaded cores. Nobody waited for their end. Two more such runs ended, after 18 and 31 s for seven packs. By reading, the count stays at "0 of 7" because `inTurn` reports it only when a copy is queued, and busy cores shrink the refill's window to steps of 2 KiB. |
 | A node with a rotten data folder says that the folder belongs to another node. | Not settled | Seen once. It refuses to start, as it should. |
 | On disks that another program has filled, `status` says that redactions work, and `redact` exits 5. | Not settled | Seen once. |

@@ -157,20 +157,37 @@ func (h *LoneHold) repeats(r rsm.Reader, standing *api.Hold) bool {
 	return h.isLone(r, standing)
 }
 
+// renews reports whether the hold is a new placing even beside a lone one of its name.
+// The other site may have taken over a hold on sources, and released it, while the row here is still in force.
+// One on a backup cannot be released until both sites have ended their rows.
+func (h *LoneHold) renews() bool { return len(h.Backup) == 0 && h.Hold.Distinct }
+
+// endRenewed ends the same officer's earlier rows, whose place a new one takes. So repeats use up no room.
+// A row that the twin is known to have stays, since that copy would outlast the loss of this site.
+func (m *machine) endRenewed(h *LoneHold) {
+	for _, old := range GetLoneHolds(m) {
+		same := old.Hold.Sources == h.Hold.Sources && old.Hold.Name == h.Hold.Name && old.Hold.PlacedBy == h.Hold.PlacedBy
+		if same && old.Hold.Placed < h.Hold.Placed && old.State == LoneState_UNCOPIED {
+			old.State = LoneState_ENDED
+			m.mergeHold(old)
+		}
+	}
+}
+
 // isLone reports whether a hold that stands beside this one is a lone one too.
 func (h *LoneHold) isLone(r rsm.Reader, standing *api.Hold) bool {
 	return r.Get((&LoneHold{Backup: h.Backup, Hold: standing}).key(inForce)) != nil
 }
 
 // check returns why the hold would be refused with both sites up, unless it repeats a lone one.
-// An ordinary hold of its name is no reason, since the other site may have released that.
+// A hold of its name is no reason if the other site may have released that.
 func (h *LoneHold) check(r rsm.Reader) error {
 	if h.repeats(r, h.Standing(r)) {
 		return nil
 	}
 	beside := h.beside(r)
 	for _, namesake := range Namesakes(beside, h.Hold) {
-		if !h.isLone(r, namesake) {
+		if h.renews() || !h.isLone(r, namesake) {
 			beside[slices.Index(beside, namesake)] = new(api.Hold) // it still takes room
 		}
 	}
@@ -204,6 +221,8 @@ func (m *machine) holdAlone(t *api.Ticket, h *LoneHold) error {
 		return err
 	}
 	switch standing := h.Standing(m); {
+	case h.repeats(m, standing) && h.renews():
+		h.Hold.Placed = max(h.Hold.Placed, standing.Placed+1)
 	case h.repeats(m, standing):
 		q.Use(m)
 		return nil
@@ -259,6 +278,9 @@ func (m *machine) mergeHold(h *LoneHold) {
 		return
 	}
 	m.Set(h.key(inForce), encode(h))
+	if h.State == LoneState_UNCOPIED && h.renews() {
+		m.endRenewed(h)
+	}
 	m.at.Emit(aloneEvent)
 }
 

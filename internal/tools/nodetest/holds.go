@@ -40,6 +40,7 @@ func (c TwoSites) CutAtTheDecision(decided bool) {
 // HoldKind places and releases a hold named "court", on a backup or on its source, "records".
 type HoldKind struct {
 	Place, Release func(context.Context, *client.Client, client.BackupID) error
+	OnSources      bool
 }
 
 // HoldKinds has both kinds of hold, by name.
@@ -53,6 +54,7 @@ var HoldKinds = map[string]HoldKind{
 			_, err := c.Release(ctx, id, "court", "settled")
 			return err
 		},
+		false,
 	},
 	"source": {
 		func(ctx context.Context, c *client.Client, _ client.BackupID) error {
@@ -63,6 +65,7 @@ var HoldKinds = map[string]HoldKind{
 			_, err := c.ReleaseSources(ctx, "records*", "court", "settled")
 			return err
 		},
+		true,
 	},
 }
 

@@ -29,9 +29,13 @@ func TestH1_TwoOfficersHoldsOfOneNameBothStand(t *testing.T) {
 		nodetest.Join(c.At(nodetest.East), c.At(nodetest.West))
 		require.ErrorIs(t, kind.Release(c.Ctx, alice[at], id), client.Denied)
 		require.ErrorIs(t, kind.Release(c.Ctx, bob[at], id), client.Denied)
-		require.ErrorIs(t, taken, client.Failed, "her hold must not pass for his")
+		outcome, holds := client.Failed, []string{"court", "court"}
+		if kind.OnSources { // hers may have been released at the other site
+			outcome, holds = client.OneSite, append(holds, "court")
+		}
+		require.ErrorIs(t, taken, outcome)
 		c.Healthy()
-		require.Equal(t, []string{"court", "court"}, c.HoldsOn("", id))
+		require.Equal(t, holds, c.HoldsOn("", id), "her hold must not pass for his")
 
 		waiting, err := alice[at].Approvals(c.Ctx)
 		require.NoError(t, err)
