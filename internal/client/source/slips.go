@@ -80,6 +80,11 @@ func homeOf(account string) string {
 
 var escape = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`, `{`, `\{`).Replace
 
+// LiteralPattern returns the pattern that matches just an absolute path.
+func LiteralPattern(path string) string {
+	return strings.NewReplacer(`$`, `[$]`, `%`, `[%]`).Replace(escape(filepath.ToSlash(path)))
+}
+
 func fold(text string) string { return norm.NFC.String(strings.ToLower(tree.Spell(text))) }
 
 // otherTexts returns what a pattern's text may have been meant as, in a backup whose root is at top.

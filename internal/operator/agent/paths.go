@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/lockvault/lockvault/internal/base/mount"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -28,6 +30,30 @@ func checkNoSecrets(job *api.Job, secrets []string) error {
 		}
 	}
 	return nil
+}
+
+// secretPatterns exclude the secret folders, also where a link or a mount puts them under a job's paths by another name.
+func secretPatterns(job *api.Job, secrets []string) []string {
+	var ways []string
+	for _, secret := range secrets {
+		if target, err := filepath.EvalSymlinks(secret); err == nil {
+			ways = slices.Concat(ways, []string{target}, mount.OtherWays(target))
+		}
+	}
+	patterns := slices.Clone(secrets)
+	for _, named := range job.Paths {
+		resolved, err := filepath.EvalSymlinks(named)
+		for _, way := range ways {
+			if err != nil || !holds(resolved, way) {
+				continue
+			}
+			rest, _ := filepath.Rel(resolved, way)
+			if pattern := source.LiteralPattern(filepath.Join(named, rest)); !slices.Contains(patterns, pattern) {
+				patterns = append(patterns, pattern)
+			}
+		}
+	}
+	return patterns
 }
 
 // withTargets returns the folders, and the paths that links among them lead to.

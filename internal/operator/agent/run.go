@@ -87,8 +87,8 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progr
 	}
 	if len(job.Paths) > 0 {
 		options.Filter = client.Filter{
-			Exclude: slices.Concat(job.Exclude, secretFolders), ExcludeCaches: job.ExcludeCaches, OneFileSystem: job.OneFileSystem,
-			Excluded: shown.excluded,
+			Exclude: slices.Concat(job.Exclude, secretPatterns(job, secretFolders)), ExcludeCaches: job.ExcludeCaches,
+			OneFileSystem: job.OneFileSystem, Excluded: shown.excluded,
 		}
 	}
 	c, err := a.Connect()
