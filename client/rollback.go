@@ -124,10 +124,11 @@ func (r rollback) hasMoreOf(other otherSeries, folder string) bool {
 // holdsPartly returns those of a restore's paths that only lead to named ones, as absolute paths.
 func (d *Details) holdsPartly(paths []string) (folders []string) {
 	for _, folder := range paths {
-		if !filepath.IsAbs(folder) {
+		folder = filepath.Clean(folder)
+		// As in api.Layout.Select, any other absolute path starts at the top.
+		if !filepath.IsAbs(folder) || !spelledWithin(folder, d.Top) && !spelledWithin(d.Top, folder) {
 			folder = filepath.Join(d.Top, folder)
 		}
-		folder = filepath.Clean(folder)
 		if !d.takesIn(folder) && slices.ContainsFunc(d.Paths, func(named string) bool { return spelledWithin(named, folder) }) {
 			folders = append(folders, folder)
 		}

@@ -234,11 +234,11 @@ func TestF241_LatestRollsBackNoPathOfWhichAnotherJobHasMore(t *testing.T) {
 		}
 		rollBack := []string{"restore", "latest", root, "--source", source, "--delete", "--path"}
 		require.NoError(t, os.RemoveAll(root+"/app"))
-		for _, path := range []string{"app", "./app/", root + "/app"} {
+		for _, path := range []string{"app", "./app/", "/app", root + "/app"} {
 			require.Contains(t, c.Fails(1, append(rollBack, path)...), "has also saved", source)
 			require.NoDirExists(t, root+"/app")
 		}
-		for _, path := range []string{"app/db", root + "/www", "www/www.txt"} {
+		for _, path := range []string{"app/db", "/app/db", root + "/www", "www/www.txt"} {
 			c.OK(append(rollBack, path)...)
 		}
 		c.Fails(4, append(rollBack, "etc")...)
