@@ -55,6 +55,8 @@ type Listing struct {
 	Series uint32
 	// omits has a tag for each thing that it is known to leave out of those paths.
 	omits policy.Omissions
+	// independent means that no backup of another name takes its place: it was saved once, or is an S3 object.
+	independent bool
 	// replacedSince is as in api.Churn.ReplacedSince.
 	replacedSince time.Time
 	// fullerSince is the date of a backup with many of its files that the one before it left out, if the totals hide that.
@@ -105,8 +107,8 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
 		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, omits: b.Omits, seriesBefore: dateOf(b.Timing.GetSeriesBefore()),
 		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()), replacedSince: dateOf(b.Churn.ReplacedSince()),
-		fullerSince: dateOf(b.Churn.GetWider().GetSince()),
-		Parked:      b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
+		fullerSince: dateOf(b.Churn.GetWider().GetSince()), independent: b.Independent || api.IsBucket(b.Source),
+		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 	}
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))

@@ -142,14 +142,22 @@ func (c *Client) chooseBackups(ctx context.Context, tasks []*task, journal *reco
 	})
 }
 
-func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err error) {
+// chooseAnew notes its choice in the journal. In place of one that has gone, it takes none that the first try could not have taken.
+func (c *Client) chooseAnew(ctx context.Context, t *task, journal *recovery.Journal) (chosen *Listing, err error) {
 	step := t.step
-	if step.Saved != "" {
-		chosen, err = c.newestThatSaved(ctx, t.Source, step.Saved, step.At)
-	} else {
-		chosen, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: step.At})
+	at, again := journal.Horizon(step.ChoiceKey(t.Source))
+	if !again {
+		at = step.At
 	}
-	if KindOf(err) == NotFound {
+	if step.Saved != "" {
+		chosen, err = c.newestThatSaved(ctx, t.Source, step.Saved, at)
+	} else {
+		chosen, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: at})
+	}
+	newest := chosen
+	if KindOf(err) == NotFound && again {
+		err = fmt.Errorf(`%w; the one that an earlier try chose has gone: to take a newer one, give a later "at"`, err)
+	} else if KindOf(err) == NotFound {
 		for l := range c.parkedAtBothSites(ctx, &api.ListRequest{Source: t.Source}, new(unheardSites)) {
 			t.Parked = l
 		}
@@ -157,8 +165,8 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 			err = fmt.Errorf("%w; its backup %s is only parked, and can be restored by that ID", err, t.Parked.ID)
 		}
 	}
-	if err == nil && api.IsBucket(t.Source) && step.Saved == "" {
-		err = c.checkOneObject(ctx, chosen)
+	if err == nil {
+		err = c.checkOneName(ctx, chosen, step.Saved)
 	}
 	if err == nil {
 		err = c.checkOneSeries(ctx, t, chosen)
@@ -167,6 +175,7 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 	case err != nil:
 	case step.LastNormal:
 		chosen, err = c.lastNormal(ctx, chosen, step.AlarmsSince, step.Saved != "")
+		t.Fuller = nil // it was the newest's, and lastNormal weighs what each leaves out
 	default:
 		t.Parked = c.NewerParked(ctx, chosen, step.At)
 	}
@@ -176,6 +185,10 @@ func (c *Client) chooseAnew(ctx context.Context, t *task) (chosen *Listing, err 
 	if err != nil {
 		return nil, err
 	}
+	if !again {
+		journal.NoteHorizon(step.ChoiceKey(t.Source), newest.Created)
+	}
+	t.noteChoice(journal, chosen.ID, recovery.Chosen)
 	return chosen, nil
 }
 
@@ -189,10 +202,10 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 		journal.Note(t.step.ChoiceKey(t.Source), recovery.Record{Backup: record.Backup, Stage: recovery.Chosen})
 	}
 	if t.earlier = record.Stage; !known {
-		if t.Backup, err = c.chooseAnew(ctx, t); err == nil {
-			t.noteChoice(journal, t.Backup.ID, recovery.Chosen)
-		}
-	} else if t.Backup, err = c.Describe(ctx, record.Backup); KindOf(err) == NotFound && record.Stage == recovery.Done {
+		t.Backup, err = c.chooseAnew(ctx, t, journal)
+	} else if t.Backup, err = c.Describe(ctx, record.Backup); err == nil {
+		_ = c.checkOneSeries(ctx, t, t.Backup) // only for its notes: the first try has judged the choice
+	} else if KindOf(err) == NotFound && record.Stage == recovery.Done {
 		t.Backup, err = &Listing{ID: record.Backup, Source: t.Source}, nil
 	} else if KindOf(err) == NotFound {
 		t.noteChoice(journal, record.Backup, recovery.Dropped)

@@ -214,6 +214,7 @@ func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) e
 	if err != nil {
 		return err
 	}
+	t.Fuller = fullerAmong(recent, chosen)
 	others := c.othersBeside(ctx, recent, chosen)
 	own := *chosen
 	if slices.ContainsFunc(others, func(other otherSeries) bool { return other.Series == 0 }) {
@@ -252,20 +253,11 @@ func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) e
 	return nil
 }
 
-// checkOneObject refuses a step for a whole bucket that has more than the chosen object. No object replaces one with
-// another key, however old that is.
-func (c *Client) checkOneObject(ctx context.Context, chosen *Listing) error {
-	own, err := c.detailsOf(ctx, chosen)
-	if err != nil {
-		return err
-	}
-	for l, err := range c.merge(ctx, &api.ListRequest{Source: chosen.Source, Until: milliOf(chosen.Created)}, c.detailedPage(true)) {
-		switch {
-		case err != nil:
-			return err
-		case l.Details != nil && len(l.Details.Paths) > 0 && !slices.Equal(l.Details.Paths, own.Paths):
-			return vault.Errorf(Invalid, `it is a bucket, and a step restores one object, so it would lack others such as %q: `+
-				`give it a step with "saved" for each, or copy it with an S3 client`, l.Details.Paths[0])
+// fullerAmong returns the last backup of chosen's series that leaves out less than it does, or nil.
+func fullerAmong(all []*Listing, chosen *Listing) *Listing {
+	for _, l := range slices.Backward(all) {
+		if l.Series == chosen.Series && l.omits.Within(chosen.omits) && !chosen.omits.Within(l.omits) {
+			return l
 		}
 	}
 	return nil

@@ -207,6 +207,10 @@ func (a *app) notePassedOver(r *client.Recovery) {
 			a.note("%s has also saved other paths%s, last in backup %s of %s; if you need those too, add a step with \"saved\" for each",
 				human.Name(s.Source), someOf(s.Omitted), s.Beside.ID, human.Time(s.Beside.Created))
 		}
+		if s.Fuller != nil && s.State == client.Recovered {
+			a.note("%s's backup leaves out more than backup %s of %s; if you need those files too, restore them from that one",
+				human.Name(s.Source), s.Fuller.ID, human.Time(s.Fuller.Created))
+		}
 		a.noteParked(s.Parked)
 	}
 }

@@ -29,5 +29,6 @@ func TestF246_ABucketIsNotCalledBackWithOneObject(t *testing.T) {
 		require.Equal(t, 2, recovered("", "--rehearse"))
 	}
 	require.Zero(t, recovered(", saved: scan-20270101"))
-	require.Zero(t, recovered(", saved: 'scan-*'"), "as for any dump with a date in its name")
+	require.Zero(t, recovered(", saved: 'not*'"))
+	require.Equal(t, 2, recovered(", saved: 'scan-*'"))
 }

@@ -32,7 +32,7 @@
 | An agent whose machine changes its zone. | Shown and fixed | F251 |
 | The timer under a real systemd. | Covered outside CI | `TestTheInstalledPackageRunsAFleetThroughRansomwareDay` has its service stand down and come back. It needs a guest image. |
 | After a cancelled context, most of the Go client's errors fail `errors.Is(err, client.Failed)`, though `KindOf` gives that kind. | Shown, and open | F252 |
-| `recover` of a source of `--once` names, such as WAL, restores the newest and exits 0 with a note. | Not settled | By reading. recover.md says that a database's log needs steps of its own. |
+| `recover` of a source of `--once` names, such as WAL, restores the newest and exits 0 with a note. | Shown and fixed | F342 |
 | N66's test lacks a mount, and C80's helper waits before each rename. | Mended | `TestN66_AJobThatKeepsToOneFileSystemDoesNotCoverAMountUnderIt`. The wait is gone. |
 | A backup of many attributes took 424 MB. | Shown and fixed | Y18 |
 | A wrong `--source`, or a `pg_upgrade`, gives a clean end of the WAL. | Shown and fixed | F149. Only the wrong source was run. |

@@ -139,7 +139,9 @@ type Backup struct {
 	// Absent if it was compared with nothing.
 	Churn *Churn `protobuf:"bytes,700,opt,name=churn,proto3" json:"churn,omitempty"`
 	// Level 3: a tag for each thing that it is known to leave out of its paths.
-	Omits         []uint32 `protobuf:"fixed32,820,rep,packed,name=omits,proto3" json:"omits,omitempty"`
+	Omits []uint32 `protobuf:"fixed32,820,rep,packed,name=omits,proto3" json:"omits,omitempty"`
+	// It was saved once, or is an object, so no backup of another name takes its place. Nodes of 0.6.0 leave it out.
+	Independent   bool `protobuf:"varint,830,opt,name=independent,proto3" json:"independent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,13 @@ func (x *Backup) GetOmits() []uint32 {
 		return x.Omits
 	}
 	return nil
+}
+
+func (x *Backup) GetIndependent() bool {
+	if x != nil {
+		return x.Independent
+	}
+	return false
 }
 
 // Timing is what a report knows of a backup beyond its date, in milliseconds. It rests on the client's clock, so nothing is decided by it.
@@ -1272,7 +1281,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
 	"monthNanos\x12\x15\n" +
-	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\x8f\x05\n" +
+	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xb2\x05\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1299,7 +1308,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\aclashes\x18\xce\x03 \x01(\bR\aclashes\x12&\n" +
 	"\x0eawaits_officer\x18\xcf\x03 \x01(\bR\rawaitsOfficer\x12+\n" +
 	"\x05churn\x18\xbc\x05 \x01(\v2\x14.lockvault.api.ChurnR\x05churn\x12\x15\n" +
-	"\x05omits\x18\xb4\x06 \x03(\aR\x05omits\"\x87\x01\n" +
+	"\x05omits\x18\xb4\x06 \x03(\aR\x05omits\x12!\n" +
+	"\vindependent\x18\xbe\x06 \x01(\bR\vindependent\"\x87\x01\n" +
 	"\x06Timing\x12\x12\n" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +

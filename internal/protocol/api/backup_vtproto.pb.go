@@ -65,6 +65,7 @@ func (m *Backup) CloneVT() *Backup {
 	r.Clashes = m.Clashes
 	r.AwaitsOfficer = m.AwaitsOfficer
 	r.Churn = m.Churn.CloneVT()
+	r.Independent = m.Independent
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -543,6 +544,18 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Independent {
+		i--
+		if m.Independent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Omits) > 0 {
 		for iNdEx := len(m.Omits) - 1; iNdEx >= 0; iNdEx-- {
@@ -1743,6 +1756,9 @@ func (m *Backup) SizeVT() (n int) {
 	if len(m.Omits) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Omits)*4)) + len(m.Omits)*4
 	}
+	if m.Independent {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2772,6 +2788,26 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Omits", wireType)
 			}
+		case 830:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Independent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Independent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5828,6 +5864,26 @@ func (m *Backup) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Omits", wireType)
 			}
+		case 830:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Independent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Independent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
