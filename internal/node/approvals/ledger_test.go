@@ -21,10 +21,11 @@ type desk struct {
 	fast     int64 // how far the date has jumped
 	changes  uint64
 	restarts uint64
+	refusal  error // of the officer's credential
 }
 
 func (d *desk) change(edit func(*ledger) error) error {
-	l := openLedger(records.Begin(&d.state), d.now+d.fast, d.now*1e6, func(*vault.Identity) error { return nil })
+	l := openLedger(records.Begin(&d.state), d.now+d.fast, d.now*1e6, func(*vault.Identity) error { return d.refusal })
 	verdict := edit(l)
 	d.changes++
 	for _, w := range l.tx.Change().Writes {
