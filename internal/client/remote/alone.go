@@ -176,20 +176,40 @@ func (c *Cluster) CallNode(ctx context.Context, s vault.Site, node wire.Caller, 
 	if malformed != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	asking, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	h, untrue := c.hearOfTwin(ctx, s, node, id.Cell(), [][]byte{id[:]})
-	if untrue == nil && h.live && len(h.removed) == 0 && c.hasMissed(ctx, node, id) {
+	h, untrue := c.hearOfTwin(asking, s, node, id.Cell(), [][]byte{id[:]})
+	if untrue == nil && h.live && len(h.removed) == 0 && c.hasMissed(asking, node, id) {
 		untrue = c.errBehind(s)
 	}
-	if untrue == nil && h.parked && s != id.Home() && len(h.removed) == 0 {
-		untrue = vault.Errorf(vault.Unavailable, "backup %s is parked at %s, and only that site has it", id, c.Map().Sites[id.Home()].Name)
+	if untrue == nil && s != id.Home() && len(h.removed) == 0 {
+		untrue = c.checkNotParked(ctx, node, id, h)
 	}
 	if untrue != nil {
 		reply.Reset()
 		return untrue
 	}
 	return err
+}
+
+// checkNotParked fails if a backup that a node has denied may be parked at its home, of which h was heard.
+// The node would know nothing of it. If most of the home is silent, only the node's own record of the ID rules that out.
+func (c *Cluster) checkNotParked(ctx context.Context, node wire.Caller, id vault.BackupID, h *hearsay) error {
+	m := c.Map()
+	home := m.Sites[id.Home()].Name
+	if h.parked {
+		return vault.Errorf(vault.Unavailable, "backup %s is parked at %s, and only that site has it", id, home)
+	}
+	if 2*h.answering > len(m.Members(id.Home(), id.Cell())) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	own, err := api.AskNode.Call(ctx, node, &api.BackupIDs{Ids: [][]byte{id[:]}})
+	if err == nil && !own.LacksBackup {
+		return nil
+	}
+	return vault.Errorf(vault.Unavailable, "backup %s is not known here, and may be parked at %s, which does not answer", id, home)
 }
 
 // hasMissed reports whether a node says that it has no record of a backup. A hold or a path may be all that it lacks.
