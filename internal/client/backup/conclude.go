@@ -14,7 +14,7 @@ import (
 const ticketTrust = time.Minute
 
 // conclude sends a Commit or a Save, with a ticket in its field for that (R18).
-// After an error that is not vault.Unknown, no backup was made and none will be.
+// After an error that is not vault.Unknown, no backup was made or changed, and none will be.
 func conclude[Request any](
 	interrupt context.Context, u *upload, method wire.Method[Request, api.CommitReply], request *Request, ticket **api.Ticket,
 ) (reply *api.CommitReply, err error) {
@@ -39,6 +39,9 @@ func conclude[Request any](
 		unknown = unknown || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
 		return err
 	})
+	// The end of the upload shows that it made no backup, but not that it left an earlier one's keep and lock alone.
+	once, _ := any(request).(interface{ GetOnce() bool })
+	mayHaveProlonged := unknown && once != nil && once.GetOnce()
 	switch {
 	case err == nil || vault.KindOf(err) == vault.NotFound:
 	case !unknown:
@@ -54,6 +57,9 @@ func conclude[Request any](
 	switch kind := vault.KindOf(err); {
 	case err == nil:
 		return reply, nil
+	case mayHaveProlonged && kind != vault.Locked && (kind == vault.NotFound || !unknown):
+		return nil, vault.Errorf(vault.Unknown,
+			"backup %s was not made, but an earlier one of that name may have got its keep or lock: repeat the command (%v)", u.id, err)
 	case kind == vault.NotFound:
 		return nil, u.lost(err)
 	case unknown:

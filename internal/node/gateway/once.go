@@ -24,10 +24,11 @@ import (
 
 var errNoStream = vault.Errorf(vault.Invalid, "only a stream can be saved once")
 
-// onceVerdict has at most one of its fields set.
+// onceVerdict has at most one of condition, same and parked set.
 type onceVerdict struct {
 	condition *catalog.Once
-	earlier   *api.Backup
+	same      *catalog.Backup
+	earlier   *api.Backup // the listing of same, once that is prolonged
 	parked    *catalog.Backup
 }
 
@@ -36,13 +37,23 @@ func (g *Gateway) judgeOnce(ctx context.Context, from *vault.Identity, u *upload
 	if g.Keys.StreamHash(u.Source, manifest) == nil || manifest.Object != nil {
 		return verdict, errNoStream
 	}
+	var doubt error
 	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
-		verdict, err = g.tryOnce(ctx, from, u, manifest)
-		return vault.NoEffect(err)
+		if verdict, err = g.tryOnce(ctx, from, u, manifest); err != nil || verdict.same == nil {
+			return vault.NoEffect(err)
+		}
+		if verdict.earlier, err = g.Twin.Prolong(ctx, from, verdict.same, u.Upload); vault.KindOf(err) == vault.Unknown {
+			doubt = err
+		}
+		return err
 	})
+	if err != nil && doubt != nil { // no later refusal takes an extension back
+		return verdict, doubt
+	}
 	return verdict, err
 }
 
+// tryOnce changes nothing that a user can see.
 func (g *Gateway) tryOnce(ctx context.Context, from *vault.Identity, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
 	query := names.Query{Source: u.Source, Name: keys.NameOf(manifest)}
 	hash := g.Keys.NameHash(query.Source, query.Name)
@@ -66,7 +77,7 @@ func (g *Gateway) tryOnce(ctx context.Context, from *vault.Identity, u *upload, 
 	}
 	switch {
 	case len(saved.Committed()) > 0:
-		verdict.earlier, err = g.standBy(ctx, from, u, manifest, saved)
+		verdict.same, err = g.standBy(ctx, manifest, saved)
 	case len(saved.Backups) > 0:
 		if err := g.checkSameBytes(ctx, manifest, saved, saved.Backups[0].Listing()); err != nil {
 			return verdict, err
@@ -83,7 +94,7 @@ func (g *Gateway) tryOnce(ctx context.Context, from *vault.Identity, u *upload, 
 }
 
 // standBy returns the committed backup that answers for the upload.
-func (g *Gateway) standBy(ctx context.Context, from *vault.Identity, u *upload, manifest *api.Manifest, saved names.Saved) (*api.Backup, error) {
+func (g *Gateway) standBy(ctx context.Context, manifest *api.Manifest, saved names.Saved) (*catalog.Backup, error) {
 	committed := saved.Committed()
 	sound := slices.IndexFunc(committed, func(b *catalog.Backup) bool { return !b.Damaged })
 	earlier := committed[max(sound, 0)]
@@ -97,8 +108,5 @@ func (g *Gateway) standBy(ctx context.Context, from *vault.Identity, u *upload, 
 		return nil, vault.Errorf(vault.Damaged,
 			"no backup was made: backup %s has the same name and bytes, and is damaged: erase it, or save this copy without --once", earlier.ID())
 	}
-	if err := g.confirmAgain(ctx, earlier.ID(), time.Time{}); err != nil {
-		return nil, err
-	}
-	return g.Twin.Prolong(ctx, from, earlier, u.Upload)
+	return earlier, g.confirmAgain(ctx, earlier.ID(), time.Time{})
 }

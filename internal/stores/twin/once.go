@@ -128,27 +128,34 @@ func (s *Service) extensions(b *catalog.Backup, u *catalog.Upload, date int64) (
 
 // Prolong gives an earlier backup the retention and the lock that an upload has asked for, where it has less.
 // It returns the backup's listing, or fails as Busy if that has gone meanwhile.
+// Each change is logged by itself, so once one may have been made, any other failure is Unknown.
 func (s *Service) Prolong(ctx context.Context, caller *vault.Identity, b *catalog.Backup, u *catalog.Upload) (*api.Backup, error) {
 	date, err := s.Today(ctx)
 	if err := cmp.Or(err, s.admitAgain(caller)); err != nil {
-		return nil, err
+		return nil, vault.NoEffect(err)
 	}
 	listing := view(s, catalog.GetHolds).Listing(b)
-	for _, change := range s.extensions(b, u, date) {
+	for made, change := range s.extensions(b, u, date) {
 		reply, err := s.ChangeAtHome(ctx, b.ID(), change)
 		switch refusal := vault.Kind(reply.GetRefused()); {
 		case err != nil:
-			return nil, vault.Errorf(vault.Unavailable, "backup %s has the same bytes, and its keep or lock may not have been extended: %v", b.ID(), err.Error())
-		case refusal == vault.Locked: // another request has made the lock longer still
-			return nil, vault.Errorf(vault.Busy, "%s", reply.Reason)
+			return nil, errMayBeProlonged(b, err.Error())
 		case refusal == vault.NotFound || refusal == 0 && reply.Backup == nil:
 			return nil, vault.Errorf(vault.Busy, "backup %s had that name, and has just been removed", b.ID())
+		case refusal != 0 && made > 0:
+			return nil, errMayBeProlonged(b, reply.Reason)
+		case refusal == vault.Locked: // another request has made the lock longer still
+			return nil, vault.Errorf(vault.Busy, "%s", reply.Reason)
 		case refusal != 0:
 			return nil, vault.Errorf(refusal, "%s", reply.Reason)
 		}
 		listing = reply.Backup
 	}
 	return listing, nil
+}
+
+func errMayBeProlonged(b *catalog.Backup, why string) error {
+	return vault.Errorf(vault.Unknown, "backup %s has the same bytes, and its keep or lock may or may not have been extended: %s", b.ID(), why)
 }
 
 // ChangeAtHome asks for a change as a client would, under a new request ID.
