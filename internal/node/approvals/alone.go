@@ -59,11 +59,11 @@ type oneSite struct{ *Service }
 
 func (s oneSite) read(state rsm.Reader) *ledger {
 	rows := new(table[api.Approval, *api.Approval])
+	l := &ledger{now: s.Date(), runTime: catalog.Now(state).RunTime, approvals: rows, limit: maxLoneApprovals}
 	if lone := loneIn(state); lone.Life == s.Life() {
-		rows.slots = slices.DeleteFunc(lone.Approvals, func(a *api.Approval) bool { return a.Ends() <= s.Date() })
+		rows.slots = slices.DeleteFunc(lone.Approvals, l.lapsed)
 	}
-	l := &ledger{now: s.Date(), approvals: rows, limit: maxLoneApprovals}
-	l.takeBackEnded(s.Admit)
+	l.takeBackEnded(s.stands)
 	return l
 }
 

@@ -36,6 +36,8 @@ type People interface {
 	Officers(rsm.Reader) []string
 	// Makers returns those who made a caller's credential, directly or through others, and whether those are known to be all.
 	Makers(rsm.Reader, *api.Caller) (names []string, known bool)
+	// Suspensions returns a stamp that changes whenever a caller's credential is suspended or resumed. It is empty until then.
+	Suspensions(rsm.Reader, *api.Caller) []byte
 }
 
 // Config is what a Service needs.
@@ -145,7 +147,9 @@ func (s *Service) grant(ctx context.Context, from *vault.Identity, asked *api.Gr
 		if err := s.checkSecondPerson(from, a.By); err != nil {
 			return err
 		}
-		a.GrantedBy, a.Granted = api.CallerOf(from), l.now
+		// The ticket has the judge's run time, whichever site this is.
+		a.GrantedBy, a.Granted, a.RunTime = api.CallerOf(from), l.now, asked.Ticket.GetIssued()
+		a.Suspensions = s.suspensionsOf(a.GrantedBy)
 		l.approvals.save(a)
 		detail := fmt.Sprintf("%s: %q may %s", a.Id, a.By.GetName(), headline(a))
 		request.Events = []*audit.Event{{Action: "approval-grant", By: from.Name, Detail: detail}}

@@ -1,6 +1,7 @@
 package approvals
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -86,8 +87,20 @@ func (s *Service) countOfficers(state rsm.Reader, act *api.GuardedAct) int {
 
 func (s *Service) open(tx *records.Tx) *ledger {
 	var runTime int64
-	s.Log.View(func(state rsm.Reader) { runTime = catalog.Now(state).RunTime })
-	return openLedger(tx, s.Date(), runTime, s.Admit)
+	if s.Peers.Self().SiteID() == records.Home {
+		s.Log.View(func(state rsm.Reader) { runTime = catalog.Now(state).RunTime })
+	}
+	return openLedger(tx, s.Date(), runTime, s.stands)
+}
+
+// stands reports whether an approval's officer has had her credential ever since the grant.
+func (s *Service) stands(a *api.Approval) bool {
+	return s.Admit(a.GrantedBy.Identity()) == nil && bytes.Equal(a.Suspensions, s.suspensionsOf(a.GrantedBy))
+}
+
+func (s *Service) suspensionsOf(officer *api.Caller) (stamp []byte) {
+	s.Log.View(func(state rsm.Reader) { stamp = s.People.Suspensions(state, officer) })
+	return stamp
 }
 
 // ownLog is the requestLog of the cell that keeps the approvals. Its state is no older than the ledger's.

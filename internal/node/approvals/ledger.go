@@ -28,23 +28,29 @@ const (
 type ledger struct {
 	tx        *records.Tx
 	now       int64
-	runTime   int64
+	runTime   int64 // of the cell that judges these approvals, or 0 at another
 	approvals *table[api.Approval, *api.Approval]
 	limit     int // of approvals
 	events    []*audit.Event
 }
 
-func openLedger(tx *records.Tx, now, runTime int64, admit func(*vault.Identity) error) *ledger {
-	approvals := load(tx, record.Approval, func(a *api.Approval) bool { return a.Ends() > now })
-	l := &ledger{tx: tx, now: now, runTime: runTime, approvals: approvals, limit: maxApprovals}
-	l.takeBackEnded(admit)
+func openLedger(tx *records.Tx, now, runTime int64, stands func(*api.Approval) bool) *ledger {
+	l := &ledger{tx: tx, now: now, runTime: runTime, limit: maxApprovals}
+	l.approvals = load(tx, record.Approval, func(a *api.Approval) bool { return !l.lapsed(a) })
+	l.takeBackEnded(stands)
 	return l
 }
 
+// lapsed goes by the date or the run time, whichever ends first. A date that lies ahead came from wrong clocks, and proves no age.
+func (l *ledger) lapsed(a *api.Approval) bool {
+	left := a.Ends() - l.now
+	return left <= 0 || left > (api.ApprovalLife+day).Milliseconds() || a.RunTime != 0 && l.runTime-a.RunTime >= int64(api.ApprovalLife)
+}
+
 // takeBackEnded takes an approval back if its officer's credential has ended since: it may have been stolen.
-func (l *ledger) takeBackEnded(admit func(*vault.Identity) error) {
+func (l *ledger) takeBackEnded(stands func(*api.Approval) bool) {
 	for a := range l.approvals.all() {
-		if a.GrantedBy != nil && admit(a.GrantedBy.Identity()) != nil {
+		if a.GrantedBy != nil && !stands(a) {
 			a.GrantedBy = nil
 		}
 	}
@@ -136,7 +142,7 @@ func (l *ledger) ask(act *api.GuardedAct, spent *api.Approval) (*api.Approval, e
 	id := make([]byte, idBytes)
 	rand.Read(id)
 	a.Reset()
-	a.Id, a.By, a.Text, a.Asked = hex.EncodeToString(id), act.By, act.Text, l.now
+	a.Id, a.By, a.Text, a.Asked, a.RunTime = hex.EncodeToString(id), act.By, act.Text, l.now, l.runTime
 	l.approvals.save(a)
 	l.note("approval-request", act, a.Id+": "+headline(a))
 	return a, nil

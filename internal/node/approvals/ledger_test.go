@@ -21,11 +21,10 @@ type desk struct {
 	fast     int64 // how far the date has jumped
 	changes  uint64
 	restarts uint64
-	refusal  error // of the officer's credential
 }
 
 func (d *desk) change(edit func(*ledger) error) error {
-	l := openLedger(records.Begin(&d.state), d.now+d.fast, d.now*1e6, func(*vault.Identity) error { return d.refusal })
+	l := openLedger(records.Begin(&d.state), d.now+d.fast, d.now*1e6, func(*api.Approval) bool { return true })
 	verdict := edit(l)
 	d.changes++
 	for _, w := range l.tx.Change().Writes {
@@ -38,7 +37,7 @@ func (d *desk) change(edit func(*ledger) error) error {
 func (d *desk) grantAll() {
 	_ = d.change(func(l *ledger) error {
 		for a := range l.approvals.all() {
-			a.GrantedBy, a.Granted = &api.Caller{Name: "alice"}, l.now
+			a.GrantedBy, a.Granted, a.RunTime = &api.Caller{Name: "alice"}, l.now, l.runTime
 			l.approvals.save(a)
 		}
 		return nil
@@ -100,6 +99,25 @@ func TestAnApprovalLapses(t *testing.T) {
 	d.grantAll()
 	d.now += api.ApprovalLife.Milliseconds()
 	require.ErrorIs(t, d.try("x", 2, nil), vault.Denied)
+}
+
+func TestF402_AnApprovalUnderFastClocksLastsNoLongerThanItsWeek(t *testing.T) {
+	for _, test := range []struct{ fast, ran, thenFast int64 }{{100, 20, 0}, {100, 0, 20}, {100, 101, 0}, {3, 7, 0}, {0, 7, -7}} {
+		d := &desk{now: 1, fast: test.fast * day.Milliseconds()}
+		require.ErrorIs(t, d.try("x", 1, nil), vault.Denied)
+		d.grantAll()
+		d.now, d.fast = d.now+test.ran*day.Milliseconds(), test.thenFast*day.Milliseconds()
+		require.ErrorIs(t, d.try("x", 2, nil), vault.Denied, "%+v", test)
+	}
+}
+
+func TestAnApprovalHasAWholeWeekFromItsGrant(t *testing.T) {
+	d := &desk{now: 1}
+	require.ErrorIs(t, d.try("x", 1, nil), vault.Denied)
+	d.now += api.ApprovalLife.Milliseconds() - 1
+	d.grantAll()
+	d.now += api.ApprovalLife.Milliseconds() - 1
+	require.NoError(t, d.try("x", 2, nil))
 }
 
 func TestAFloodOfRequestsIsBoundedAndPushesOutNoApproval(t *testing.T) {

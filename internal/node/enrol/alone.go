@@ -2,12 +2,14 @@ package enrol
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -23,6 +25,17 @@ func (r Revocations) suspensionOf(key string) *site.Revocation {
 
 func (r Revocations) suspends(name, serial string, made int64) bool {
 	return covering(r.suspensionOf, name, serial, made) != nil
+}
+
+// Suspensions names the last writes to the suspensions of a caller's name and serial. A removal is one, and stays for good.
+func (*People) Suspensions(state rsm.Reader, of *api.Caller) (stamp []byte) {
+	for _, key := range []string{site.NameKey(of.GetName()), of.GetSerial()} {
+		for _, version := range records.Get(state, record.Suspension, []byte(key)).GetVersions() {
+			stamp = binary.BigEndian.AppendUint64(stamp, version.Dot.GetWriter())
+			stamp = binary.AppendUvarint(stamp, version.Dot.GetCount())
+		}
+	}
+	return stamp
 }
 
 // mayBePeople reports whether any of some credentials has another role than a machine's, or is not on record.

@@ -143,7 +143,11 @@ type Approval struct {
 	Ticket *Ticket `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Digest []byte  `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Only in a listing: the site that has it, if only one does. That site's cell 0 must give the ticket for granting it.
-	OnlyAt        *uint32 `protobuf:"varint,840,opt,name=only_at,json=onlyAt,proto3,oneof" json:"only_at,omitempty"`
+	OnlyAt *uint32 `protobuf:"varint,840,opt,name=only_at,json=onlyAt,proto3,oneof" json:"only_at,omitempty"`
+	// The run time of the cell 0 that judges it, in nanoseconds, when it was asked for or granted. Absent, only its date ends it.
+	RunTime int64 `protobuf:"varint,841,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
+	// Names the last changes to its officer's suspensions as of the grant. Any later one ends the approval.
+	Suspensions   []byte `protobuf:"bytes,842,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +250,20 @@ func (x *Approval) GetOnlyAt() uint32 {
 		return *x.OnlyAt
 	}
 	return 0
+}
+
+func (x *Approval) GetRunTime() int64 {
+	if x != nil {
+		return x.RunTime
+	}
+	return 0
+}
+
+func (x *Approval) GetSuspensions() []byte {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
 }
 
 // ErasurePass lets one credential erase or redact some backups.
@@ -492,7 +510,7 @@ const file_internal_protocol_api_approvals_proto_rawDesc = "" +
 	"\x06ticket\x18\x05 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06erases\x18\a \x03(\fR\x06erases\x12\x15\n" +
-	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\"\xc1\x02\n" +
+	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\"\x80\x03\n" +
 	"\bApproval\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x02by\x18\x02 \x01(\v2\x15.lockvault.api.CallerR\x02by\x12\x12\n" +
@@ -504,7 +522,9 @@ const file_internal_protocol_api_approvals_proto_rawDesc = "" +
 	"\x04used\x18\a \x01(\bR\x04used\x12-\n" +
 	"\x06ticket\x18\b \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x16\n" +
 	"\x06digest\x18\t \x01(\fR\x06digest\x12\x1d\n" +
-	"\aonly_at\x18\xc8\x06 \x01(\rH\x00R\x06onlyAt\x88\x01\x01B\n" +
+	"\aonly_at\x18\xc8\x06 \x01(\rH\x00R\x06onlyAt\x88\x01\x01\x12\x1a\n" +
+	"\brun_time\x18\xc9\x06 \x01(\x03R\arunTime\x12!\n" +
+	"\vsuspensions\x18\xca\x06 \x01(\fR\vsuspensionsB\n" +
 	"\n" +
 	"\b_only_at\"\x8a\x01\n" +
 	"\vErasurePass\x12\x16\n" +

@@ -69,6 +69,7 @@ func (m *Approval) CloneVT() *Approval {
 	r.Granted = m.Granted
 	r.Used = m.Used
 	r.Ticket = m.Ticket.CloneVT()
+	r.RunTime = m.RunTime
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -77,6 +78,11 @@ func (m *Approval) CloneVT() *Approval {
 	if rhs := m.OnlyAt; rhs != nil {
 		tmpVal := *rhs
 		r.OnlyAt = &tmpVal
+	}
+	if rhs := m.Suspensions; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Suspensions = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -317,6 +323,22 @@ func (m *Approval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Suspensions) > 0 {
+		i -= len(m.Suspensions)
+		copy(dAtA[i:], m.Suspensions)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Suspensions)))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.RunTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunTime))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.OnlyAt != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OnlyAt))
@@ -693,6 +715,13 @@ func (m *Approval) SizeVT() (n int) {
 	}
 	if m.OnlyAt != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OnlyAt))
+	}
+	if m.RunTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunTime))
+	}
+	l = len(m.Suspensions)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1375,6 +1404,59 @@ func (m *Approval) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyAt = &v
+		case 841:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunTime", wireType)
+			}
+			m.RunTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 842:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspensions", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspensions = append(m.Suspensions[:0], dAtA[iNdEx:postIndex]...)
+			if m.Suspensions == nil {
+				m.Suspensions = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2499,6 +2581,56 @@ func (m *Approval) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyAt = &v
+		case 841:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunTime", wireType)
+			}
+			m.RunTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 842:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspensions", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspensions = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
