@@ -158,7 +158,17 @@ func (l *ledger) vacancy() *api.Approval {
 	if len(all) == 0 {
 		return nil
 	}
-	return slices.MinFunc(all, func(a, b *api.Approval) int { return cmp.Compare(a.Asked, b.Asked) })
+	return slices.MinFunc(all, func(a, b *api.Approval) int {
+		return cmp.Or(cmp.Compare(l.madeAt(a), l.madeAt(b)), cmp.Compare(a.Asked, b.Asked))
+	})
+}
+
+// madeAt orders records whatever the clocks say. A run time that lies ahead is from before the site was replaced.
+func (l *ledger) madeAt(a *api.Approval) int64 {
+	if a.RunTime > l.runTime {
+		return 0
+	}
+	return a.RunTime
 }
 
 // headline returns the first line of a request's text. The rest may name files, so no audit entry gets it.

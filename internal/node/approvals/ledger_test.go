@@ -132,6 +132,26 @@ func TestAFloodOfRequestsIsBoundedAndPushesOutNoApproval(t *testing.T) {
 	require.NoError(t, d.try("x", 2, nil))
 }
 
+func TestF382_TheOldestRequestGivesWayThoughAClockHasGoneBack(t *testing.T) {
+	for name, goBack := range map[string]func(*desk){
+		"the date":     func(d *desk) { d.fast = -1000 },
+		"the run time": func(d *desk) { d.fast, d.now = d.now, 1 },
+	} {
+		d := &desk{now: 5000}
+		for i := range maxApprovals {
+			d.now++
+			require.ErrorIs(t, d.try(fmt.Sprint(i), 1, nil), vault.Denied)
+		}
+		goBack(d)
+		for _, text := range []string{"x", "y"} {
+			d.now++
+			require.ErrorIs(t, d.try(text, 1, nil), vault.Denied)
+		}
+		d.grantAll()
+		require.NoError(t, d.try("x", 2, nil), name)
+	}
+}
+
 func TestTheLimitOnErasuresCoversAnyDay(t *testing.T) {
 	d := new(desk)
 	require.NoError(t, d.erase(0, 6))
