@@ -48,7 +48,8 @@ type ReadOptions struct {
 	EndAtBranch bool
 	// AllWAL is for a recovery with no target. WriteWAL then also stops for the timeline of a recovery to an earlier moment.
 	AllWAL bool
-	// DataFolder is that of the server that recovers. WriteWAL then does not let the WAL end if the source's is another server's.
+	// DataFolder is that of the server that recovers. WriteWAL then does not let the WAL end if the source's is another server's,
+	// and takes the lack of a history file for no gap if the server has that file.
 	DataFolder string
 	// Opened, if set, gets the backup's listing before anything is read. It may be Incomplete.
 	Opened func(*Listing)

@@ -26,7 +26,7 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 		return vault.Errorf(Invalid, "give the source that holds the WAL")
 	}
 	err := c.writeOnce(ctx, to, source, name, options)
-	if KindOf(err) != NotFound || !wal.IsSegment(name) && !wal.IsHistory(name) {
+	if KindOf(err) != NotFound || !wal.IsSegment(name) && !wal.IsHistory(name) || wal.HasHistory(options.DataFolder, name) {
 		return err
 	}
 	parked, heardBoth, parkedErr := c.parkedNames(ctx, source) // first, since they may be committed meanwhile

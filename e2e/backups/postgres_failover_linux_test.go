@@ -1,6 +1,7 @@
 package backups
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -70,4 +71,26 @@ func TestI1_ARecoveryOfEverythingStopsForAServerThatWasRecoveredToAMoment(t *tes
 	r.requireRecoveryStops("passed", advice)
 	r.start("whole", r.unpackNewest("whole")+advice+"\n")
 	require.Equal(t, "7", r.sql("SELECT i FROM visits"))
+}
+
+func TestF348_AnOldSegmentThatOutlivesAHistoryFileStopsNoLaterRecovery(t *testing.T) {
+	t.Parallel()
+	r := newRecipe(t)
+	stop := r.start("old", r.archiving+"wal_keep_size = 64MB\n")
+	r.sql("CREATE TABLE visits (i int)")
+	stop = r.failOver("second", "5433", stop)
+	r.run(r.baseBackup)
+	r.sql("INSERT INTO visits VALUES (0)")
+	r.archiveAll()
+	stop(syscall.SIGQUIT)
+
+	var saved []struct{ ID, Top string }
+	r.JSON(&saved, "list", "--source", "wal-records")
+	history := slices.IndexFunc(saved, func(s struct{ ID, Top string }) bool { return s.Top == "00000002.history" })
+	require.Positive(t, history)
+	r.OK("erase", saved[history].ID, "--yes")
+
+	r.start("whole", r.unpackNewest("whole"))
+	require.Equal(t, "21", r.sql("SELECT count(*) FROM visits"))
+	require.Contains(t, r.Fails(1, "wal-fetch", "00000002.history", "--source", "wal-records"), "has a gap", "for a server that lacks the file")
 }

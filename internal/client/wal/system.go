@@ -19,6 +19,16 @@ func SystemOf(folder string) []byte {
 	return control[:systemBytes]
 }
 
+// HasHistory reports whether the server in a data folder has a history file of its own. PostgreSQL
+// reads that one if the archive has none. Without a folder, it has none.
+func HasHistory(folder, name string) bool {
+	if folder == "" || !IsHistory(name) {
+		return false
+	}
+	text, err := os.ReadFile(filepath.Join(folder, "pg_wal", name))
+	return err == nil && len(text) > 0
+}
+
 // Header is a writer that keeps the start of a segment.
 type Header []byte
 
