@@ -1,6 +1,8 @@
 package backups
 
 import (
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -93,4 +95,21 @@ func TestF348_AnOldSegmentThatOutlivesAHistoryFileStopsNoLaterRecovery(t *testin
 	r.start("whole", r.unpackNewest("whole"))
 	require.Equal(t, "21", r.sql("SELECT count(*) FROM visits"))
 	require.Contains(t, r.Fails(1, "wal-fetch", "00000002.history", "--source", "wal-records"), "has a gap", "for a server that lacks the file")
+}
+
+func TestF349_TheBaseBackupAfterAFailoverOutlastsTheDailyPolicy(t *testing.T) {
+	t.Parallel()
+	r := newRecipe(t)
+	flags := regexp.MustCompile("Take a base backup (?:with `(.*?)` )?after each failover").FindSubmatch(must(os.ReadFile("../../docs/postgresql.md")))
+	require.NotNil(t, flags)
+	stop := r.start("old", r.archiving+"wal_keep_size = 64MB\n")
+	r.sql("CREATE TABLE visits (i int)")
+	r.run(r.baseBackup)
+	r.failOver("second", "5433", stop)
+	r.run(strings.Replace(r.baseBackup, "--source", string(flags[1])+" --source", 1))
+	r.run(r.baseBackup)
+
+	saved := r.List("--source", "db-records")
+	require.Len(t, saved, 3)
+	require.NotContains(t, r.OK("policy", "preview", "db", "--sources", "db-*", "--keep-all", "1s", "--daily", "37", "--json"), saved[1].ID)
 }
