@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -43,23 +42,51 @@ func (n NormalBackups) With(l *Listing) NormalBackups {
 	}), l)
 }
 
-// Before returns the one to go back to from a backup that is alarmed: the last, unless that lacks much which
-// both the alarmed one and an earlier one have. It may be nil, and so may alarmed.
-func (n NormalBackups) Before(alarmed *Listing) (last *Listing) {
+// AlarmedBackups follows one series' backups from its first alarm: that one, and each that leaves out less than all before it.
+type AlarmedBackups []*Listing
+
+// With adds the next one, if it is such a one.
+func (a AlarmedBackups) With(l *Listing) AlarmedBackups {
+	if slices.ContainsFunc(a, func(earlier *Listing) bool { return earlier.omits.Within(l.omits) }) {
+		return a
+	}
+	return append(a, l)
+}
+
+// Before returns the one to go back to from an alarm: the last, unless that lacks much which both an alarmed one
+// and an earlier one have. It may be nil, and alarmed may be empty.
+func (n NormalBackups) Before(alarmed AlarmedBackups) *Listing {
+	if len(n) == 0 {
+		return nil
+	}
 	for _, l := range n {
-		if alarmed != nil && !alarmed.replacedSince.IsZero() && l.Created.Equal(alarmed.replacedSince) {
+		if len(alarmed) > 0 && !alarmed[0].replacedSince.IsZero() && l.Created.Equal(alarmed[0].replacedSince) {
 			return l
 		}
 	}
-	for _, l := range slices.Backward(n) {
-		if last = cmp.Or(last, l); alarmed == nil || l.omits.Within(alarmed.omits) {
-			if alarmed != nil && alarmed.sharesMoreWith(l, last) {
-				return l
-			}
-			break
+	last := n[len(n)-1]
+	chosen := last
+	for i, later := range alarmed {
+		fuller := n.lastAsFullAs(later)
+		if fuller == nil || !later.sharesMoreWith(fuller, last) {
+			continue
+		}
+		// A quick job may see an attack first. The full one counts too, unless it had not run for long.
+		if i == 0 || fuller.omits.Within(chosen.omits) && alarmed[0].Created.Sub(fuller.Created) <= policy.AlarmWindow {
+			chosen = fuller
 		}
 	}
-	return last
+	return chosen
+}
+
+// lastAsFullAs returns the last that leaves out no more than another, or nil.
+func (n NormalBackups) lastAsFullAs(other *Listing) *Listing {
+	for _, l := range slices.Backward(n) {
+		if l.omits.Within(other.omits) {
+			return l
+		}
+	}
+	return nil
 }
 
 // sharesMoreWith reports whether l and a fuller backup both have much that the last one lacks.
@@ -82,18 +109,22 @@ func (c *Client) lastNormal(ctx context.Context, newest *Listing, alarmsSince ti
 		alarmsSince = newest.Created.Add(-policy.AlarmWindow)
 	}
 	normal, series := map[uint32]NormalBackups{}, newest.Series
-	var alarmed *Listing
+	var alarmed AlarmedBackups
 	for l, err := range c.List(ctx, newest.Source) {
 		if err != nil {
 			return nil, err
 		}
-		if !l.Alarmed.Before(alarmsSince) {
-			if !sameSeries || l.Series == series {
-				series, alarmed = l.Series, l
-			}
+		isPast := len(alarmed) > 0 || !l.Alarmed.Before(alarmsSince)
+		if isPast && len(alarmed) == 0 && !sameSeries {
+			series = l.Series
+		}
+		if !isPast {
+			normal[l.Series] = normal[l.Series].With(l)
+		} else if l.Series == series {
+			alarmed = alarmed.With(l)
+		} else if len(alarmed) == 0 {
 			break
 		}
-		normal[l.Series] = normal[l.Series].With(l)
 		if l.ID == newest.ID {
 			break
 		}

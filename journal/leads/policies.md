@@ -40,4 +40,4 @@
 | The WAL ends early if parked segments alternate between the sites, and one of those is down. | Fixed | [F201](../bugs/F201-wal-parked-in-turns-ended-early.md) |
 | A torn file is no gap, so a torn copy may displace the whole one on a machine that is always incomplete. | Fixed | [F202](../bugs/F202-last-whole-copy-expired.md) |
 | After fast clocks and a cut of 2.4 s, a parked backup was listed after its source's newer one. | Not settled | Seen once, before [F208](../bugs/F208-object-left-no-room-for-parked.md) was fixed, which may have been the cause. |
-| The habit for files that come back does not fade between returns, so after two such alarms a third may be missed. | Not settled | By reading `returnedChurn`. |
+| The habit for files that come back does not fade between returns, so after two such alarms a third may be missed. | Fixed | [F325](../bugs/F325-habit-of-returns-never-lapsed.md) |

@@ -79,7 +79,7 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 		return nil
 	}
 	before := c.Last.Churn
-	churn, _ := churnSince(c.Last, b, c.NewBytes, c.ChangedFiles, 1)
+	churn := c.churnSinceLast(b)
 	wider, _ := c.widerChurn(b)
 	if c.LeftOutMuch {
 		wider.Since = c.Fuller[len(c.Fuller)-1].Created
@@ -94,6 +94,21 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	case c.Last.Created-before.GetAlarmed() <= policy.AlarmWindow.Milliseconds():
 		churn.Alarmed = before.GetAlarmed()
 	}
+	return churn
+}
+
+// churnSinceLast takes the files that only a fuller backup has for no replacement of those that b leaves out in turn.
+func (c Comparison) churnSinceLast(b *Backup) *api.Churn {
+	newBytes, changedFiles := c.NewBytes, c.ChangedFiles
+	if omits := slices.Concat(b.Filters, c.Gaps); len(c.Fuller) > 0 && !omits.Within(c.Last.Omits()) {
+		newBytes, changedFiles = c.UnseenBytes, c.UnseenFiles
+	}
+	rest := &Backup{
+		LogicalBytes: b.LogicalBytes - min(c.NewBytes, b.LogicalBytes) + newBytes,
+		Files:        b.Files - min(c.ChangedFiles, b.Files) + changedFiles,
+	}
+	churn, _ := churnSince(c.Last, rest, newBytes, changedFiles, 1)
+	churn.NewBytes, churn.ChangedFiles = c.NewBytes, c.ChangedFiles
 	return churn
 }
 
@@ -120,10 +135,15 @@ func (b *Backup) habit() *api.Churn { return cmp.Or(b.Churn.GetWider(), b.Churn)
 // widerChurn has a habit of its own, since a weekly job replaces more than the hourly one that runs in between.
 func (c Comparison) widerChurn(b *Backup) (_ *api.Churn, excused bool) {
 	if len(c.Fuller) == 0 {
-		if policy.Omissions(c.Last.Filters).Within(b.Filters) {
+		if !policy.Omissions(c.Last.Filters).Within(b.Filters) {
+			return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}, false
+		}
+		if c.Last.Churn.GetWider() == nil || !policy.Omissions(b.Filters).Within(c.Last.Filters) {
 			return nil, false
 		}
-		return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}, false
+		// The job has run twice in a row, and the other habit is still that of the one in between.
+		last := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: c.Last.habit()}
+		return churnSince(last, b, c.NewBytes, c.ChangedFiles, 1)
 	}
 	fullest := c.Fuller[len(c.Fuller)-1]
 	all := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: fullest.habit()}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -35,4 +36,25 @@ func TestR30_WhichBackupsAreUnusual(t *testing.T) {
 		}
 		assert.Equal(t, c.alarms, alarms, name)
 	}
+}
+
+func TestF325_TheHabitOfFilesThatComeBackLapses(t *testing.T) {
+	day := (24 * time.Hour).Milliseconds()
+	last := &Backup{Tracked: true, Files: 1000, Created: day}
+	// It returns whether all files raise an alarm when they come back changed, after some quiet days.
+	comeBackAfter := func(days int) bool {
+		for left := days; left >= 0; left-- {
+			b, c := &Backup{Tracked: true, Files: 1000, Created: last.Created + day}, Comparison{Last: last}
+			if left == 0 {
+				c.Former, c.ReturnedFiles = last, b.Files
+			}
+			b.Churn, last = c.Churn(b), b
+		}
+		return last.Churn.Unusual
+	}
+	var alarms []bool
+	for _, days := range []int{5, 5, 20, 20, 100, 100, 100} {
+		alarms = append(alarms, comeBackAfter(days))
+	}
+	assert.Equal(t, []bool{true, true, false, false, true, true, true}, alarms)
 }

@@ -14,6 +14,9 @@ import (
 // A search goes back so many backups, and finds so many losses.
 const mostSinceLoss, mostLosses = 256, 4
 
+// returnedHabitLife is how long that habit outlasts the last return. A folder that fills each month keeps its own.
+const returnedHabitLife = 2 * policy.AlarmWindow
+
 // isMuchOf reports whether so many bytes or files of a backup could raise an alarm.
 func isMuchOf(b *Backup, bytes, files uint64) bool {
 	return bytes >= max(policy.LeastBytes, b.LogicalBytes/(wholeShare/leastShare)) || files >= max(policy.LeastFiles, b.Files/(wholeShare/leastShare))
@@ -54,9 +57,9 @@ func (c Comparison) MuchHasReturned() bool {
 
 // returnedChurn has a habit of its own, for a folder that often empties and gets files of the same names again.
 func (c Comparison) returnedChurn(b *Backup) *api.Churn {
-	own := c.Last.Churn.GetReturned()
-	if own != nil {
-		own = &api.Churn{UsualBytes: own.UsualBytes, UsualFiles: own.UsualFiles, Unusual: own.Unusual}
+	var own *api.Churn
+	if last := c.Last.Churn.GetReturned(); last != nil && b.Created-last.LastReturn <= returnedHabitLife.Milliseconds() {
+		own = &api.Churn{UsualBytes: last.UsualBytes, UsualFiles: last.UsualFiles, Unusual: last.Unusual, LastReturn: last.LastReturn}
 	}
 	if c.Former == nil || c.ReturnedFiles == 0 {
 		return own
@@ -67,6 +70,6 @@ func (c Comparison) returnedChurn(b *Backup) *api.Churn {
 		former.Churn = own
 	}
 	churn, _ := churnSince(former, b, c.ReturnedBytes, c.ReturnedFiles, c.turnsSince(c.Former, b))
-	churn.Since = c.Former.Created
+	churn.Since, churn.LastReturn = c.Former.Created, b.Created
 	return churn
 }

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
@@ -29,8 +28,9 @@ func (a *Alarm) Change() string {
 
 // seriesWatch follows one series of a source's backups, oldest first.
 type seriesWatch struct {
-	normal  client.NormalBackups
-	alarmed *client.Listing // the first; normal is then final
+	normal   client.NormalBackups
+	alarmed  client.AlarmedBackups // once it has any, normal is final
+	reported *Alarm
 }
 
 func (h *history) watchOf(series uint32) *seriesWatch {
@@ -46,18 +46,18 @@ func (h *history) watchOf(series uint32) *seriesWatch {
 // watch keeps each source's first unusual backup that is still to be reported, or the next one if that has gone.
 func (t *tally) watch(h *history, l *client.Listing) {
 	w := h.watchOf(l.Series)
-	if w.alarmed == nil && t.Made.Sub(l.Alarmed) > policy.AlarmWindow {
+	if len(w.alarmed) == 0 && t.Made.Sub(l.Alarmed) > policy.AlarmWindow {
 		w.normal = w.normal.With(l)
 		return
 	}
-	w.alarmed = cmp.Or(w.alarmed, l)
+	w.alarmed = w.alarmed.With(l)
 	recent := t.Made.Sub(l.Alarmed) <= alarmLife || !l.Alarmed.Before(t.Window.From)
-	if !recent || h.unusual != nil {
-		return
+	if recent && h.unusual == nil {
+		w.reported = &Alarm{NewBytes: l.Churn.NewBytes, ChangedFiles: l.Churn.ChangedFiles, Files: l.Files}
+		h.unusual = new(describe(h.name, l))
+		h.unusual.Alarm = w.reported
 	}
-	h.unusual = new(describe(h.name, l))
-	h.unusual.Alarm = &Alarm{NewBytes: l.Churn.NewBytes, ChangedFiles: l.Churn.ChangedFiles, Files: l.Files}
-	if normal := w.normal.Before(w.alarmed); normal != nil {
-		h.unusual.Alarm.LastNormal, h.unusual.Alarm.LastNormalDate = normal.ID.String(), normal.Created
+	if normal := w.normal.Before(w.alarmed); normal != nil && w.reported != nil {
+		w.reported.LastNormal, w.reported.LastNormalDate = normal.ID.String(), normal.Created
 	}
 }

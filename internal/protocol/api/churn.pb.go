@@ -35,13 +35,16 @@ type Churn struct {
 	// The date of the series' last unusual backup, which may be this one or may have gone. It is 0 after 30 days.
 	Alarmed int64 `protobuf:"varint,6,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
 	// Level 3, if that one left out something which this one has: the same counts against it and the earlier backups that had that.
+	// Backups with the same filters that follow it carry its habit on.
 	Wider *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
 	// Level 3: how many backups of the series have come before it, but for those that leave out more.
 	Turn uint32 `protobuf:"varint,821,opt,name=turn,proto3" json:"turn,omitempty"`
 	// Level 3: the same counts for the files that were gone and have come back. Later backups carry its habit on.
 	Returned *Churn `protobuf:"bytes,822,opt,name=returned,proto3" json:"returned,omitempty"`
 	// In returned: the date of the backup that had those files. In wider: the same, if they are many and the totals hide that.
-	Since         int64 `protobuf:"varint,823,opt,name=since,proto3" json:"since,omitempty"`
+	Since int64 `protobuf:"varint,823,opt,name=since,proto3" json:"since,omitempty"`
+	// Only in returned: the date of the last backup in which files came back.
+	LastReturn    int64 `protobuf:"varint,824,opt,name=last_return,json=lastReturn,proto3" json:"last_return,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,11 +149,18 @@ func (x *Churn) GetSince() int64 {
 	return 0
 }
 
+func (x *Churn) GetLastReturn() int64 {
+	if x != nil {
+		return x.LastReturn
+	}
+	return 0
+}
+
 var File_internal_protocol_api_churn_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xcb\x02\n" +
+	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xed\x02\n" +
 	"\x05Churn\x12\x1b\n" +
 	"\tnew_bytes\x18\x01 \x01(\x04R\bnewBytes\x12#\n" +
 	"\rchanged_files\x18\x02 \x01(\x04R\fchangedFiles\x12\x1f\n" +
@@ -163,7 +173,9 @@ const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\x05wider\x18\xb4\x06 \x01(\v2\x14.lockvault.api.ChurnR\x05wider\x12\x13\n" +
 	"\x04turn\x18\xb5\x06 \x01(\rR\x04turn\x121\n" +
 	"\breturned\x18\xb6\x06 \x01(\v2\x14.lockvault.api.ChurnR\breturned\x12\x15\n" +
-	"\x05since\x18\xb7\x06 \x01(\x03R\x05sinceB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x05since\x18\xb7\x06 \x01(\x03R\x05since\x12 \n" +
+	"\vlast_return\x18\xb8\x06 \x01(\x03R\n" +
+	"lastReturnB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_churn_proto_rawDescOnce sync.Once

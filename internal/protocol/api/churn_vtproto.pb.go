@@ -34,6 +34,7 @@ func (m *Churn) CloneVT() *Churn {
 	r.Turn = m.Turn
 	r.Returned = m.Returned.CloneVT()
 	r.Since = m.Since
+	r.LastReturn = m.LastReturn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -74,6 +75,13 @@ func (m *Churn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastReturn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReturn))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Since != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
@@ -188,6 +196,9 @@ func (m *Churn) SizeVT() (n int) {
 	}
 	if m.Since != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Since))
+	}
+	if m.LastReturn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastReturn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -443,6 +454,25 @@ func (m *Churn) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Since |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 824:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReturn", wireType)
+			}
+			m.LastReturn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastReturn |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -719,6 +749,25 @@ func (m *Churn) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Since |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 824:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReturn", wireType)
+			}
+			m.LastReturn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastReturn |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,17 @@
+# F322: Two full backups in a row took the quick job's habit, and missed an attack
+
+Fixed. It needs format level 3.
+
+**Found by** a tester of the fixes (a model), with a script.
+
+**How it showed.** A quick job replaced 30% of its 50 files each day, which was 1.4% of the source. After two full backups in a row, 60% of the source was encrypted. No backup was marked, `last-normal` gave the encrypted files, and a policy expired the last good backup.
+
+**Cause.** A full backup after a quick one keeps two habits: one against the quick backup, and its own. A full backup that came next kept only the first.
+
+**Fix.** A backup with its predecessor's filters carries both on, and either can raise the alarm.
+
+**Weighed.** Keeping only the full job's habit would raise a false alarm after each weekend, when the quick job runs again.
+
+**Cost.** A few more bytes in those records. A job whose exclude is dropped for good starts with the habit of a new series. So if it replaces most of its files each night, it raises two alarms.
+
+**Test.** `TestF322_TwoFullBackupsInARowKeepEachJobsHabit`.
