@@ -1,13 +1,19 @@
 # F210: One of many mounts goes unnoticed while jobs overlap
 
-Open. It is what [F209](F209-overlapping-jobs-forgot-one-of-many-mounts.md) left.
+Partly fixed. It is open where the mounts lie under more than 16 named paths. It needs level 3 and a new client. It is what [F209](F209-overlapping-jobs-forgot-one-of-many-mounts.md) left.
 
 **Found by** a developer (a model), while fixing that.
 
-**How it shows.** A source has over 10 KiB of mount points, and two jobs that always overlap. A mount goes missing and its folder is removed too, or it is beyond the 2,048 that have digests. The backup exits 0.
+**How it showed.** A source has over 10 KiB of mount points, and two jobs that always overlap. A mount goes missing and its folder is removed too, or it is beyond the 2,048 that have digests. The backup exits 0.
 
 **Cause.** A digest is recognized only by its folder. The sums that stand for the rest come only from the parent.
 
 **Weighed.** A series' digests and sums also cover the mounts that it carried for other jobs, which may have been accepted since. Taking each one that is not found for a missing mount would give exit 7 for ever, as in [F118](F118-omissions-went-too-far.md). A fix needs a sum of the series' own mounts, kept apart.
 
-**Test.** `TestKnownBug_F210_OneOfManyMountsGoesWithItsFolderWhileJobsOverlap`.
+**Fix.** No new sum was needed. A series' sums come with its digests, and the client takes those whose folders lie in its named paths, since it walks all that they stand for. One that the present mounts do not explain gives exit 7 for its folder.
+
+**Open.** A record has sums for 16 folders, so with more named paths among its jobs a sum's folder may lie above them. Such a sum may cover another job's mounts, and is not taken: after one job had accepted a retired mount, the other would hand it back.
+
+**Cost.** The sums in the answer to a `Begin`, at under a byte for each mount. If two jobs save such a folder, a retired mount must be accepted with `--allow-empty` for both, as one with a recorded path must.
+
+**Tests.** `TestF210_OneOfManyMountsIsMissedThatGoesWithItsFolderWhileJobsOverlap` for the client, and `TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey` for the nodes. With the real programs and 60 mounts, exit 0 became exit 7. `TestKnownBug_F210_OneOfManyMountsUnderManyPathsGoesWithItsFolderWhileJobsOverlap` shows the rest.

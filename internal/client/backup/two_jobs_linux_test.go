@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -78,8 +79,8 @@ func TestR17_AJobThatExcludesEachFileOfAMountDoesNotForgetIt(t *testing.T) {
 	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
 }
 
-// missedAmongMany returns the notes of a backup whose parent is another job's, after one of many mounts has gone.
-func missedAmongMany(t *testing.T, withItsFolder bool) (notes []string, point string) {
+// missedAmongMany returns a gateway whose last backup is another job's, after one of many mounts has gone.
+func missedAmongMany(t *testing.T, withItsFolder bool) (g *gateway, point string) {
 	g, dir, other := newGateway(t, 1024), t.TempDir(), t.TempDir()
 	var unmount func()
 	for i := range 60 {
@@ -96,19 +97,54 @@ func missedAmongMany(t *testing.T, withItsFolder bool) (notes []string, point st
 	require.NotEmpty(t, g.ownMounts.MoreMounts)
 	require.Empty(t, g.paths(source.Filter{}, nil, other))
 	require.Empty(t, g.backups[0].manifest.Coverage.MoreMounts, "they may have been accepted since")
-	return g.paths(source.Filter{}, nil, dir), point
+	return g, point
 }
 
 func TestR17_OneOfManyMountsIsMissedThatOnlyItsOwnSeriesKnows(t *testing.T) {
 	if mayMount(t) {
-		notes, point := missedAmongMany(t, false)
-		require.Equal(t, []string{"unreadable " + point}, notes)
+		g, point := missedAmongMany(t, false)
+		require.Equal(t, []string{"unreadable " + point}, g.paths(source.Filter{}, nil, filepath.Dir(point)))
 	}
 }
 
-func TestKnownBug_F210_OneOfManyMountsGoesWithItsFolderWhileJobsOverlap(t *testing.T) {
-	if mayMount(t) {
-		notes, _ := missedAmongMany(t, true)
-		knowntest.Expect(t, len(notes) > 0, "a missing mount is named")
+func TestF210_OneOfManyMountsIsMissedThatGoesWithItsFolderWhileJobsOverlap(t *testing.T) {
+	if !mayMount(t) {
+		return
 	}
+	g, point := missedAmongMany(t, true)
+	dir, other := filepath.Dir(point), t.TempDir()
+	writeFiles(t, other, map[string]string{"f": "3"})
+	for range 3 {
+		require.Equal(t, []string{"unreadable " + dir}, g.paths(source.Filter{}, nil, dir))
+		g.ownMounts = g.backups[len(g.backups)-1].manifest.Coverage
+		require.Empty(t, g.paths(source.Filter{}, nil, other))
+	}
+	require.Empty(t, g.paths(source.Filter{}, accept, dir))
+	g.ownMounts = g.backups[len(g.backups)-1].manifest.Coverage
+	require.Empty(t, g.paths(source.Filter{}, nil, other))
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+}
+
+func TestKnownBug_F210_OneOfManyMountsUnderManyPathsGoesWithItsFolderWhileJobsOverlap(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir, other := newGateway(t, 1024), t.TempDir(), t.TempDir()
+	var named []string
+	var point string
+	var unmount func()
+	for i := range 80 {
+		named = append(named, fmt.Sprintf("%s/%02d", dir, i))
+		point = named[i] + "/" + strings.Repeat("x", 200)
+		unmount = mountMemory(t, point)
+		writeFiles(t, point, map[string]string{"chart": "1"})
+		writeFiles(t, named[i], map[string]string{"f": "2"})
+	}
+	writeFiles(t, other, map[string]string{"f": "3"})
+	require.Empty(t, g.paths(source.Filter{}, nil, named...))
+	unmount()
+	require.NoError(t, os.Remove(point))
+	g.ownMounts, g.backups = g.backups[0].manifest.Coverage, nil
+	require.Empty(t, g.paths(source.Filter{}, nil, other))
+	knowntest.Expect(t, len(g.paths(source.Filter{}, nil, named...)) > 0, "a missing mount is named")
 }

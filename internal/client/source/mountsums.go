@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -194,6 +195,29 @@ func solveSums(all []*api.MountSums, present []string) (s summed) {
 		}
 	}
 	return s
+}
+
+// expectOwnSums adds the sums of the last backup of the same paths that show a missing mount, where no other job's can be
+// the cause: their folders lie in the named paths.
+func (r *Review) expectOwnSums(own []*api.MountSums) {
+	d, s := r.disk, &r.summed
+	for _, u := range solveSums(own, slices.Collect(maps.Keys(d.mounts))).unsolved {
+		isKnown := func(other *unsolved) bool { return other.folder == u.folder && bytes.Equal(other.group, u.group) }
+		if len(u.present) <= maxCandidates && d.savesAllOf(u.folder) && !slices.ContainsFunc(s.unsolved, isKnown) {
+			s.unsolved = append(s.unsolved, u)
+		}
+	}
+	slices.SortStableFunc(s.unsolved, func(a, b *unsolved) int { return cmp.Compare(a.folder, b.folder) })
+}
+
+// savesAllOf reports whether the walk is to enter a folder, given by its real path, and the mounts in it.
+func (d *Disk) savesAllOf(folder string) bool {
+	for _, p := range d.places {
+		if p.named && tree.Within(folder, p.realPath) {
+			return !d.filter.OneFileSystem && len(d.under(folder)) > 0
+		}
+	}
+	return false
 }
 
 func (s *summed) noteEmpty(point string) {

@@ -82,7 +82,10 @@ func (g *Gateway) mountsOf(ctx context.Context, request *api.BeginRequest, b *ca
 	switch manifest, err := g.manifestForMounts(ctx, b); {
 	case err == nil:
 		c := manifest.Coverage
-		return &api.Coverage{Mounts: c.GetMounts(), MoreMounts: c.GetMoreMounts(), SnapshotMount: c.GetSnapshotMount(), MountsOf: c.GetMountsOf()}, nil
+		return &api.Coverage{
+			Mounts: c.GetMounts(), MoreMounts: c.GetMoreMounts(), MountSums: c.GetMountSums(),
+			SnapshotMount: c.GetSnapshotMount(), MountsOf: c.GetMountsOf(),
+		}, nil
 	case !b.HasMounts || b.Damaged || vault.KindOf(err) == vault.Damaged:
 		return nil, nil
 	case request.Park && g.Twin.TwinAway(ctx):
@@ -107,6 +110,7 @@ func (g *Gateway) addAwaitedMounts(ctx context.Context, request *api.BeginReques
 			to.Mounts = append(to.Mounts, m)
 		}
 	}
+	to.MountSums = append(to.MountSums, more.GetMountSums()...)
 	to.MoreMounts, to.MountsOf = append(to.MoreMounts, more.GetMoreMounts()...), more.GetMountsOf()
 	return err
 }

@@ -279,6 +279,7 @@ func TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey(t *testing.T) {
 		outline := &api.Manifest{Paths: [][]byte{[]byte(srv)}}
 		h.Begin()
 		record := &api.Coverage{Mounts: []*api.Mount{{Point: []byte(srv + "/share")}}, MoreMounts: []uint64{7}}
+		record.MountSums = []*api.MountSums{{Folder: []byte("/summed"), Groups: make([]byte, 40)}}
 		_, err := h.Commit(&api.Manifest{Paths: outline.Paths, Coverage: record}, nodetest.FileOf("scan", 0))
 		require.NoError(c.T, err)
 		chartsFrom(0, 1).writeTo(t, srv)
@@ -292,6 +293,7 @@ func TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey(t *testing.T) {
 		require.NoError(c.T, err)
 		require.Contains(c.T, begun.SeriesMounts.String(), srv+"/share", "the mount is still expected")
 		require.Contains(c.T, begun.SeriesMounts.MoreMounts, uint64(7))
+		require.Contains(c.T, begun.SeriesMounts.String(), "/summed")
 		require.Empty(c.T, begun.SeriesMounts.MountsOf)
 	})
 }
