@@ -8,6 +8,8 @@ Open.
 
 **Cause.** Only the other copy tells what it lacks.
 
-**Left to try.** Nothing was built. A redaction's tombstone could keep the places of the removed entries in the tree's order, which give no name away.
+**What was tried.** The leader remembered the paths that the protected copy still owed, and redacted them once the other copy had gone. That passed the test. With a restart of the nodes before the release, the file stayed again. A hold outlasts most leaders, so this was dropped.
+
+**Left to try.** The note has to be in the log, which is a new format. A redaction's tombstone could keep the places of the removed entries in the tree's order, which give no name away.
 
 **Test.** `TestKnownBug_F221_AHeldCopyKeepsAFileIfTheOtherCopyGoesFirst`.

@@ -8,7 +8,8 @@ Open.
 
 **Cause.** Such a ruling names only a source and a date, and a tombstone keeps neither.
 
-**What was weighed.** Nothing was built. Asking again for every ruling of 0.6.0 would end this. But officers would have to repeat all rulings of their open cases, and a slip there is far likelier than this coincidence.
+**What was tried.** Such a ruling counted only if the cell's audit trail had no removal from its source since its date. That passed the test, but also voided the ruling on an unrelated backup, and read the whole trail for each ruling. A removal's entry lacks the backup's date, so one expiry voids all of a source's rulings.
+That comes to asking again for every ruling of 0.6.0. Officers would then have to repeat all rulings of their open cases, and a slip there is far likelier than this coincidence.
 
 **Left to try.** The audit trail of cell 0 names the backup of each ruling. A case could take the IDs from there once.
 

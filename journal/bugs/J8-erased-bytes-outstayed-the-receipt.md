@@ -24,6 +24,7 @@ Such shards open nothing by themselves: they are random, and only unwrap a key t
 
 | Way out | Fails because |
 | --- | --- |
+| Destroy what no log knows, once the cell has all that its twin has | Built. It passed the test of this bug, and destroyed the key of a committed backup in `TestR14_AStartOnOldDataDestroysNoKeyOfALaterBackup` and `TestR16_TheOperatorsWordStartsEmptyCellsAfreshAndSparesTheirKeys`. |
 | Destroy after a delay | Step 1 names no time, and 64 random bytes are not worth a backup. |
 | Note a commit in the slot | The node of step 2 has not heard of it. |
 | Ask the twin | It never hears of a parked backup, and may have gone back too. |
