@@ -139,6 +139,9 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options Recove
 			return nil, fmt.Errorf("forget the earlier tries: %w", errors.Join(err, r.journal.Close(false)))
 		}
 	}
+	if err := r.journal.Bind(c.cluster.Map().ClusterId); err != nil {
+		return nil, errors.Join(err, r.journal.Close(false))
+	}
 	r.journal.Share(options.OtherJournals, plan, r.Only, !options.Restart)
 	r.namePlaces(ctx)
 	c.chooseBackups(ctx, r.tasks, r.journal)

@@ -104,3 +104,23 @@ func TestF347_ARecoveryOfAQuickBackupNamesTheFullOne(t *testing.T) {
 	c.Backup(live, "ward")
 	require.NotContains(t, recovered(), "leaves out")
 }
+
+func TestF350_ADrillOnAnotherClusterBringsNoSourceBack(t *testing.T) {
+	t.Parallel()
+	c, out := e2e.StartCluster(t), t.TempDir()
+	plan := writePlan(t, "{sources: [db, web], to: '%s/{source}', overwrite: true}", out)
+	live := folders(t, "rows")
+	c.Backup(live, "db")
+	require.Contains(t, c.Run("recover", plan).Stdout, "1 of 2 sources came back")
+
+	// The folder and its config are now those of a new cluster.
+	c.Dev("down")
+	require.NoError(t, os.RemoveAll(c.Dir))
+	c.Dev("up")
+	e2e.WriteFile(t, live+"/rows/rows.txt", []byte("real"))
+	c.Backup(live, "db")
+	c.Backup(live, "web")
+	require.Contains(t, c.Fails(1, "recover", plan), "another cluster")
+	c.OK("recover", plan, "--restart")
+	require.Equal(t, e2e.DescribeTree(t, live), e2e.DescribeTree(t, out+"/db"))
+}

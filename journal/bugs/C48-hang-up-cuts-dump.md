@@ -21,4 +21,7 @@ For a command, the same holds of any program that feeds it from outside, as thro
 
 **Failed attempts.** Having the command always ignore SIGHUP let a shell hide its child's death ([C67](C67-hang-up-still-cut-a-dump.md)). A session of its own kept `timeout` from stopping it ([C71](C71-timeout-misses-a-commands-programs.md)).
 
+A further attempt was narrower. Under `nohup`, and with no pipe inherited, the command ran in a session of its own and hang-ups were not counted.
+With the real programs, a plain dump then kept all of its 40 rows, and `cat <(dump)` still failed. But `dump >fifo & nohup lockvault backup -- cat fifo` committed 19 rows with exit 0. It was not kept.
+
 **Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestAJobInASessionOfItsOwnOutlivesHangUps` and `TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn`.

@@ -144,6 +144,22 @@ func (j *Journal) Forget() error {
 	return err
 }
 
+// clusterMark starts the key of the record that names a journal's cluster. The rest is its ID, in hexadecimal.
+const clusterMark = "cluster-"
+
+// Bind notes the cluster that the backups come from. It fails if earlier tries had another: their backups would pass for erased ones.
+func (j *Journal) Bind(cluster []byte) error {
+	own := fmt.Sprintf("%s%x", clusterMark, cluster)
+	for key, r := range j.records {
+		if strings.HasPrefix(key, clusterMark) && key != own && r.Stage != Dropped {
+			return vault.Errorf(vault.Failed, "an unfinished recovery by this plan took its backups from another cluster: "+
+				"use that one's config, or give --restart to begin anew with this one")
+		}
+	}
+	j.Note(own, Record{Stage: Chosen})
+	return nil
+}
+
 // Get returns what this recovery noted or was told, or else what another had brought back when it began.
 func (j *Journal) Get(key string) (Record, bool) {
 	j.mu.Lock()
