@@ -1,7 +1,7 @@
 """A name that is saved or parked with --once outlasts policies, takes no other bytes, and has each repeat's lock."""
 import collections
 
-from checker.judge.history import History, done, earliest, has_reached, may_have_acted
+from checker.judge.history import History, done, earliest, has_reached, may_have_acted, unknown
 from checker.rig.record import ONE_SITE, Event
 
 
@@ -50,11 +50,11 @@ def names(h: History) -> None:
 
 
 def phantoms(h: History) -> None:
-    """A parked log whose ID no client was told comes from a request that was told of no new backup."""
+    """A parked log whose ID no client was told comes from a request whose outcome is unknown."""
     for source in {e["source"] for e in h.by["log"]}:
         own = [e for e in h.by["log"] if e["source"] == source]
         told = {e["out"]["id"] for e in own if e["rc"] in (0, ONE_SITE)}
-        untold = [e for e in own if e["rc"] not in (0, ONE_SITE) or e["out"].get("already_saved")]
+        untold = [e for e in own if e["rc"] not in (0, ONE_SITE) and unknown(e)]
         for e in done(h.by["parked"]):
             strangers = {row.id for row in e["out"] if row.source == source} - told
             if len(strangers) > sum(made["t0"] < e["t1"] for made in untold):

@@ -211,6 +211,7 @@ class Logs(unittest.TestCase):
         sent["source"] = unsure["source"] = "solo-s"
         self.assertNotIn("phantom", kinds(cut, sent, shown(ID)))
         self.assertIn("phantom", kinds(cut, sent, shown("b" * 32)))
+        self.assertIn("phantom", kinds(cut, sent, {**unsure, "rc": 3}, shown("b" * 32)))
         self.assertNotIn("phantom", kinds(cut, sent, unsure, shown("b" * 32)))
 
     def test_a_repeat_locks(self):
