@@ -43,6 +43,11 @@ func (c *Client) Reshape(ctx context.Context, change *Reshaping) (*Shape, error)
 	return reply.Map, nil
 }
 
+// isStillCopying tells an unfinished copy, which counts as lacking every shard, from a cell that has lost some packs or keys.
+func isStillCopying(cell *api.CellReport) bool {
+	return cell.WorstMissingShards >= vault.PackShards && cell.DegradedPacks+cell.DegradedKeys+cell.LostPacks+cell.LostKeys == 0
+}
+
 // ConfirmLost fails if this client can reach the cells that a change gives up for lost, and they work or have the only
 // copy of something. Call it before Reshape: the surviving site cannot tell a lost twin from one behind a cut link.
 func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
@@ -64,7 +69,7 @@ func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
 		for _, node := range cell.Nodes {
 			switch lead := node.Report.GetCell(); {
 			case !slices.Contains(cells, vault.CellID(id)):
-			case lead != nil && lead.WorstMissingShards <= vault.CellFailures:
+			case lead != nil && !isStillCopying(lead):
 				return vault.Errorf(vault.Failed, "cell %d at %s is working, and replacing it would leave one copy: "+
 					"use node replace, or stop it first. If only the link between the sites is down, mend that", id, status.Name)
 			case (lead.GetParked()+lead.GetLoneHolds() > 0 || node.Report.GetTookAlone()) && !change.AcceptLoss:

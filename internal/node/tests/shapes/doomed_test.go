@@ -84,6 +84,23 @@ func TestR8_AClientThatReachesASiteBehindACutDoesNotCallItLost(t *testing.T) {
 	})
 }
 
+func TestF383_ARottenPackDoesNotMakeASiteBehindACutLost(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		id := s.SaveVictim("records").ID
+		nodetest.Split(s.Site(0), s.Site(1))
+		time.Sleep(nodetest.SettleTime)
+		rotUnseen(t, s.Site(0))
+		_, err := s.Client("east").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{})
+		require.Error(t, err)
+		time.Sleep(nodetest.SettleTime)
+		change := replacing(s, 0)
+		for _, change.AcceptLoss = range []bool{false, true} {
+			require.ErrorContains(t, s.Client("").ConfirmLost(t.Context(), change), "cell 0 at east is working")
+		}
+	})
+}
+
 func TestR15_NodesWipeTheKeysThatAReplacedNodeLeftOnTheirHost(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
