@@ -21,6 +21,27 @@ type NodeRelease struct {
 	KnownLevel int `json:"known_level"`
 }
 
+// CheckUpgradeBegun fails if every node that answers knows less than this program. Those agree, and would call an upgrade finished.
+func (c *Cluster) CheckUpgradeBegun() error {
+	var behind []string
+	for _, node := range c.Nodes {
+		if node.KnownLevel >= int(vault.KnownLevel) {
+			return nil
+		}
+		if node.Release != "" {
+			behind = append(behind, node.Name)
+		}
+	}
+	if len(behind) == 0 {
+		return nil
+	}
+	return errUnknownLevel(uint32(vault.KnownLevel), behind)
+}
+
+func errUnknownLevel(level uint32, behind []string) error {
+	return vault.Errorf(vault.Failed, "format level %d is not known to %s: upgrade %s first", level, human.Count(len(behind), "node"), list(behind))
+}
+
 func releases(reply *api.StatusReply) (nodes []NodeRelease) {
 	for _, at := range reply.Sites {
 		for _, cell := range at.Cells {
@@ -47,7 +68,7 @@ func CommonLevel(reply *api.StatusReply, m *site.Map) (vault.Level, error) {
 		}
 	}
 	if len(behind) > 0 {
-		return 0, vault.Errorf(vault.Failed, "format level %d is not known to %s: upgrade %s first", highest, human.Count(len(behind), "node"), list(behind))
+		return 0, errUnknownLevel(highest, behind)
 	}
 	if len(silent) > 0 {
 		return 0, vault.Errorf(vault.Unavailable, "no answer from %s, whose release must be known: start or remove %s first", human.Count(len(silent), "node"), list(silent))

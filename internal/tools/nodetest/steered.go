@@ -145,7 +145,7 @@ func (s *Steered) Boot(machines []*Machine) {
 		p, rig := m.Process, &SteeringRig{of: s, machine: m}
 		p.Stop = stop
 		s.Rigs.Store(m, rig)
-		host := node.Host{FS: errorfs.Wrap(s.Mount(m.Disk), p.diskDelay()), Network: p, Logger: logger, Rig: rig, Mounts: s.Mounts}
+		host := node.Host{FS: errorfs.Wrap(s.Mount(m.Disk), p.diskDelay()), Network: p, Logger: logger, Rig: rig, Mounts: s.Mounts, KnownLevel: m.KnownLevel}
 		go func() { p.Ended <- node.RunOn(ctx, m.Config, host) }()
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -37,6 +38,21 @@ func healthyStatus(c *nodetest.Cluster, admin *client.Client) *client.Status {
 	status, err := admin.Status(c.T.Context())
 	require.NoError(c.T, err)
 	return status
+}
+
+func TestF384_AnUpgradeThatNoNodeHasBegunIsNotFinished(t *testing.T) {
+	old := vault.KnownLevel - 1
+	nodetest.WithSteeredMap(t, 1, func(m *site.Map) { m.Settings.FormatLevel = uint32(old) }, func(t *testing.T, s *nodetest.Steered) {
+		s.Halt(s.Machines)
+		for _, m := range s.Machines {
+			m.KnownLevel = old
+		}
+		s.BootAndSettle(s.Machines)
+		s.Healthy()
+		_, err := s.Client("").FinishUpgrade(t.Context())
+		require.ErrorIs(t, err, client.Failed)
+		require.ErrorContains(t, err, "is not known to 16 nodes")
+	})
 }
 
 func TestTheLevelRisesOnlyOnceEveryNodeKnowsItAndThenForGood(t *testing.T) {
