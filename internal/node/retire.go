@@ -20,7 +20,7 @@ const (
 // roll says which nodes a map has shut out for good (R8).
 type roll struct {
 	siteMap     *site.Map
-	listed      map[vault.NodeID]bool
+	listed      map[vault.NodeID]*site.Node
 	next        vault.NodeID // this ID and later ones are from newer maps
 	retiresSelf bool
 }
@@ -29,12 +29,18 @@ func (r *roll) retires(id *vault.Identity) bool {
 	return id.Has(vault.RoleNode) && (id.Incarnation < r.siteMap.Sites[id.Site].Incarnation || r.hasDropped(id.Node))
 }
 
-func (r *roll) hasDropped(id vault.NodeID) bool { return id < r.next && !r.listed[id] }
+func (r *roll) hasDropped(id vault.NodeID) bool { return id < r.next && r.listed[id] == nil }
+
+// isNamesake reports whether a caller is a node of a second cluster, which has given its ID to a node at the other site.
+func (r *roll) isNamesake(id *vault.Identity) bool {
+	listed := r.listed[id.Node]
+	return id.Has(vault.RoleNode) && listed != nil && listed.SiteID() != id.Site
+}
 
 func (n *node) takeRoll(m *site.Map) {
-	r := &roll{siteMap: m, listed: make(map[vault.NodeID]bool, len(m.Nodes)), next: m.NextNode()}
+	r := &roll{siteMap: m, listed: make(map[vault.NodeID]*site.Node, len(m.Nodes)), next: m.NextNode()}
 	for _, listed := range m.Nodes {
-		r.listed[listed.NodeID()] = true
+		r.listed[listed.NodeID()] = listed
 	}
 	r.retiresSelf = r.retires(n.identity)
 	if n.roll.Store(r); r.retiresSelf {

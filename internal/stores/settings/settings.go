@@ -130,6 +130,9 @@ func (s *Service) take(m *site.Map) error {
 		if err := checkStays(self, m.Node(self.NodeID())); err != nil {
 			return err
 		}
+		if self.Cell == 0 && areRivals(s.Map(), m, self.SiteID()) {
+			return errSplit // it would retire this cell, and with it the backups that the other cluster lacks
+		}
 		if int(self.Cell) >= len(m.Cells) {
 			return vault.Errorf(vault.Invalid, "the map lacks the cell of %s", self.Name)
 		}

@@ -136,6 +136,11 @@ func (s *Service) findRival(ctx context.Context, m *site.Map, patience time.Dura
 	return found.Load()
 }
 
+// areRivals reports whether two maps have each given up a cell 0 that the other has kept. The one that own has kept is at a site.
+func areRivals(own, other *site.Map, at vault.Site) bool {
+	return hasGivenUp(other, own.Members(at, 0)) && hasGivenUp(own, other.Members(at.Other(), 0))
+}
+
 // hasGivenUp reports whether a map has dropped a whole cell, and is not merely older than all its nodes.
 func hasGivenUp(m *site.Map, members []*site.Node) bool {
 	listed := func(n *site.Node) bool { return m.Node(n.NodeID()).GetAddress() == n.Address }

@@ -1,0 +1,121 @@
+package shapes_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/config"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// rival is one of two clusters whose cells 0 have replaced each other in a crosswise cut. Both list the same cell 1.
+type rival struct {
+	s     *nodetest.Steered
+	m     *site.Map
+	saved []client.BackupID
+}
+
+// use makes it the cluster that new clients and changes are for.
+func (r *rival) use() *nodetest.Steered {
+	r.s.Secrets.Map = r.m
+	return r.s
+}
+
+// save backs up new sources until four have been acknowledged. Those that need a cell which is out of reach are refused.
+func (r *rival) save(by *client.Client, name string) {
+	for try, want := 0, len(r.saved)+4; len(r.saved) < want; try++ {
+		source := fmt.Sprint(name, try)
+		done, err := by.Backup(r.s.T.Context(), nodetest.Text(source), client.BackupOptions{Source: source})
+		if err == nil {
+			r.saved = append(r.saved, done.ID)
+		}
+		require.Less(r.s.T, try, 100, "%v", err)
+	}
+}
+
+func (r *rival) requireRestores() {
+	for _, id := range r.saved {
+		for _, name := range nodetest.SiteNames {
+			require.NoError(r.s.T, r.use().ReadAt(name, id))
+		}
+	}
+}
+
+// hasCellOne reports whether a node of cell 1 goes by this cluster's cell 0.
+func (r *rival) hasCellOne() bool {
+	reply, err := api.GetMap.Call(r.s.T.Context(), r.s.Local(r.s.Site(0)[config.MinCellNodes]), new(api.GetMapRequest))
+	require.NoError(r.s.T, err)
+	return reply.Map.Members(0, 0)[0].Address == r.m.Members(0, 0)[0].Address
+}
+
+// repeatAHold has cell 0 at each site trade maps with cell 1.
+func (r *rival) repeatAHold() {
+	for range 2 {
+		for _, name := range nodetest.SiteNames {
+			_, err := r.use().Client(name).HoldSources(r.s.T.Context(), "*", "inquest", "the coroner asks")
+			require.ErrorIs(r.s.T, err, client.Unknown, "it cannot get into cell 1")
+		}
+	}
+	time.Sleep(time.Minute)
+}
+
+// afterACrosswiseCut runs a test once the cut has ended, and cell 1 has gone to one of the clusters. Each has taken backups.
+func afterACrosswiseCut(t *testing.T, test func(t *testing.T, with, without *rival)) {
+	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+		sides, first := sidesOf(s, true), s.Secrets.Map
+		nodetest.Split(sides[0], sides[1])
+		time.Sleep(nodetest.SettleTime)
+		var rivals []*rival
+		for at, name := range nodetest.SiteNames {
+			s.Secrets.Map = first
+			change := s.WithNodes(&client.Reshaping{Lost: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
+			for _, n := range change.Add {
+				n.Address = name + "s-" + n.Address
+			}
+			added := s.ReshapeBy(s.ClientAmong(name, sides[at]), change)
+			s.Boot(added)
+			sides[at] = append(sides[at], added...)
+			nodetest.Split(sides[0], sides[1])
+			time.Sleep(time.Minute)
+			rivals = append(rivals, &rival{s: s, m: s.Secrets.Map})
+			rivals[at].save(s.ClientAmong(name, sides[at]), name)
+		}
+		nodetest.Join(sides[0], sides[1])
+		time.Sleep(time.Minute)
+		if rivals[0].hasCellOne() {
+			test(t, rivals[0], rivals[1])
+		} else {
+			test(t, rivals[1], rivals[0])
+		}
+	})
+}
+
+func TestR8_ACellZeroIsNotRetiredByTheMapOfOneThatItHasReplaced(t *testing.T) {
+	t.Parallel()
+	afterACrosswiseCut(t, func(_ *testing.T, with, without *rival) {
+		without.repeatAHold()
+		for _, r := range []*rival{with, without} {
+			r.requireRestores()
+			r.use().RequireProblem("", "second cluster")
+		}
+	})
+}
+
+func TestR8_ASecondClusterCannotTakeAwayTheCellsThatBothList(t *testing.T) {
+	t.Parallel()
+	afterACrosswiseCut(t, func(t *testing.T, with, without *rival) {
+		with.save(with.use().Client(""), "later")
+		s := without.use()
+		s.Boot(s.Reshape(s.WithNodes(new(client.Reshaping), 0, 0, 1))) // its map has now gone further
+		without.repeatAHold()
+		require.True(t, with.hasCellOne())
+		with.requireRestores()
+	})
+}
