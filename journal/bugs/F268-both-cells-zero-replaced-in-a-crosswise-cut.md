@@ -1,14 +1,29 @@
 # F268: Both cells 0 can be replaced in a crosswise cut
 
-Open. It is what the fix of [F24](F24-working-site-replaced-in-a-cut.md) leaves.
+The losses are fixed. Such a cut can still leave two clusters, as in [F24](F24-working-site-replaced-in-a-cut.md), and that has no fix.
 
-**Found by** the developer of that fix (a model).
+**Found by** the developer of that fix (a model). Another developer (a model) showed the losses in a simulation.
 
-**How it shows.** The second site's cell 0 is cut off from its twin and from the rest of its own site, while each cell 0 still reaches a half of every other cell. Each then accepts the other's replacement. By reading, one side's new backups are dropped when the maps merge.
+**How it showed.** The second site's cell 0 is cut off from its twin and from the rest of its own site, while each cell 0 still reaches a half of every other cell. Each then accepts the other's replacement, and both acknowledge backups. After the cut the other cells merge the two maps, and go by one cell 0. A hold on a source, placed and repeated at the other, then did one of two things, in each of six runs:
 
-**What was tried.** Both sides had to reach most of the second site's other cells. That closed it, but a tester (a model) found that cells which were really lost crosswise, east's cell 0 and west's cell 1, could then be replaced in no order without `--accept-loss`. It was undone.
-Each side of this cut sees just what it would see after such a loss, so a rule that refuses one refuses the other. `TestR8_CellsThatAreLostCrosswiseCanBeReplaced` keeps that case working.
+- It retired that cluster's surviving cell 0, whose nodes said to wipe their disks. Its new backups no longer restored there.
+- If that cluster had added a node, it took the shared cells away from the first, whose newer backups may have chunks in them.
 
-**What to do.** Make sure that a cell 0 is lost, and let one person replace it.
+**Cause.** A repeated hold trades maps with every cell, and a cell 0 took up a map that retired it even though it had itself replaced that map's makers. And both clusters had given the same IDs to their new nodes, so the shared cells took one's nodes for the other's.
 
-**Test.** `TestKnownBug_F268_BothCellsZeroAreReplacedInACrosswiseCut`.
+**Fix.** A node of cell 0 refuses a map if each of the two has given up the cell 0 that the other kept (`settings.areRivals`). Every node refuses a caller whose ID its map lists at the other site (`roll.isNamesake`). So both clusters run on, each restores what it acknowledged in the cut, and at format level 3 both say so in `status`. The [runbook](../../docs/runbook.md#two-clusters) says which must stay.
+
+**Why both are still accepted.** Each side of this cut sees just what it would see if east's cell 0 and west's cell 1, or the other two, were really lost. A rule that refuses one refuses the other.
+One was tried: both sides had to reach most of the second site's other cells. A tester (a model) found that cells which were lost crosswise could then be replaced in no order without `--accept-loss`, and it was undone. `TestR8_CellsThatAreLostCrosswiseCanBeReplaced` keeps that case working.
+
+**Wrong guesses.**
+
+| Guess | What the simulation showed |
+| --- | --- |
+| The merge itself retires one side. | The shared cells stop calling it, so it does not hear. It had run on for ten minutes in three runs of three. |
+| The left side's cleanup sweeps the other's chunks from the shared cells. | No backup was harmed in seven runs. A cell fetches marks from the cell 0 of its own map. |
+| A cell can work for one side in the cut, and go to the other afterwards. | The other's replacement is refused, in twelve runs of twelve: it needs an answer from a half of every cell. `--accept-loss` overrides that. |
+
+**Cost.** None in a single cluster. The side that the shared cells have left cannot restore older backups that have chunks there. The other side has those.
+
+**Tests.** `TestR8_ACellZeroIsNotRetiredByTheMapOfOneThatItHasReplaced` and `TestR8_ASecondClusterCannotTakeAwayTheCellsThatBothList`.

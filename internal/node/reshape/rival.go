@@ -11,7 +11,7 @@ import (
 )
 
 // A cell 0 replaces its twin by itself. If both did so in a cut between the sites, the cells that stay would later merge the two
-// maps, and retire a pair of cells that had acknowledged backups. So the first site must show that there is no such cut (R8).
+// maps, and leave a pair of cells that had acknowledged backups. So the first site must show that there is no such cut (R8).
 
 // favoured is the site that need not.
 const favoured vault.Site = 1

@@ -2,6 +2,7 @@ package shapes_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,12 +100,22 @@ func afterACrosswiseCut(t *testing.T, test func(t *testing.T, with, without *riv
 
 func TestR8_ACellZeroIsNotRetiredByTheMapOfOneThatItHasReplaced(t *testing.T) {
 	t.Parallel()
-	afterACrosswiseCut(t, func(_ *testing.T, with, without *rival) {
+	afterACrosswiseCut(t, func(t *testing.T, with, without *rival) {
 		without.repeatAHold()
 		for _, r := range []*rival{with, without} {
 			r.requireRestores()
 			r.use().RequireProblem("", "second cluster")
 		}
+
+		s := with.use()
+		s.Halt(slices.DeleteFunc(slices.Clone(s.Machines), func(m *nodetest.Machine) bool {
+			self := m.Config.Self()
+			return with.m.Node(self.NodeID()).GetAddress() == self.Address
+		}))
+		require.NoError(t, s.Client("").WaitHealthy(t.Context(), 10*time.Minute), "once the other's cells 0 are stopped")
+		_, err := s.Client("").GC(t.Context())
+		require.NoError(t, err)
+		with.requireRestores()
 	})
 }
 

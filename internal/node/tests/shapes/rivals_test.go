@@ -169,33 +169,23 @@ func sidesOf(s *nodetest.Steered, crosswise bool) (sides [vault.Sites][]*nodetes
 	return sides
 }
 
-// replaceBothCellsZero cuts the sides apart, and has each try to replace the other's cell 0.
-func replaceBothCellsZero(t *testing.T, crosswise bool) (refusals []error) {
+// The other cells would later merge the two maps, and leave a pair of cells that had acknowledged backups.
+func TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero(t *testing.T) {
+	t.Parallel()
 	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
-		sides := sidesOf(s, crosswise)
+		sides := sidesOf(s, false)
 		nodetest.Split(sides[0], sides[1])
 		time.Sleep(nodetest.SettleTime)
+		var refusals []error
 		for at, name := range nodetest.SiteNames {
 			change := s.WithNodes(&client.Reshaping{Lost: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
 			if _, err := s.ClientAmong(name, sides[at]).Reshape(t.Context(), change); err != nil {
 				refusals = append(refusals, err)
 			}
 		}
+		require.Len(t, refusals, 1)
+		require.ErrorContains(t, refusals[0], "may only be cut off")
 	})
-	return refusals
-}
-
-// The other cells would later merge the two maps, and retire a pair of cells that had acknowledged backups.
-func TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero(t *testing.T) {
-	t.Parallel()
-	refusals := replaceBothCellsZero(t, false)
-	require.Len(t, refusals, 1)
-	require.ErrorContains(t, refusals[0], "may only be cut off")
-}
-
-func TestKnownBug_F268_BothCellsZeroAreReplacedInACrosswiseCut(t *testing.T) {
-	t.Parallel()
-	knowntest.Expect(t, len(replaceBothCellsZero(t, true)) > 0, "only one side of any cut replaces the other's cell 0")
 }
 
 func TestR8_CellsThatAreLostCrosswiseCanBeReplaced(t *testing.T) {
