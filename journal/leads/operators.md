@@ -14,3 +14,7 @@ Testers (models) left these.
 | If the first administrator from the secrets file never connected, a later one may raise no alert. | Not settled | By reading: `enrol.Report` spares the first credential that it meets with the name `admin` and no other role. Any other raises the alert. |
 | If `cell add` splits a source after all, through a client of 0.6.0 or while a site is away, the first backup of a series in the new cell raises no ransomware alarm. | Not settled | Not run. Only its size and emptiness are known to be compared across cells (F301). |
 | An erasure just after a restart waits up to 10 s while replaced nodes' addresses are silent. | Not settled | It took 8 s once. It comes from the fix of F264. |
+| A site's rehearsal result leaves `status` and the metrics while that site is down, which ends its alert. | Meant, by reading | Only that site's leader reports it. The outage has an alert of its own, and a failure is back with the site ([T33](../bugs/T33-failed-rehearsal-forgotten.md)). The manual now says so. |
+| An upgrade forgets the failed jobs of machines that are off. | No fix possible | Release 0.6.0 kept them only in memory, so they end before the new program starts. |
+| A locked backup that is damaged at both sites keeps `status` at `data-lost`, so every replacement needs `--accept-loss`. | Not settled | No fix was tried. The flag then also waives losses that could be avoided, though never the refusal of a working site ([F383](../bugs/F383-rotten-pack-made-a-site-lost.md)). Read the refusal's list before adding it. |
+| With three nodes' folders unwritable, a backup takes over 5 minutes to exit 5. | Meant, by reading | Those nodes answer, so the client repeats the step for the 5 minutes that `backup-reference.md` gives. |
