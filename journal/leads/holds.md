@@ -22,7 +22,7 @@
 | A name that was revoked before spares no parked backup at its next revocation. | It happens, on the safe side. | The backups are kept, and an officer admits them. The manual says so. |
 | A hold at one site, or its marks, are lost with the state folders of half of the cell. | A limit. | That is [X1](../bugs/X1-whole-machines-go-back.md): nothing that is left has heard of it. |
 | Two restarted sites that have each revoked alone both refuse `credential list`. | Shown, and fixed. | [F196](../bugs/F196-both-sites-refused-to-list-credentials.md) |
-| A lone hold on a source that is later than an erasure, and then old disks and `accept-old`, hold that erasure back. | Seen once by a tester, and on the safe side. | The old log cannot tell which came first, and the guard keeps data in doubt. |
+| A lone hold on a source that is later than an erasure, and then old disks and `accept-old`, hold that erasure back. | Seen once by a tester, and on the safe side. | The old log cannot tell which came first, and the guard keeps data in doubt: [F326](../bugs/F326-later-hold-held-an-erasure-back.md). |
 | A lone hold may end on the twin's tombstone before that is adopted. | It cannot after a start, by reading. | A cell calls its twin about holds only once it has compared itself (`rebuild/gate.go`), and has adopted all tombstones by then. |
 | A revocation that was made alone may never count as shared, so old images that lack only that would pass. | True by reading, and it gives no wrong answer. | Only a list of credentials shows it, and that is checked against all records. A thief's client would skip any check. |
 | A node of 0.6.0 that grants a job's request may put its paths into the audit trail. | True by reading, and it has no fix. | That release's own code writes the entry. It ends once every node of cell 0 is upgraded. |

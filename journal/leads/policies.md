@@ -41,3 +41,4 @@
 | A torn file is no gap, so a torn copy may displace the whole one on a machine that is always incomplete. | Fixed | [F202](../bugs/F202-last-whole-copy-expired.md) |
 | After fast clocks and a cut of 2.4 s, a parked backup was listed after its source's newer one. | Not settled | Seen once, before [F208](../bugs/F208-object-left-no-room-for-parked.md) was fixed, which may have been the cause. |
 | The habit for files that come back does not fade between returns, so after two such alarms a third may be missed. | Fixed | [F325](../bugs/F325-habit-of-returns-never-lapsed.md) |
+| An alarm on a parked backup was withdrawn after the cut, and `last-normal` gave encrypted files. | As the manual says | Two schedules replaced 27% and 32% of sources with only ten or so full backups, whose habit had not yet faded from 20%. Without the cut and the quick job, neither raises an alarm either. One is raised only if the quick backup in between is absent, since the habit against that one has faded further. |
