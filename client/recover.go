@@ -57,7 +57,7 @@ type RecoveredSource struct {
 	Err          error // with NotRecovered
 	// Beside is a recent backup of other paths, and Parked a newer one that is not saved yet. Neither is restored.
 	Beside, Parked *Listing
-	// Fuller is a recent backup of the same paths that leaves out less than Backup, as a full job's does beside a quick one's.
+	// Fuller is a recent backup of the same paths that may have what Backup leaves out, as a full job's does beside a quick one's.
 	Fuller *Listing
 	// Omitted holds the tops of Beside and of the other such backups.
 	Omitted []string

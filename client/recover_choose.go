@@ -175,7 +175,11 @@ func (c *Client) chooseAnew(ctx context.Context, t *task, journal *recovery.Jour
 	case err != nil:
 	case step.LastNormal:
 		chosen, err = c.lastNormal(ctx, chosen, step.AlarmsSince, step.Saved != "")
-		t.Fuller = nil // it was the newest's, and lastNormal weighs what each leaves out
+		if err == nil && chosen.ID != newest.ID {
+			var recent []*Listing
+			recent, err = c.recentUpTo(ctx, chosen)
+			t.Fuller = fullerAmong(recent, chosen)
+		}
 	default:
 		t.Parked = c.NewerParked(ctx, chosen, step.At)
 	}

@@ -208,9 +208,7 @@ func (c *Client) othersBeside(ctx context.Context, all []*Listing, chosen *Listi
 // checkOneSeries refuses a step whose Saved, which may be empty, takes in other series that are saved in turn with the
 // chosen backup's. It notes in the task any others that it takes in.
 func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) error {
-	recent, err := c.listAll(ctx, &api.ListRequest{
-		Source: chosen.Source, Since: milliOf(chosen.Created.Add(-seriesWindow)), Until: milliOf(chosen.Created),
-	})
+	recent, err := c.recentUpTo(ctx, chosen)
 	if err != nil {
 		return err
 	}
@@ -253,14 +251,23 @@ func (c *Client) checkOneSeries(ctx context.Context, t *task, chosen *Listing) e
 	return nil
 }
 
-// fullerAmong returns the last backup of chosen's series that leaves out less than it does, or nil.
-func fullerAmong(all []*Listing, chosen *Listing) *Listing {
+// fullerAmong returns a backup of chosen's series that may have something which chosen leaves out, or nil.
+// That is the last such one, unless an earlier one leaves out less still.
+func fullerAmong(all []*Listing, chosen *Listing) (fuller *Listing) {
 	for _, l := range slices.Backward(all) {
-		if l.Series == chosen.Series && l.omits.Within(chosen.omits) && !chosen.omits.Within(l.omits) {
-			return l
+		if l.Series != chosen.Series || chosen.omits.Within(l.omits) {
+			continue
+		}
+		if fuller == nil || l.omits.Within(fuller.omits) && !fuller.omits.Within(l.omits) {
+			fuller = l
 		}
 	}
-	return nil
+	return fuller
+}
+
+// recentUpTo lists a source's backups within seriesWindow before one of them, and that one.
+func (c *Client) recentUpTo(ctx context.Context, last *Listing) ([]*Listing, error) {
+	return c.listAll(ctx, &api.ListRequest{Source: last.Source, Since: milliOf(last.Created.Add(-seriesWindow)), Until: milliOf(last.Created)})
 }
 
 // maxNamed bounds the other series that a refusal names.

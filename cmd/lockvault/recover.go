@@ -208,7 +208,7 @@ func (a *app) notePassedOver(r *client.Recovery) {
 				human.Name(s.Source), someOf(s.Omitted), s.Beside.ID, human.Time(s.Beside.Created))
 		}
 		if s.Fuller != nil && s.State == client.Recovered {
-			a.note("%s's backup leaves out more than backup %s of %s; if you need those files too, restore them from that one",
+			a.note("%s's backup leaves out files that backup %s of %s may have; if you need those files too, restore them from that one",
 				human.Name(s.Source), s.Fuller.ID, human.Time(s.Fuller.Created))
 		}
 		a.noteParked(s.Parked)

@@ -5,6 +5,7 @@ package backups
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,20 @@ func TestF342_NamesThatWereSavedOnceAreNotCalledBackWithOne(t *testing.T) {
 		require.Equal(t, 2, recovered(""))
 		require.Zero(t, recovered(", saved: '*.sql'"), "one of these may have taken over from the other")
 	}
+}
+
+func TestF353_ANameThatARepeatHasSavedOnceCountsToo(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	plan := writePlan(t, "{sources: logs, to: %s}", t.TempDir())
+	save := func(name string, flags ...string) {
+		c.OK(slices.Concat([]string{"backup", "--source", "logs", "--stdin-name", name}, flags, []string{"--", "echo", name})...)
+	}
+	save("a.log")
+	save("b.log")
+	c.OK("recover", plan, "--rehearse")
+	save("a.log", "--once")
+	require.Equal(t, 2, c.Run("recover", plan).Code)
 }
 
 func TestF344_ARepeatTakesNoNewerBackupWhenItsOwnHasGone(t *testing.T) {
@@ -90,10 +105,11 @@ func TestF347_ARecoveryOfAQuickBackupNamesTheFullOne(t *testing.T) {
 		require.Zero(t, result.Code, result.Stderr)
 		return result.Stderr
 	}
-	full := c.Backup(live, "ward").ID
+	full := c.Backup(live, "ward", "--exclude", "core").ID
 	c.Backup(live, "ward", "--exclude", "scans")
 	require.Contains(t, recovered(), full)
 	require.Contains(t, recovered("--rehearse"), full)
+	require.Contains(t, recovered("--last-normal"), full)
 
 	out := folders(t, "in-the-way")
 	plan := writePlan(t, "{sources: ward, to: %s}", out)

@@ -9,9 +9,22 @@ import (
 )
 
 // OtherWays returns the real paths outside a folder at which other mounts show it, or something in it.
-// It takes the folder's real path.
-func OtherWays(folder string) (ways []string) {
+// It takes the folder's real path. A whole file system that is mounted under it counts as its own. A folder that is bound there does not.
+func OtherWays(folder string) []string {
 	table, _ := mountinfo.GetMounts(nil) // not every system has one
+	ways := otherWays(table, folder)
+	for _, m := range table {
+		if _, inside := below(folder, m.Mountpoint); inside && m.Root == "/" {
+			ways = append(ways, otherWays(table, m.Mountpoint)...)
+		}
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ways))), func(way string) bool {
+		_, inside := below(folder, way)
+		return inside
+	})
+}
+
+func otherWays(table []*mountinfo.Info, folder string) (ways []string) {
 	for _, own := range table {
 		rest, holds := below(own.Mountpoint, folder)
 		if !holds {
@@ -30,8 +43,7 @@ func OtherWays(folder string) (ways []string) {
 			} else {
 				continue
 			}
-			// Either may be hidden by another mount.
-			if _, inside := below(folder, way); !inside && !slices.Contains(ways, way) && sameFile(way, shown) {
+			if sameFile(way, shown) { // either may be hidden by another mount
 				ways = append(ways, way)
 			}
 		}

@@ -38,13 +38,21 @@ func TestF346_NoJobComesUponTheSecretsUnderAnotherName(t *testing.T) {
 	require.Equal(t, []string{"notes"}, filesOf("/to-srv", "/etc/linked"))
 
 	t.Run("bind mounts", func(t *testing.T) {
-		for point, shown := range map[string]string{"/jail/above": "/etc", "/jail/same": "/etc/lockvault", "/jail/part": "/etc/lockvault/tls"} {
+		mountAt := func(point, shown, kind string, flags uintptr) {
 			require.NoError(t, os.MkdirAll(root+point, 0o700))
-			if unix.Mount(root+shown, root+point, "", unix.MS_BIND, "") != nil {
+			if unix.Mount(root+shown, root+point, kind, flags, "") != nil {
 				t.Skip("this needs root")
 			}
 			t.Cleanup(func() { require.NoError(t, unix.Unmount(root+point, unix.MNT_DETACH)) })
 		}
+		mountAt("/etc/lockvault/unit", "", "tmpfs", 0)
+		require.NoError(t, os.WriteFile(root+"/etc/lockvault/unit/key", nil, 0o600))
+		mountAt("/etc/lockvault/commands", "/srv", "", unix.MS_BIND)
+		require.Contains(t, filesOf("", "/etc/lockvault"), "srv/notes")
+		mountAt("/jail/above", "/etc", "", unix.MS_BIND)
+		mountAt("/jail/same", "/etc/lockvault", "", unix.MS_BIND)
+		mountAt("/jail/part", "/etc/lockvault/tls", "", unix.MS_BIND)
+		mountAt("/jail/unit", "/etc/lockvault/unit", "", unix.MS_BIND)
 		require.Equal(t, []string{"above/hosts"}, filesOf("/jail", "/etc/lockvault"))
 		require.Equal(t, []string{"hosts"}, filesOf("/jail/above", "/etc/lockvault"))
 		require.Equal(t, []string{"hosts"}, filesOf("/etc", "/jail/same"))
