@@ -106,6 +106,7 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *
 	charge.OnlyCell = elsewhere.Backups == 0 && s.noneBegunEarlier(ctx, b.Source)
 	needed := elsewhere.Bytes + record + charge.Added
 	now, err = s.refine(ctx, b.Source, func(a *catalog.Account) bool { return a.AtMost+needed <= limit || a.AtLeast+needed > limit })
+	asSet := limit
 	if err == nil && now.AtMost+needed > limit && api.IsBucket(b.Source) {
 		now, limit, err = s.allowForParts(ctx, b, charge, needed, limit)
 	}
@@ -116,7 +117,7 @@ func (s *Service) judge(ctx context.Context, b Backup, limit uint64, elsewhere *
 		return nil, vault.Errorf(vault.Busy, "other backups of %q have filled half of its quota meanwhile", b.Source)
 	}
 	if now.AtMost+needed > limit {
-		return nil, overQuota(b.Source, limit, now.AtLeast+elsewhere.Bytes)
+		return nil, overQuota(b.Source, asSet, now.AtLeast+elsewhere.Bytes)
 	}
 	charge.Allowance = &catalog.Allowance{After: now.newest, Bytes: limit - now.AtMost - needed}
 	return charge, nil

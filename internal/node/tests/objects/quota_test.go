@@ -33,3 +33,17 @@ func TestF64_AnObjectThatFitsIsTakenBeforeAnothersPartsAreDropped(t *testing.T) 
 		require.ErrorIs(t, err, vault.Full)
 	})
 }
+
+func TestF354_ARefusedCompletionNamesTheQuotaAsItWasSet(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
+		require.NoError(t, s.Client("").SetQuota(t.Context(), client.Quota{Sources: source, Bytes: 5 << 20}))
+		id := s.mustPut(s.east, &objects.Put{Object: &api.Object{Kind: api.Object_UPLOAD, Key: []byte("joined")}}).Backup.Id
+		part := partOf(id, "joined", "a")
+		part.Body = io.LimitReader(rand.NewChaCha8([32]byte{}), 3<<20)
+		u := upload{id, s.mustPut(s.east, part)}
+		s.mustPut(s.east, text("between", "so that the object is not charged against its own part"))
+		require.NoError(t, s.Client("").SetQuota(t.Context(), client.Quota{Sources: source, Bytes: 2 << 20}))
+		_, err := s.east.Put(t.Context(), u.completion())
+		require.ErrorContains(t, err, "its quota of 2.0 MiB")
+	})
+}
