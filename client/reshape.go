@@ -78,9 +78,17 @@ func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
 			}
 		}
 	}
-	if status != nil && slices.Contains(cells, 0) && !change.AcceptLoss && c.cluster.RevokedAlone(ctx, old) {
+	if status == nil || change.AcceptLoss {
+		return context.Cause(ctx)
+	}
+	if slices.Contains(cells, 0) && c.cluster.RevokedAlone(ctx, old) {
 		return vault.Errorf(vault.Failed, "nothing was replaced: %s has revoked credentials that would work again. "+
 			"Mend the link between the sites, or go on with --accept-loss and revoke them anew", status.Name)
+	}
+	if ahead := c.cluster.CellsAhead(ctx, old, cells); len(ahead) > 0 && ctx.Err() == nil {
+		return vault.Errorf(vault.Failed, "nothing was replaced, since that could drop the last copies: cell %d at %s has backups or changes "+
+			"that the other site does not show, so that one may be on old disks. Start the nodes that are down and mend the link between the sites, "+
+			"or give those up with --accept-loss", ahead[0], status.Name)
 	}
 	return context.Cause(ctx)
 }

@@ -1,0 +1,57 @@
+package shapes_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// East is on images of whole machines, and only the client reaches the three nodes that still run at west.
+func TestR8_ASiteIsNotReplacedThroughOneThatTheClientCanSeeToBeOld(t *testing.T) {
+	t.Parallel()
+	for name, since := range map[string]func(*nodetest.Steered, client.BackupID) error{
+		"nothing": nil,
+		"a backup": func(s *nodetest.Steered, _ client.BackupID) error {
+			s.Save("west", "later")
+			return nil
+		},
+		"an erasure": func(s *nodetest.Steered, id client.BackupID) error {
+			_, err := s.Client("").Erase(s.T.Context(), id)
+			return err
+		},
+		"a hold": func(s *nodetest.Steered, id client.BackupID) error {
+			_, err := s.Client("").Hold(s.T.Context(), id, "inquest", "the coroner asks")
+			return err
+		},
+		"a policy": func(s *nodetest.Steered, _ client.BackupID) error {
+			s.SetPolicy(time.Hour, 0)
+			return nil
+		},
+		"a quota": func(s *nodetest.Steered, _ client.BackupID) error {
+			return s.Client("").SetQuota(s.T.Context(), client.Quota{Sources: "*", Bytes: 1 << 30})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				id := s.Save("east", "records")
+				nodetest.RestartCutOff(s, func() {
+					if since != nil {
+						require.NoError(t, since(s, id))
+					}
+				})
+				s.Halt(s.Site(1)[3:])
+				time.Sleep(nodetest.SettleTime)
+				admin, change := s.Client("east"), replacing(s, 1)
+				if since != nil {
+					require.ErrorContains(t, admin.ConfirmLost(t.Context(), change), "may be on old disks")
+					change.AcceptLoss = true
+				}
+				require.NoError(t, admin.ConfirmLost(t.Context(), change))
+			})
+		})
+	}
+}
