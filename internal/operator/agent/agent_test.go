@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -59,5 +60,22 @@ func TestF403_AChangeTriesAJobAtOnceOnlyIfItHasFailed(t *testing.T) {
 		mended.Jobs[0].Paths = []string{"/b"}
 		a.obey(mended)
 		require.Equal(t, !saved, a.nextDue() != nil)
+	}
+}
+
+func TestF357_AJobThatIsMendedWhileItFailsIsTriedAtOnce(t *testing.T) {
+	for _, mend := range []bool{false, true} {
+		a, stop := agentIn(t, t.TempDir())
+		t.Cleanup(stop)
+		a.obey(orders(""))
+		a.Connect = func() (*client.Client, error) {
+			if mended := orders(""); mend {
+				mended.Jobs[0].Paths = []string{"/b"}
+				a.obey(mended)
+			}
+			return nil, client.Unavailable
+		}
+		a.run(t.Context(), a.Tasks[0])
+		require.Equal(t, mend, a.nextDue() != nil)
 	}
 }

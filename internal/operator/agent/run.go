@@ -56,6 +56,9 @@ func (a *agent) run(ctx context.Context, t *task) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t.end(began, wallClock(), result != nil)
+	if result == nil && !proto.Equal(t.Job, job) { // the failure says nothing of the job as it is now
+		t.Asked, t.Failures, t.notBefore = true, 0, time.Time{}
+	}
 	t.Saved = nil
 	if result != nil && !result.Parked && proto.Equal(t.Job, job) {
 		t.Saved = shown.saved()
