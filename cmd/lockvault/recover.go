@@ -165,19 +165,24 @@ func (a *app) recover(ctx context.Context, c *client.Client, plan *client.Recove
 func adviceAfter(r *client.Recovery) string {
 	const repeat = "run the same command again to carry on"
 	const chooseAnother = `a repeat takes the same damaged backup, so restore an earlier one by its ID, or give its step an earlier "at"`
-	damaged, others := false, false
+	const mend = "mend the plan, and "
+	damaged, refused, others := false, false, false
 	for _, s := range r.Sources {
 		if client.KindOf(s.Err) == client.Damaged {
 			damaged = true
 		} else if s.State != client.Recovered {
-			others = true
+			others, refused = true, refused || client.KindOf(s.Err) == client.Invalid
 		}
+	}
+	next := repeat
+	if refused {
+		next = mend + repeat
 	}
 	switch {
 	case !damaged:
-		return repeat
+		return next
 	case others:
-		return chooseAnother + "; for the other sources, " + repeat
+		return chooseAnother + "; for the other sources, " + next
 	}
 	return chooseAnother
 }

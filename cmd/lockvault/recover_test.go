@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,5 +22,12 @@ func TestF340_ARecoveryAdvisesARepeatOnlyWhereOneCanHelp(t *testing.T) {
 		require.NotContains(t, advice(back, other), earlier)
 		require.Contains(t, advice(lost, other), repeat)
 		require.Contains(t, advice(lost, other), earlier)
+	}
+}
+
+func TestF356_ARefusedStepIsToBeMendedBeforeARepeat(t *testing.T) {
+	for kind, toMend := range map[error]bool{client.Invalid: true, client.Unavailable: false} {
+		advice := adviceAfter(&client.Recovery{Sources: []client.RecoveredSource{{State: client.NotRecovered, Err: kind}}})
+		require.Equal(t, toMend, strings.HasPrefix(advice, "mend the plan"), advice)
 	}
 }
