@@ -1,6 +1,6 @@
 # F210: One of many mounts goes unnoticed while jobs overlap
 
-Partly fixed. It is open where the mounts lie under more than 16 named paths. It needs level 3 and a new client. It is what [F209](F209-overlapping-jobs-forgot-one-of-many-mounts.md) left.
+Partly fixed. It is open where the mounts lie under more than 16 named paths, and in the cases of [F355](F355-sums-brought-back-a-retired-mount.md). It needs level 3 and a new client. It is what [F209](F209-overlapping-jobs-forgot-one-of-many-mounts.md) left.
 
 **Found by** a developer (a model), while fixing that.
 
@@ -14,6 +14,6 @@ Partly fixed. It is open where the mounts lie under more than 16 named paths. It
 
 **Open.** A record has sums for 16 folders, so with more named paths among its jobs a sum's folder may lie above them. Such a sum may cover another job's mounts, and is not taken: after one job had accepted a retired mount, the other would hand it back.
 
-**Cost.** The sums in the answer to a `Begin`, at under a byte for each mount. If two jobs save such a folder, a retired mount must be accepted with `--allow-empty` for both, as one with a recorded path must.
+**Cost.** The sums in the answer to a `Begin`, at under a byte for each mount.
 
 **Tests.** `TestF210_OneOfManyMountsIsMissedThatGoesWithItsFolderWhileJobsOverlap` for the client, and `TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey` for the nodes. With the real programs and 60 mounts, exit 0 became exit 7. `TestKnownBug_F210_OneOfManyMountsUnderManyPathsGoesWithItsFolderWhileJobsOverlap` shows the rest.

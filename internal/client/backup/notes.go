@@ -144,9 +144,10 @@ func (r *run) startReview() {
 }
 
 // expectMounts tells the review of the parent's mounts, and of those that the last backup of the same paths had.
-func (r *run) expectMounts(ofSeries *api.Coverage) {
+func (r *run) expectMounts(ofSeries *api.Coverage, parentsPaths [][]byte) {
 	r.review.Expect(r.parent.coverage)
 	r.review.ExpectOwn(ofSeries, r.parent.coverage.GetMounts())
+	r.review.ExpectOwnSums(ofSeries.GetMountSums(), parentsPaths)
 	if r.AllowEmpty {
 		r.review.AcceptMissing()
 		return

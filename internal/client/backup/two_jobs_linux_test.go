@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/client/source"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
@@ -147,4 +148,76 @@ func TestKnownBug_F210_OneOfManyMountsUnderManyPathsGoesWithItsFolderWhileJobsOv
 	g.ownMounts, g.backups = g.backups[0].manifest.Coverage, nil
 	require.Empty(t, g.paths(source.Filter{}, nil, other))
 	knowntest.Expect(t, len(g.paths(source.Filter{}, nil, named...)) > 0, "a missing mount is named")
+}
+
+// turnJob runs one of several that take turns, each with its own last backup's mounts.
+type turnJob struct {
+	g      *gateway
+	path   string
+	filter source.Filter
+	last   *api.Coverage
+}
+
+func (j *turnJob) run(adjust func(*Job, *source.Disk)) (notes []string) {
+	j.g.ownMounts = j.last
+	notes = j.g.paths(j.filter, adjust, j.path)
+	j.last = j.g.backups[len(j.g.backups)-1].manifest.Coverage
+	return notes
+}
+
+// retireUnderTwoJobs makes a job for a folder of mounts and one for the folder above, runs both, and removes a mount.
+func retireUnderTwoJobs(t *testing.T, mounts int) (inner, outer *turnJob) {
+	g, dir := newGateway(t, 1024), t.TempDir()
+	inner, outer = &turnJob{g: g, path: dir + "/vols"}, &turnJob{g: g, path: dir}
+	var point string
+	var unmount func()
+	for i := range mounts {
+		point = fmt.Sprintf("%s/vols/%s%02d", dir, strings.Repeat("x", 200), i)
+		unmount = mountMemory(t, point)
+		writeFiles(t, point, map[string]string{"chart": "1"})
+	}
+	require.Empty(t, inner.run(nil))
+	require.Empty(t, outer.run(nil))
+	unmount()
+	require.NoError(t, os.Remove(point))
+	require.NotEmpty(t, inner.run(nil))
+	require.Empty(t, inner.run(accept))
+	return inner, outer
+}
+
+func TestF355_NoSumBringsBackAMountThatAnotherJobHasAccepted(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	inner, outer := retireUnderTwoJobs(t, 60)
+	require.Empty(t, outer.run(nil))
+	require.Empty(t, inner.run(nil))
+
+	inner, outer = retireUnderTwoJobs(t, 60)
+	third := &turnJob{g: inner.g, path: t.TempDir()}
+	writeFiles(t, third.path, map[string]string{"f": "3"})
+	require.Empty(t, third.run(nil))
+	outer.filter.Exclude = []string{"x*"}
+	require.Empty(t, outer.run(nil))
+}
+
+func TestKnownBug_F358_TwoJobsHandARetiredMountBackAndForth(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	inner, outer := retireUnderTwoJobs(t, 3)
+	outer.run(nil)
+	inner.run(nil)
+	require.Empty(t, outer.run(accept))
+	knowntest.Expect(t, len(inner.run(nil)) == 0, "a mount that each job has accepted is forgotten")
+}
+
+func TestF358_JobsThatAcceptAMountOneAfterTheOtherForgetIt(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	inner, outer := retireUnderTwoJobs(t, 3)
+	require.Empty(t, outer.run(accept))
+	require.Empty(t, inner.run(nil))
+	require.Empty(t, outer.run(nil))
 }

@@ -63,7 +63,6 @@ func (r *Review) ExpectOwn(own *api.Coverage, expected []*api.Mount) {
 		}
 	}
 	r.recognizeAboveNamed()
-	r.expectOwnSums(own.GetMountSums())
 }
 
 // AcceptMissing has Finish forget the missing mounts of which it would have told. Those of other paths stay expected.

@@ -197,13 +197,21 @@ func solveSums(all []*api.MountSums, present []string) (s summed) {
 	return s
 }
 
-// expectOwnSums adds the sums of the last backup of the same paths that show a missing mount, where no other job's can be
-// the cause: their folders lie in the named paths.
-func (r *Review) expectOwnSums(own []*api.MountSums) {
+// ExpectOwnSums follows Expect. It adds the sums of the last backup of the same paths that show a missing mount, where those
+// are this job's alone: it walks all that they stand for, and the parent, which may have accepted one, was not given their folder.
+func (r *Review) ExpectOwnSums(own []*api.MountSums, parentsPaths [][]byte) {
 	d, s := r.disk, &r.summed
+	isLeftOut := func(point string) bool { return len(d.under(point)) == 0 }
 	for _, u := range solveSums(own, slices.Collect(maps.Keys(d.mounts))).unsolved {
 		isKnown := func(other *unsolved) bool { return other.folder == u.folder && bytes.Equal(other.group, u.group) }
-		if len(u.present) <= maxCandidates && d.savesAllOf(u.folder) && !slices.ContainsFunc(s.unsolved, isKnown) {
+		isShared := func(named []byte) bool {
+			path := strings.TrimSuffix(string(named), "/")
+			return tree.Within(path, u.folder) || tree.Within(u.folder, path)
+		}
+		switch {
+		case len(u.present) > maxCandidates, slices.ContainsFunc(s.unsolved, isKnown):
+		case !d.savesAllOf(u.folder), slices.ContainsFunc(u.present, isLeftOut), slices.ContainsFunc(parentsPaths, isShared):
+		default:
 			s.unsolved = append(s.unsolved, u)
 		}
 	}
