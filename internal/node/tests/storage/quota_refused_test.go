@@ -3,6 +3,7 @@ package storage_test
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,7 @@ func TestStatusNamesASourceThatItsQuotaRefuses(t *testing.T) {
 		require.ErrorIs(t, err, client.Full)
 		require.Contains(t, warningsOf(s), `"greedy"`)
 		s.Save("east", "greedy")
+		synctest.Wait() // The node that refused may be a follower, which applies the commit in this same instant.
 		require.Empty(t, warningsOf(s))
 	})
 }
