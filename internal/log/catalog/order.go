@@ -14,7 +14,8 @@ import (
 // order holds only among those of its own site, and it gets its lasting one when it is committed:
 //
 //   - It goes after all that its site had when it was parked, and before all that its site has made since.
-//   - Dates order it among the other site's. Both sites may be committing at once, so both turn dates into orders alike.
+//   - Dates order it among the other site's, and among its own site's that old disks had forgotten.
+//     Both sites may be committing at once, so both turn dates into orders alike.
 //   - Its Placing says how wrong those dates may be, and policies keep what either order would.
 
 const (
@@ -96,9 +97,9 @@ func (b *Backup) cameAfter(other *Backup, date, apart int64) bool {
 		return other.Placing.Date < date
 	case other.Unparked != 0:
 		return other.Created < date
-	case sameSite:
+	case sameSite && !other.Adopted():
 		return false
-	default: // it needed both sites, so it is older only if its commit was in doubt throughout
+	default: // it needed both sites, so it is older only if its commit was in doubt throughout, or this site had forgotten it
 		return other.Created+max(other.Timing.GetDatedEarly(), apart) < date
 	}
 }

@@ -72,6 +72,16 @@ func TestR24_AParkedBackupStaysAfterAllThatItFollowedWhenOneIsErased(t *testing.
 	})
 }
 
+func TestR24_ABackupThatIsParkedOnOldDisksFollowsThoseThatItsSiteForgot(t *testing.T) {
+	nodetest.WithSites(t, 1, func(_ *testing.T, c nodetest.TwoSites) {
+		want := []client.BackupID{c.Save("east", "ward")}
+		nodetest.RestartCutOff(c.Steered, func() { want = append(want, c.Save("east", "ward")) })
+		want = append(want, c.ParkNoise("east", "ward", 1))
+		c.Heal()
+		requireOrder(c, append(want, c.Save("east", "ward"))...)
+	})
+}
+
 func TestR24_ASiteThatReturnsWithWrongClocksMovesNoParkedBackupsDates(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, by := range []time.Duration{-2 * day, 200 * day} {
