@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func writePlan(t *testing.T, steps string, args ...any) string {
@@ -56,6 +57,18 @@ func TestF353_ANameThatARepeatHasSavedOnceCountsToo(t *testing.T) {
 	c.OK("recover", plan, "--rehearse")
 	save("a.log", "--once")
 	require.Equal(t, 2, c.Run("recover", plan).Code)
+}
+
+func TestKnownBug_F353_ARepeatWithAKeepLeavesNoSign(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	for _, flags := range [][]string{nil, {"--once"}} {
+		for _, name := range []string{"2026-01-01.log", "2026-01-02.log"} {
+			c.OK(slices.Concat([]string{"backup", "--source", "logs", "--keep", "30d", "--stdin-name", name}, flags, []string{"--", "echo", name})...)
+		}
+	}
+	result := c.Run("recover", writePlan(t, "{sources: logs, to: %s}", t.TempDir()))
+	knowntest.Expect(t, result.Code == 2, "a recovery does not pass one of two names that were saved once for both")
 }
 
 func TestF344_ARepeatTakesNoNewerBackupWhenItsOwnHasGone(t *testing.T) {

@@ -1,6 +1,6 @@
 # F353: A recovery overlooked names that only a repeat had saved with `--once`
 
-Fixed.
+Partly fixed. It stays open where both the backup and its repeat had `--keep`, which needs a new sign in the catalog. That was not tried.
 
 **Found by** a tester of the fixes (a model).
 
@@ -12,4 +12,4 @@ Fixed.
 
 **Cost.** None.
 
-**Test.** `TestF353_ANameThatARepeatHasSavedOnceCountsToo`.
+**Test.** `TestF353_ANameThatARepeatHasSavedOnceCountsToo`, and `TestKnownBug_F353_ARepeatWithAKeepLeavesNoSign` for the rest.
