@@ -10,8 +10,10 @@ Fixed.
 
 **Fix.** It goes by the run time that [F402](F402-approval-outlives-its-week.md) put into the record.
 
+**What failed.** At first ties went by the date. The run time moves in ticks of about 30 s, so a tester (a model) saw the script fail in 2 runs of 10. Each request now gets a run time just after the last one's.
+
 **Options.** Used approvals could give way first. But a used one still covers the rest of a case's erasures, and the further tries of its request.
 
 **Cost.** None.
 
-**Test.** `TestF382_TheOldestRequestGivesWayThoughAClockHasGoneBack`.
+**Tests.** `TestF382_TheOldestRequestGivesWayThoughAClockHasGoneBack` and `TestF382_RequestsOfOneTickGiveWayInTheirOrder`.

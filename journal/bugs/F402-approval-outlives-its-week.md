@@ -8,7 +8,7 @@ Fixed. Release 0.6.0 has it too.
 
 **Cause.** An approval ended by its date alone.
 
-**Fix.** It also ends once its judge has run for 7 days. A grant takes that run time from its ticket, since either site may handle it. One that is dated over a day ahead does not serve. That alone would not do, since it would serve again once its date came.
+**Fix.** It also ends once its judge has run for 7 days. A grant takes that run time from its ticket, since either site may handle it. One whose request and grant are both dated over a day ahead does not serve ([F386](F386-grant-under-differing-clocks.md) narrowed that). That alone would not do, since it would serve again once its date came.
 
 **Cost.** One more field in an approval, which older nodes ignore. What was granted under fast clocks must be granted again once they are put right.
 

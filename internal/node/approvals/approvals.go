@@ -148,7 +148,7 @@ func (s *Service) grant(ctx context.Context, from *vault.Identity, asked *api.Gr
 			return err
 		}
 		// The ticket has the judge's run time, whichever site this is.
-		a.GrantedBy, a.Granted, a.RunTime = api.CallerOf(from), l.now, asked.Ticket.GetIssued()
+		a.GrantedBy, a.Granted, a.RunTime = api.CallerOf(from), l.now, max(asked.Ticket.GetIssued(), 1)
 		a.Suspensions = s.suspensionsOf(a.GrantedBy)
 		l.approvals.save(a)
 		detail := fmt.Sprintf("%s: %q may %s", a.Id, a.By.GetName(), headline(a))

@@ -86,7 +86,7 @@ func (s *Service) countOfficers(state rsm.Reader, act *api.GuardedAct) int {
 }
 
 func (s *Service) open(tx *records.Tx) *ledger {
-	var runTime int64
+	runTime := int64(notTheJudge)
 	if s.Peers.Self().SiteID() == records.Home {
 		s.Log.View(func(state rsm.Reader) { runTime = catalog.Now(state).RunTime })
 	}

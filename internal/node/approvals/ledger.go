@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/audit"
@@ -22,13 +23,17 @@ const (
 	maxTextBytes = 32 << 10
 
 	idBytes = 5
+
+	notTheJudge = -1
+	// The run time moves in ticks. The requests of one tick follow it by a nanosecond each, and stay within tickLead.
+	tickLead = int64(time.Millisecond)
 )
 
 // ledger decides on an act within one change to the records. Whatever it writes has an audit event.
 type ledger struct {
 	tx        *records.Tx
 	now       int64
-	runTime   int64 // of the cell that judges these approvals, or 0 at another
+	runTime   int64 // of the cell that judges these approvals, or notTheJudge
 	approvals *table[api.Approval, *api.Approval]
 	limit     int // of approvals
 	events    []*audit.Event
@@ -41,10 +46,17 @@ func openLedger(tx *records.Tx, now, runTime int64, stands func(*api.Approval) b
 	return l
 }
 
-// lapsed goes by the date or the run time, whichever ends first. A date that lies ahead came from wrong clocks, and proves no age.
+// lapsed goes by the date or the run time, whichever ends first. The judge also drops an approval that was asked for and
+// granted under dates that now lie ahead. Either date alone, or the other site's view, may only show that the sites' clocks differ.
 func (l *ledger) lapsed(a *api.Approval) bool {
-	left := a.Ends() - l.now
-	return left <= 0 || left > (api.ApprovalLife+day).Milliseconds() || a.RunTime != 0 && l.runTime-a.RunTime >= int64(api.ApprovalLife)
+	if a.Ends() <= l.now {
+		return true
+	}
+	if l.runTime == notTheJudge {
+		return false
+	}
+	ahead := min(a.Asked, a.Granted) > l.now+day.Milliseconds()
+	return ahead || a.RunTime != 0 && l.runTime-a.RunTime >= int64(api.ApprovalLife)
 }
 
 // takeBackEnded takes an approval back if its officer's credential has ended since: it may have been stolen.
@@ -141,8 +153,12 @@ func (l *ledger) ask(act *api.GuardedAct, spent *api.Approval) (*api.Approval, e
 	}
 	id := make([]byte, idBytes)
 	rand.Read(id)
+	last := l.runTime
+	for other := range l.approvals.all() {
+		last = max(last, l.madeAt(other))
+	}
 	a.Reset()
-	a.Id, a.By, a.Text, a.Asked, a.RunTime = hex.EncodeToString(id), act.By, act.Text, l.now, l.runTime
+	a.Id, a.By, a.Text, a.Asked, a.RunTime = hex.EncodeToString(id), act.By, act.Text, l.now, last+1
 	l.approvals.save(a)
 	l.note("approval-request", act, a.Id+": "+headline(a))
 	return a, nil
@@ -165,7 +181,7 @@ func (l *ledger) vacancy() *api.Approval {
 
 // madeAt orders records whatever the clocks say. A run time that lies ahead is from before the site was replaced.
 func (l *ledger) madeAt(a *api.Approval) int64 {
-	if a.RunTime > l.runTime {
+	if a.RunTime > l.runTime+tickLead {
 		return 0
 	}
 	return a.RunTime

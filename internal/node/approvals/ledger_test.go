@@ -152,6 +152,18 @@ func TestF382_TheOldestRequestGivesWayThoughAClockHasGoneBack(t *testing.T) {
 	}
 }
 
+func TestF382_RequestsOfOneTickGiveWayInTheirOrder(t *testing.T) {
+	d := &desk{now: 5000}
+	for i := range maxApprovals {
+		require.ErrorIs(t, d.try(fmt.Sprint(i), 1, nil), vault.Denied)
+	}
+	d.fast = -1000
+	require.ErrorIs(t, d.try("x", 1, nil), vault.Denied)
+	require.ErrorIs(t, d.try("y", 1, nil), vault.Denied)
+	d.grantAll()
+	require.NoError(t, d.try("x", 2, nil))
+}
+
 func TestTheLimitOnErasuresCoversAnyDay(t *testing.T) {
 	d := new(desk)
 	require.NoError(t, d.erase(0, 6))

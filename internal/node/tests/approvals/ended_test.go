@@ -1,6 +1,7 @@
 package approvals
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -52,5 +53,25 @@ func TestF402_AGrantUnderFastClocksEndsWhenTheyArePutRight(t *testing.T) {
 		skew(20)
 		approve(alice, issue(admin, bob))
 		require.NoError(o, issue(admin, bob))
+	})
+}
+
+func TestF386_AGrantAtEitherSiteServesThoughTheirClocksDiffer(t *testing.T) {
+	steered(t, func(o office, s *nodetest.Steered) {
+		admin := person(o, "root", client.RoleAdmin)
+		person(o, "alice", client.RoleCompliance)
+		made := 0
+		for wrong := range nodetest.SiteNames {
+			for _, by := range []time.Duration{48 * time.Hour, -48 * time.Hour, 0} {
+				s.Skew(s.Site(wrong), by)
+				time.Sleep(nodetest.SettleTime)
+				for _, at := range nodetest.SiteNames {
+					made++
+					grant := client.Grant{Name: fmt.Sprint("bob", made), Roles: client.RoleRestore}
+					require.NoError(o, errOf(s.Client(at).Approve(o.Ctx, waiting(o, issue(admin, grant)))))
+					require.NoError(o, issue(admin, grant), "granted at %s, with site %d off by %v", at, wrong, by)
+				}
+			}
+		}
 	})
 }
