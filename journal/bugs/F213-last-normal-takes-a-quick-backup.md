@@ -1,6 +1,6 @@
 # F213: `last-normal` took a quick backup if other files were added
 
-Fixed. It needs format level 3 and a new client.
+Fixed, but for two narrow cases. It needs format level 3 and a new client.
 
 **Found by** a tester of the fixes (a model).
 
@@ -11,5 +11,7 @@ Fixed. It needs format level 3 and a new client.
 **Fix.** The node counts what the predecessor lacks of the files that the new backup and the fuller one both have. If that is much, and the totals hide it, the record names the fuller backup, and the client goes back to it.
 
 **Cost.** One more reading of the changed part of the tree, only for a backup that follows a quick one and has much that is new. Its time was not measured. If that reading fails, the totals decide as before.
+
+**What is open.** A tester of the fixes (a model) still got the quick backup if the attack added two extensions to each name, or if the quick job saw it first and it had also deleted files. In the second case the node leaves it to the totals, which show the difference only against the attacked backup. Counting every time would read all that a quick job leaves out at each full backup. No fix was tried: `TestKnownBug_F213_AnAttackThatAlsoDeletesHidesWhatAQuickBackupLeftOut`.
 
 **Test.** `TestF213_GrowthElsewhereDoesNotHideWhatAQuickBackupLeftOut`, on whole nodes. It replaces the expected failure, which gave the client only totals.

@@ -1,6 +1,6 @@
 # F322: Two full backups in a row took the quick job's habit, and missed an attack
 
-Fixed. It needs format level 3.
+Fixed, unless the full job starts to exclude much. It needs format level 3.
 
 **Found by** a tester of the fixes (a model), with a script.
 
@@ -10,8 +10,13 @@ Fixed. It needs format level 3.
 
 **Fix.** A backup with its predecessor's filters carries both on, and either can raise the alarm.
 
+**Two bugs of the fix.** A tester of the fixes (a model) showed both. The habit was lost again if the full job gained an exclude, so it now also goes to a backup with further filters that is not a tenth smaller.
+And one missed quick backup raised a false alarm, since the full job's habit leaves out the changes that the quick one sees first. A full backup now notes those as a share of its own size, for the next to go by.
+
+**What is open.** A full job that starts to exclude a tenth or more goes by the quick job's habit, until that has faded. It looks like a quick job, whose own churn would raise false alarms under the full one's habit.
+
 **Weighed.** Keeping only the full job's habit would raise a false alarm after each weekend, when the quick job runs again.
 
 **Cost.** A few more bytes in those records. A job whose exclude is dropped for good starts with the habit of a new series. So if it replaces most of its files each night, it raises two alarms.
 
-**Test.** `TestF322_TwoFullBackupsInARowKeepEachJobsHabit`.
+**Tests.** `TestF322_TwoFullBackupsInARowKeepEachJobsHabit`, `TestF322_SoTheyDoIfTheFullJobGainsAnExclude`, `TestF322_AMissedQuickBackupRaisesNoAlarm`, and `TestKnownBug_F322_AFullJobThatStartsToExcludeMuchTakesTheQuickJobsHabit`.

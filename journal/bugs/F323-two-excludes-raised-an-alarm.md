@@ -13,5 +13,6 @@ Fixed where an earlier backup has the files. It needs format level 3.
 **Cost.** None was measured: both counts were there already.
 
 **What is open.** If no earlier backup has `a`, the first change of exclude still raises a false alarm. A record has only tags of its filters, so the nodes cannot tell that `b` was excluded and not deleted. Passing over the comparison would miss an attack on that night.
+For the same reason, many files that are only added before a quick backup seem to replace what it excludes. A tester of the fixes (a model) showed that, and no fix was tried: `TestKnownBug_F323_FilesThatAreAddedBeforeAQuickBackupRaiseAnAlarm`.
 
 **Tests.** `TestF323_JobsThatLeaveOutDifferentFoldersReplaceNothing`, and `TestKnownBug_F323_AChangedExcludeRaisesAnAlarmIfNoBackupHasWhatItLetsIn`.

@@ -81,6 +81,10 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	before := c.Last.Churn
 	churn := c.churnSinceLast(b)
 	wider, _ := c.widerChurn(b)
+	if len(c.Fuller) > 0 {
+		wider.BetweenBytes = shareBetween(churn.UsualBytes, before.GetNewBytes(), c.Last.LogicalBytes, b.LogicalBytes)
+		wider.BetweenFiles = shareBetween(churn.UsualFiles, before.GetChangedFiles(), c.Last.Files, b.Files)
+	}
 	if c.LeftOutMuch {
 		wider.Since = c.Fuller[len(c.Fuller)-1].Created
 	}
@@ -95,6 +99,13 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 		churn.Alarmed = before.GetAlarmed()
 	}
 	return churn
+}
+
+// shareBetween turns the habit of a quick job into a share of a whole backup. Some of the habit may be that already,
+// so it is taken to be no less than what was new in the quick backup.
+func shareBetween(habit uint32, fresh, quick, whole uint64) uint32 {
+	count := max(float64(habit)*float64(quick), wholeShare*float64(fresh))
+	return uint32(min(float64(habit), count/float64(max(whole, 1))))
 }
 
 // churnSinceLast takes the files that only a fuller backup has for no replacement of those that b leaves out in turn.
@@ -138,11 +149,14 @@ func (c Comparison) widerChurn(b *Backup) (_ *api.Churn, excused bool) {
 		if !policy.Omissions(c.Last.Filters).Within(b.Filters) {
 			return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}, false
 		}
-		if c.Last.Churn.GetWider() == nil || !policy.Omissions(b.Filters).Within(c.Last.Filters) {
+		own := c.Last.Churn.GetWider()
+		if own == nil || !policy.Omissions(b.Filters).Within(c.Last.Filters) && c.Last.hasMuchMoreThan(b) {
 			return nil, false
 		}
 		// The job has run twice in a row, and the other habit is still that of the one in between.
-		last := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: c.Last.habit()}
+		// It now also sees the changes which that one would have seen first.
+		habit := &api.Churn{UsualBytes: max(own.UsualBytes, own.BetweenBytes), UsualFiles: max(own.UsualFiles, own.BetweenFiles), Unusual: own.Unusual}
+		last := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: habit}
 		return churnSince(last, b, c.NewBytes, c.ChangedFiles, 1)
 	}
 	fullest := c.Fuller[len(c.Fuller)-1]

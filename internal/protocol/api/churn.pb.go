@@ -35,7 +35,7 @@ type Churn struct {
 	// The date of the series' last unusual backup, which may be this one or may have gone. It is 0 after 30 days.
 	Alarmed int64 `protobuf:"varint,6,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
 	// Level 3, if that one left out something which this one has: the same counts against it and the earlier backups that had that.
-	// Backups with the same filters that follow it carry its habit on.
+	// Backups that follow it and are about as full carry its habit on.
 	Wider *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
 	// Level 3: how many backups of the series have come before it, but for those that leave out more.
 	Turn uint32 `protobuf:"varint,821,opt,name=turn,proto3" json:"turn,omitempty"`
@@ -44,7 +44,10 @@ type Churn struct {
 	// In returned: the date of the backup that had those files. In wider: the same, if they are many and the totals hide that.
 	Since int64 `protobuf:"varint,823,opt,name=since,proto3" json:"since,omitempty"`
 	// Only in returned: the date of the last backup in which files came back.
-	LastReturn    int64 `protobuf:"varint,824,opt,name=last_return,json=lastReturn,proto3" json:"last_return,omitempty"`
+	LastReturn int64 `protobuf:"varint,824,opt,name=last_return,json=lastReturn,proto3" json:"last_return,omitempty"`
+	// Only in wider: what the backups in between usually replace, as shares of this one. Its own habit leaves that out.
+	BetweenBytes  uint32 `protobuf:"varint,825,opt,name=between_bytes,json=betweenBytes,proto3" json:"between_bytes,omitempty"`
+	BetweenFiles  uint32 `protobuf:"varint,826,opt,name=between_files,json=betweenFiles,proto3" json:"between_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,11 +159,25 @@ func (x *Churn) GetLastReturn() int64 {
 	return 0
 }
 
+func (x *Churn) GetBetweenBytes() uint32 {
+	if x != nil {
+		return x.BetweenBytes
+	}
+	return 0
+}
+
+func (x *Churn) GetBetweenFiles() uint32 {
+	if x != nil {
+		return x.BetweenFiles
+	}
+	return 0
+}
+
 var File_internal_protocol_api_churn_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xed\x02\n" +
+	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xb9\x03\n" +
 	"\x05Churn\x12\x1b\n" +
 	"\tnew_bytes\x18\x01 \x01(\x04R\bnewBytes\x12#\n" +
 	"\rchanged_files\x18\x02 \x01(\x04R\fchangedFiles\x12\x1f\n" +
@@ -175,7 +192,9 @@ const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\breturned\x18\xb6\x06 \x01(\v2\x14.lockvault.api.ChurnR\breturned\x12\x15\n" +
 	"\x05since\x18\xb7\x06 \x01(\x03R\x05since\x12 \n" +
 	"\vlast_return\x18\xb8\x06 \x01(\x03R\n" +
-	"lastReturnB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"lastReturn\x12$\n" +
+	"\rbetween_bytes\x18\xb9\x06 \x01(\rR\fbetweenBytes\x12$\n" +
+	"\rbetween_files\x18\xba\x06 \x01(\rR\fbetweenFilesB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_churn_proto_rawDescOnce sync.Once

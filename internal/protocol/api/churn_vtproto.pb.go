@@ -35,6 +35,8 @@ func (m *Churn) CloneVT() *Churn {
 	r.Returned = m.Returned.CloneVT()
 	r.Since = m.Since
 	r.LastReturn = m.LastReturn
+	r.BetweenBytes = m.BetweenBytes
+	r.BetweenFiles = m.BetweenFiles
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -75,6 +77,20 @@ func (m *Churn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BetweenFiles != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BetweenFiles))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.BetweenBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BetweenBytes))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.LastReturn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReturn))
@@ -199,6 +215,12 @@ func (m *Churn) SizeVT() (n int) {
 	}
 	if m.LastReturn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastReturn))
+	}
+	if m.BetweenBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BetweenBytes))
+	}
+	if m.BetweenFiles != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BetweenFiles))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -473,6 +495,44 @@ func (m *Churn) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastReturn |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 825:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BetweenBytes", wireType)
+			}
+			m.BetweenBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BetweenBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 826:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BetweenFiles", wireType)
+			}
+			m.BetweenFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BetweenFiles |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -768,6 +828,44 @@ func (m *Churn) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastReturn |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 825:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BetweenBytes", wireType)
+			}
+			m.BetweenBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BetweenBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 826:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BetweenFiles", wireType)
+			}
+			m.BetweenFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BetweenFiles |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

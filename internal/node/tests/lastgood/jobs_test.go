@@ -1,6 +1,7 @@
 package lastgood_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -31,7 +32,11 @@ func (j jobs) save(without ...string) *client.BackupResult {
 	return saveWithout(j.TwoSites, j.top, client.Filter{Exclude: without})
 }
 
-func TestF322_TwoFullBackupsInARowKeepEachJobsHabit(t *testing.T) {
+func TestF322_TwoFullBackupsInARowKeepEachJobsHabit(t *testing.T) { attackAfterAWeekend(t) }
+
+func TestF322_SoTheyDoIfTheFullJobGainsAnExclude(t *testing.T) { attackAfterAWeekend(t, "*.tmp") }
+
+func attackAfterAWeekend(t *testing.T, without ...string) {
 	withJobs(t, func(t *testing.T, j jobs) {
 		j.write("archive", chartsFrom(0, 700))
 		j.write("work", chartsFrom(1000, 60))
@@ -48,12 +53,31 @@ func TestF322_TwoFullBackupsInARowKeepEachJobsHabit(t *testing.T) {
 		}
 		j.save()
 		require.False(t, day(), "the quick job's files change as much as before the weekend")
-		j.save()
-		good := j.save()
+		j.save(without...)
+		good := j.save(without...)
 		j.write("archive", chartsFrom(9000, 460))
-		require.True(t, j.save().Unusual)
+		require.True(t, j.save(without...).Unusual)
 		requireLastNormal(j.TwoSites, good.ID)
 	})
+}
+
+func TestF322_AMissedQuickBackupRaisesNoAlarm(t *testing.T) {
+	for _, without := range []string{"archive", "nothing"} {
+		t.Run(without, func(t *testing.T) {
+			withJobs(t, func(t *testing.T, j jobs) {
+				j.write("archive", chartsFrom(0, 160))
+				j.write("work", chartsFrom(1000, 40))
+				j.save()
+				for day := range uint64(21) {
+					j.write("work", chartsFrom(2000+100*day, 30))
+					if day < 20 {
+						require.False(t, j.save(without).Unusual)
+					}
+					require.False(t, j.save().Unusual, "day %d", day)
+				}
+			})
+		})
+	}
 }
 
 func TestF323_JobsThatLeaveOutDifferentFoldersReplaceNothing(t *testing.T) {
@@ -110,5 +134,53 @@ func TestKnownBug_F324_LastNormalIsAQuickBackupUntilTheFullJobHasRunAgain(t *tes
 		normal, err := j.Client("east").Resolve(j.Ctx, client.LastNormal, "ward")
 		require.NoError(t, err)
 		knowntest.Expect(t, normal == full, "last-normal has the files that only the full job saves")
+	})
+}
+
+func TestKnownBug_F323_FilesThatAreAddedBeforeAQuickBackupRaiseAnAlarm(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("archive", chartsFrom(0, 60))
+		j.write("work", chartsFrom(1000, 60))
+		for range 10 {
+			j.save("archive")
+			j.save()
+		}
+		j.write("import", chartsFrom(2000, 40))
+		knowntest.Expect(t, !j.save("archive").Unusual, "adding files raises no alarm")
+	})
+}
+
+func TestKnownBug_F213_AnAttackThatAlsoDeletesHidesWhatAQuickBackupLeftOut(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("archive", chartsFrom(0, 40))
+		j.write("work", chartsFrom(1000, 200))
+		full := j.save()
+		j.write("new", chartsFrom(2000, 30))
+		require.False(t, j.save("archive").Unusual)
+		j.write("archive", chartsFrom(3000, 40))
+		j.write("work", chartsFrom(4000, 200))
+		require.NoError(t, os.RemoveAll(filepath.Join(j.top, "new")))
+		require.True(t, j.save("archive").Unusual)
+		j.save()
+		normal, err := j.Client("east").Resolve(j.Ctx, client.LastNormal, "ward")
+		require.NoError(t, err)
+		knowntest.Expect(t, normal == full.ID, "last-normal has the files that the quick backup left out")
+	})
+}
+
+func TestKnownBug_F322_AFullJobThatStartsToExcludeMuchTakesTheQuickJobsHabit(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("archive", chartsFrom(0, 300))
+		j.write("old", chartsFrom(500, 60))
+		j.write("work", chartsFrom(1000, 30))
+		j.save()
+		for day := range uint64(8) {
+			j.save("archive", "old")
+			j.write("work", chartsFrom(2000+100*day, 10))
+			require.False(t, j.save().Unusual)
+		}
+		j.save("old")
+		j.write("archive", chartsFrom(9000, 200))
+		knowntest.Expect(t, j.save("old").Unusual, "replacing 60% of a quiet source raises an alarm")
 	})
 }
