@@ -53,6 +53,7 @@ type hearsay struct {
 	live                     bool // some node has one of the backups
 	parked                   bool // or has parked one
 	newestMap                wire.Caller
+	refusal                  error // of some node that no longer takes this client's credential, and so tells it nothing
 }
 
 // hear asks each node, since one may lag. One that lacks a protection which it is asked about counts neither as compared nor as serving.
@@ -66,11 +67,14 @@ func (c *Cluster) hear(ctx context.Context, nodes []*site.Node, about *api.Backu
 		all.Go(func() {
 			node := c.pool.At(member.Address, member.NodeID())
 			reply, err := api.AskNode.Call(ctx, node, about)
+			mu.Lock()
+			defer mu.Unlock()
+			if api.HasEnded(err) {
+				h.refusal = err
+			}
 			if err != nil {
 				return
 			}
-			mu.Lock()
-			defer mu.Unlock()
 			if reply.Serving {
 				h.answering++
 				h.sharedRecords = h.sharedRecords.With(cmp.Or(reply.SharedRecords, reply.Records).GetDots()...)
@@ -157,7 +161,12 @@ func (c *Cluster) checkBackup(ctx context.Context, s vault.Site, node wire.Calle
 			return h, err
 		}
 		return h, vault.Errorf(vault.Unavailable, "the other site has removed backup %s, and this one cannot tell whether that is final", id)
-	case !h.compared && c.sawErased(id):
+	case h.refusal != nil:
+		if own, err := api.AskNode.Call(ctx, node, &api.BackupIDs{}); err != nil || !own.Compared {
+			return h, h.refusal
+		}
+	}
+	if !h.compared && c.sawErased(id) {
 		return h, vault.Errorf(vault.Unavailable, "this machine's cache says that backup %s was erased, and the site that offers it may be on old disks", id)
 	}
 	return h, nil
@@ -275,6 +284,9 @@ func (r Route) askOnce(ctx context.Context, method wire.Spec, request wire.Messa
 	})
 	if err != nil || own == nil {
 		return own, err
+	}
+	if other.refusal != nil && !own.Compared {
+		return own, other.refusal
 	}
 	mayBeOld := !own.Compared || other.outruns(own, 0) || own.LacksProtection
 	if !mayBeOld && other.holdsRevision <= own.HoldsRevision {

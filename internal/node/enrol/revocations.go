@@ -7,6 +7,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -30,17 +31,15 @@ func (r Revocations) Admit(id *vault.Identity) error {
 		return errRevoked(id)
 	}
 	if r.suspends(id.Name, id.Serial, id.Made) {
-		return vault.Errorf(vault.Denied, "the credential for %q is suspended, since one site has revoked it", id.Name)
+		return api.IsSuspended.Refuse(id.Name)
 	}
 	if id.Expires != 0 && id.Expires < r.date() {
-		return vault.Errorf(vault.Denied, "the credential for %q has expired: enrol again", id.Name)
+		return api.HasExpired.Refuse(id.Name)
 	}
 	return nil
 }
 
-func errRevoked(id *vault.Identity) error {
-	return vault.Errorf(vault.Denied, "the credential for %q has been revoked", id.Name)
-}
+func errRevoked(id *vault.Identity) error { return api.HasBeenRevoked.Refuse(id.Name) }
 
 func (r Revocations) date() int64 { return r.Map().GetCredentials().GetDate() }
 
