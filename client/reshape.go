@@ -85,10 +85,14 @@ func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
 		return vault.Errorf(vault.Failed, "nothing was replaced: %s has revoked credentials that would work again. "+
 			"Mend the link between the sites, or go on with --accept-loss and revoke them anew", status.Name)
 	}
-	if ahead := c.cluster.CellsAhead(ctx, old, cells); len(ahead) > 0 && ctx.Err() == nil {
+	switch ahead, err := c.cluster.CellsAhead(ctx, old, cells); {
+	case ctx.Err() != nil:
+	case len(ahead) > 0:
 		return vault.Errorf(vault.Failed, "nothing was replaced, since that could drop the last copies: cell %d at %s has backups or changes "+
 			"that the other site does not show, so that one may be on old disks. Start the nodes that are down and mend the link between the sites, "+
 			"or give those up with --accept-loss", ahead[0], status.Name)
+	case err != nil:
+		return fmt.Errorf("nothing was replaced: %w", err)
 	}
 	return context.Cause(ctx)
 }

@@ -23,7 +23,7 @@ If one has dropped this side's cell 0, `status` says so, and cell 0 confirms no 
 
 **The 30 s after the link returns.** Until the next round of questions, both clusters still erased. Now each erasure, redaction and batch of a policy's expiries asks the replaced nodes itself (`ConfirmForRemoval`). Nodes that take over a second to answer count as cut off until a regular round hears them.
 Asking in every confirmation of the map was rejected: each cell asks for one every few seconds, and counts a slow one as time apart.
-Where the old addresses swallow traffic, each such removal takes a second more, for good. `TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns` fails without the fix.
+Where the old addresses swallow traffic, each such removal takes a second more, for good: a tester (a model) measured 1.1 s for an S3 PUT that overwrites, against 0.2 s. `TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns` fails without the fix.
 
 **Still open.** A second cluster that needs over a second for a handshake and an answer is missed until the next regular round, up to 30 s later (`TestKnownBug_F24_ASecondClusterThatIsSlowToAnswerIsMissedJustAfterTheLinkReturns`).
 A longer wait only moves that bound, since a destroyed site is as silent as a slow one. The regular round's ten seconds would be added to every erasure and S3 delete for good, and are all the time that an erasure has before it is refused.

@@ -30,6 +30,18 @@ So spilling costs a little where nothing seeks. Its gain has been counted, and n
 | Read a shard's table and its pieces in one request | The simulated disk would show a gain. A real one is already asked for the whole shard at once, unless a single slot is wanted. |
 | Keep tables or shards in the nodes' memory | The test's 139 MB would fit, and it would pass. That says nothing about a real store. |
 
+## Two prototypes on the nodes
+
+The last two options were then built in `shard.Reader`, to see the most that they could give. These are MB/s for each simulated disk in the known bug's test, one run each. The hour needs 1.3.
+
+| Chunks in a row | As it is: 4+2, 8+2 | The whole shard in one request | Every table in memory, without a bound |
+| --- | --- | --- | --- |
+| 1 | 0.9, 0.4 | 1.0, 0.7 | 1.2, 0.7 |
+| 2 | 1.5, 0.8 | 1.7, 1.2 | 2.4, 1.6 |
+| 4 | 2.8, 1.5 | 3.0, 2.1 | 4.7, 3.0 |
+
+Both miss the hour for lone chunks in either geometry, so neither was kept. The tables in memory would halve the shortest run that wide packs need, but only where the same shards are read again and again, as the test's 32 packs are.
+
 ## What is left
 
 A lone chunk of a wide pack is on eight disks, so it costs eight requests even with no table to read. At 200 requests a second, that is 0.85 MB/s for each disk, where the hour needs 1.3.

@@ -55,3 +55,19 @@ func TestR8_ASiteIsNotReplacedThroughOneThatTheClientCanSeeToBeOld(t *testing.T)
 		})
 	}
 }
+
+func TestR8_ASurvivorThatHasJustRestartedIsNotCalledOld(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		_, err := s.Client("").Hold(t.Context(), s.Save("east", "records"), "inquest", "the coroner asks")
+		require.NoError(t, err)
+		s.Halt(s.Site(1)[3:])
+		s.Halt(s.Site(0))
+		time.Sleep(nodetest.SettleTime)
+		admin, change := s.Client("east"), replacing(s, 1)
+		s.Boot(s.Site(0)[:3])
+		require.ErrorIs(t, admin.ConfirmLost(t.Context(), change), client.Unavailable, "it cannot serve yet")
+		s.Boot(s.Site(0)[3:])
+		require.NoError(t, admin.ConfirmLost(t.Context(), change))
+	})
+}
