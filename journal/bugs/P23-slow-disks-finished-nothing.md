@@ -43,6 +43,15 @@ In that last run packs timed out in the disks' queues, and some nodes were demot
 
 **The steps were undone.** A tester (a model) found that they never grew on disks whose every sync takes over a second, however small. A backup of 48 MiB then took 171 to 198 s, against 27 s under 0.6.0. A cure must tell a disk's delay from its speed.
 
+**Steps that leave out the disk's delay were tried next.** Each step was sized by its sync's time less that of the store's quickest sync, so that a disk which is only late would still let them grow. On the same kind of throttle, at 0.1 MB/s with 30 backups of 4 MiB, one run each, side by side on three busy cores:
+
+| Build | Outcome |
+| --- | --- |
+| Without steps | All exited 5 within 126 s, for want of a leader or the twin. |
+| With these steps | 1 was saved, 21 exited 5, and 8 still ran after 600 s. |
+
+No backup then failed for want of a leader. All 21 failed because their packs timed out in the disks' queues or waited behind those. So a cure must also let fewer packs in from the start. It was not kept, and was not run on disks that are only late.
+
 **Longer deadlines were tried too.** The nodes' limits for an election, a call, a key and a pack were made ten times as long. With syncs of 30 s the simulated backup still failed, now because a node could not confirm with its cell which credentials are revoked. That check guards revocations, so it was left alone. A cure must keep the log's syncs short, and cannot just outwait them.
 
 **Tests.** `TestBackupsFinishOnDisksThatCannotTakeThemAllAtOnce`, `TestTheWindowNarrowsOnlyAfterATimeoutAndWidensAgain` and `TestAPutThatWasGivenUpInTheQueueIsNotWrittenUnlessItIsARepair`.

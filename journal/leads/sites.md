@@ -14,7 +14,7 @@
 | `cell replace` of cell 0 was accepted both ways in a cut. | Shown, and fixed. | [F24](../bugs/F24-working-site-replaced-in-a-cut.md) |
 | The nodes that take a mark need not be asked, and a missing mark counts as a witness. | Fixed. | V4, [F162](../bugs/F162-blank-twin-vouched-for-too-few-marks.md) |
 | `CellSilent` does not fire when a whole site is silent. | No harm. | `OtherSiteUnreachable` does, and is as critical. |
-| Y4: a stopped node left a store open. | Not settled. | `keys+park` 19679 passed once, but a seed does not replay exactly. |
+| Y4: a stopped node left a store open. | Not settled. | `keys+park` 19679 passed twice, and so did 39 seeds around it, but a seed does not replay exactly. |
 | Y12: a client that knew only replaced nodes got an error. | A limit. | It has no address that leads to the cluster. The runbook says to use idle configs after a replacement. |
 | Y15: `cell replace` exited 1 while the twin was cut in two. | As documented. | The survivor cannot tell nodes that are cut off from dead ones, so it cannot promise that a repeat will pass. Nothing is changed. |
 | Y19: `gc` exited 5 with no leader. | Not settled. | That build's demotion of starved nodes is gone. The run needs separate machines. |
@@ -33,3 +33,5 @@
 | After a restart, an erasure may come before the first look for a second cluster. | Shown, and fixed. | [F264](../bugs/F264-erasure-before-the-first-look-for-a-rival.md) |
 | `status` points to `--afresh` with six of twelve up, does not name `--lend`, and advises a plain `shred`. | Fixed. | [F265](../bugs/F265-status-pointed-to-a-fresh-start.md) |
 | Beside a blank twin, `cat` exited 5 with seven of twelve nodes up. | As documented, by reading. | With five down, a pack or key can lack three shards, and the twin has none to give. |
+| The row of the wrong-disks test in which old wraps open the key failed 3 times in 10. | The test's premise was wrong. | Its five nodes had only three shards in those runs. [F160](../bugs/F160-old-disks-could-not-open-a-rewrapped-key.md) |
+| With three or more cells, a crosswise cut may leave some with each of the two cells 0. | Not settled. | By reading, only if a side changes its nodes again in the cut, and just some cells hear of it. [F268](../bugs/F268-both-cells-zero-replaced-in-a-crosswise-cut.md) was run with two. |
