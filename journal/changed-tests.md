@@ -363,3 +363,27 @@ A tester (a model) who did not write these read them.
 | `TestR8_ACellIsReplacedWhileHalfOfAnotherIsDown/west` | It expects F24's refusal, and then starts the other cell. | Weaker. The old one did conflict with the fix, but the new one hid a regression: two cells that were lost crosswise could not be replaced. That part of the fix was undone (F268). |
 | `TestKnownBug_F171_...` | Its successor leaves 2.5% of the disks free. | Accepted: no fix could meet capacities of one byte. It covers level 3 only. |
 | `withSplitSource` | It imitates a client of 0.6.0, where it relied on F301. | As strict. |
+
+## Changes after 62575f66
+
+A tester (a model) who wrote none of them read each change, and ran those where a run is named.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestStatusNamesASourceThatItsQuotaRefuses` | `synctest.Wait()` before the last check | The test was wrong; as strict for what is promised. Each node builds the warning from its own replica, and a follower may apply a commit just after its acknowledgement. quotas.md says that the warning ends, not that it has ended by the acknowledgement. The wait adds no simulated time, so a delay by any timer still fails. Runs: the old steps saw the warning in 1 of 388, and it was gone after the wait, in 0 s; the new test passed 381 of 381 (both loops ended at a time limit), and failed 3 of 3 with a warning that never ends. |
+| `TestKnownBug_F213_GrowthElsewhereHidesWhatAQuickBackupLeftOut` | Removed, for TestF213_GrowthElsewhereDoesNotHideWhatAQuickBackupLeftOut | Stricter: the same case on whole nodes, and required. Run on 62575f66, it fails. |
+| `TestKnownBug_F268_BothCellsZeroAreReplacedInACrosswiseCut` | Removed, for two tests in crosswise_test.go | **Not the same claim.** The old one wanted a replacement refused. Both are still accepted, and the new tests need that as their setup. They require that each side's backups from the cut restore. The page's proof that no rule can refuse one reads soundly. No expected failure now shows the two clusters, so they must stay in the known issues. |
+| `TestKnownBug_F210_OneOfManyMountsGoesWithItsFolderWhileJobsOverlap` | Now TestF210_..., required | Stricter: the exact note, three times, then its acceptance. What is still open has a new expected failure. |
+| `TestR17_OneOfManyMountsIsMissedThatOnlyItsOwnSeriesKnows` | The last backup moved out of the helper | As strict: the same folder and note. |
+| `TestF246_ABucketIsNotCalledBackWithOneObject` | `scan-*` exits 2, not 0; a pattern with one match exits 0 | As strict, for a changed rule: the old line required F343. The cost (a dated dump in a bucket needs its exact key) is recorded. |
+| `TestH1_TwoOfficersHoldsOfOneNameBothStand` | On sources, the second officer gets exit 9, not 1, and there are 3 holds, not 2 | As strict, for a changed rule (F320, cost recorded). Outcome and count are still exact, so his hold cannot pass for hers. Holds on backups are unchanged. |
+| `TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisksIsListedAsCopying` | Four fixed cases for one | Stricter. The old five nodes held 3, 4 or 5 shards by chance. Level 2 now has 3 and 5, and level 3 is new. |
+| `TestR8_TwoSitesThatHaveReplacedEachOtherSaySoAndEraseNothing` | Setup moved to a helper | As strict: the same steps and checks. |
+| `TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero` | Helper inlined | As strict. |
+| `TestF241_LatestRollsBackNoPathOfWhichAnotherJobHasMore` | Two more paths | Stricter. |
+| `TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey` | Sums added, and checked | Stricter. |
+| `TestF322_TwoFullBackupsInARowKeepEachJobsHabit` (new since 62575f66) | Body shared with a second case | As strict: with no patterns it is the old body. |
+| approvals/ledger_test.go, `desk` (all its tests) | The callback returns true, not nil; a grant sets `RunTime` | As strict: it follows the product's signature and grant. No check changed. |
+| twin/rig_test.go, `simulate` (all its tests) | Sets the new `ConfirmForRemoval` to the old stub | As strict. |
+| Helpers: nodetest/holds.go, steered.go, bench/history/check.go | A flag, `KnownLevel` passed on, a longer message | As strict. |
+| `judge/logs.py` and `judge/space.py` | Parked logs are judged for phantoms. Over a fifth of a site's chunks stored twice is no longer the known issue. | Stricter, by another tester (a model). The first rule for phantoms missed a planted one, so only an unknown outcome now accounts for an unknown ID. |

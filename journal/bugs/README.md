@@ -47,7 +47,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F21 | [A policy's delay ran out while it could not be undone](F21-delay-ran-while-undo-was-refused.md) | Fixed |
 | F22 | [`site accept-old` revived revoked S3 keys, and took Object Lock off buckets](F22-accept-old-revives-s3-keys.md) | Fixed |
 | F23 | [A case closed while its redactions were unfinished](F23-case-closed-over-unfinished-redactions.md) | Fixed |
-| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Fixed |
+| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Partly fixed |
 | F25 | [Key shards of replaced nodes stayed on hosts in service](F25-replaced-nodes-keys-stayed.md) | Fixed |
 | F26 | [Revoking an operator's restore credential silenced a source's missed backups](F26-restore-credential-retired-a-source.md) | Fixed |
 | F27 | [`audit verify --since` took an export of the trail, and checked nothing](F27-export-passed-for-a-check.md) | Fixed |
@@ -160,11 +160,11 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F207 | [Old disks held back the expiry of a backup from before the upgrade](F207-old-record-held-an-expiry-back.md) | Fixed |
 | F208 | [A parked backup was listed after a newer S3 object](F208-object-left-no-room-for-parked.md) | Fixed |
 | F209 | [Jobs that ran at the same time forgot one of many mounts](F209-overlapping-jobs-forgot-one-of-many-mounts.md) | Fixed |
-| F210 | [One of many mounts goes unnoticed while jobs overlap](F210-one-of-many-mounts-goes-with-its-folder.md) | Open |
+| F210 | [One of many mounts goes unnoticed while jobs overlap](F210-one-of-many-mounts-goes-with-its-folder.md) | Partly fixed |
 | F211 | [With 64 files unreadable for good, a policy expired nothing](F211-many-unread-files-stopped-expiry.md) | Fixed |
 | F212 | [A second loss hid files that came back encrypted](F212-second-loss-hid-returning-files.md) | Fixed |
-| F213 | [`last-normal` takes a quick backup if other files were added](F213-last-normal-takes-a-quick-backup.md) | Open |
-| F220 | [A release that was held up ended a hold that was placed meanwhile](F220-moved-release-ended-a-later-hold.md) | Fixed |
+| F213 | [`last-normal` takes a quick backup if other files were added](F213-last-normal-takes-a-quick-backup.md) | Partly fixed |
+| F220 | [A release that was held up ended a hold that was placed meanwhile](F220-moved-release-ended-a-later-hold.md) | Partly fixed |
 | F221 | [A protected copy keeps a file if the other history's copy goes first](F221-protected-copy-outlives-the-other.md) | Open |
 | F222 | [A node that had lost its copies of holds passed for one that had none](F222-emptied-state-folder-vouched-for-holds.md) | Fixed |
 | F223 | [A case stayed retained although a reinstated backup held its paths](F223-retained-over-a-reinstated-backup.md) | Fixed |
@@ -196,7 +196,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F265 | [Status pointed to a fresh start while nodes with the log were down](F265-status-pointed-to-a-fresh-start.md) | Fixed |
 | F266 | [A cell whose cleanup cycle was ahead of its site's was never swept](F266-cell-ahead-of-its-sites-cleanup.md) | Fixed |
 | F267 | [A replaced site that had missed an upgrade kept erased keys](F267-replaced-site-missed-an-upgrade.md) | Fixed |
-| F268 | [Both cells 0 can be replaced in a crosswise cut](F268-both-cells-zero-replaced-in-a-crosswise-cut.md) | Open |
+| F268 | [Both cells 0 can be replaced in a crosswise cut](F268-both-cells-zero-replaced-in-a-crosswise-cut.md) | Partly fixed |
 | F280 | [A repeat of `--once` waited for its site's whole refill](F280-repeat-waited-for-the-whole-refill.md) | Fixed |
 | F300 | [A hold was dropped when it met a history with many more changes](F300-hold-lost-behind-many-changes.md) | Fixed |
 | F301 | [`cell add` split a source whose first backup was running or parked](F301-cell-add-splits-a-new-source.md) | Fixed |
@@ -284,6 +284,45 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | Y13 | [An exit 6 did not name its backup](Y13-exit-6-named-no-backup.md) | Fixed |
 | Y18 | [A backup of many large attributes took over 400 MB](Y18-attributes-outran-the-collector.md) | Fixed |
 | C80a | [A file that keeps moving unwatched can be missed with exit 0](C80a-moves-that-cannot-be-watched.md) | Open |
+| F320 | [A hold on a source was taken for a repeat of one that had been released](F320-repeated-lone-hold-was-released.md) | Fixed |
+| F321 | [An overdue case was called retained while a parked backup held its paths](F321-retained-over-a-parked-backup.md) | Fixed |
+| F322 | [Two full backups in a row took the quick job's habit, and missed an attack](F322-full-backup-took-the-quick-habit.md) | Fixed |
+| F323 | [Two jobs that left out different folders raised an alarm](F323-two-excludes-raised-an-alarm.md) | Partly fixed |
+| F324 | [`last-normal` was a quick backup if the quick job saw the attack first](F324-quick-job-saw-the-attack-first.md) | Partly fixed |
+| F325 | [Two alarms for files that came back hid all later ones](F325-habit-of-returns-never-lapsed.md) | Fixed |
+| F326 | [A hold that old machines take alone holds an earlier erasure back](F326-later-hold-held-an-erasure-back.md) | Open |
+| F340 | [`recover` advised a repeat that could not help](F340-repeat-advised-for-a-lost-key.md) | Fixed |
+| F341 | [An S3 folder marker replaced the folder that it stood for](F341-folder-marker-replaced-a-folder.md) | Fixed |
+| F342 | [`recover` called a source back with one of its `--once` files](F342-once-names-recovered-as-one.md) | Fixed |
+| F343 | [`recover` called a pattern's objects back with one](F343-pattern-recovered-one-object.md) | Fixed |
+| F344 | [A repeated recovery took a newer backup once its own was redacted](F344-repeat-took-a-newer-backup.md) | Fixed |
+| F345 | [`--path /app` rolled back only one job's part of `app`](F345-path-with-a-slash-passed-the-check.md) | Fixed |
+| F346 | [A job saved the secret folders under another name](F346-job-came-upon-the-secrets.md) | Fixed |
+| F347 | [`recover` took a quick backup, and said nothing of the full one](F347-recovery-silent-on-a-quick-backup.md) | Fixed |
+| F348 | [One locked WAL segment stopped every recovery of PostgreSQL](F348-locked-segment-stopped-recoveries.md) | Fixed |
+| F349 | [The recipe's policy expired the base backup that follows a failover](F349-base-backup-after-a-failover-expired.md) | Fixed |
+| F350 | [A drill on another cluster passed for the recovery](F350-drill-passed-for-the-recovery.md) | Fixed |
+| F351 | [A job saved a unit's credentials through a bind mount](F351-job-saved-a-units-credentials.md) | Fixed |
+| F352 | [The note on a quick backup was missing in two cases](F352-no-note-on-some-quick-backups.md) | Fixed |
+| F353 | [A recovery overlooked names that only a repeat had saved with `--once`](F353-repeat-of-once-did-not-count.md) | Partly fixed |
+| F354 | [A refused completion named a wrong quota](F354-refusal-named-a-wrong-quota.md) | Fixed |
+| F355 | [A series' own sums brought back a retired mount](F355-sums-brought-back-a-retired-mount.md) | Fixed |
+| F356 | [`recover` advised a plain repeat for a step that it had refused](F356-repeat-advised-for-a-refused-step.md) | Fixed |
+| F357 | [A job that was mended during a failing run waited five minutes](F357-job-mended-during-its-run-waited.md) | Fixed |
+| F358 | [Two jobs hand a retired mount back and forth](F358-jobs-hand-a-retired-mount-back.md) | Open |
+| F360 | [A site was replaced through one on old machine images](F360-replaced-through-an-old-survivor.md) | Fixed |
+| F361 | [A backup that was parked on old disks went before older ones](F361-parked-before-forgotten-backups.md) | Fixed |
+| F362 | [A twin's refusal passed for silence](F362-twins-refusal-passed-for-silence.md) | Fixed |
+| F380 | [A backup that was parked at a site out of reach was said not to exist](F380-parked-out-of-reach-exits-4.md) | Fixed |
+| F381 | [A repeat of `--once` could exit 5 after it had extended the keep or the lock](F381-repeat-exits-5-after-a-change.md) | Fixed |
+| F382 | [Under a slow clock, the newest request for approval gave way to the next](F382-newest-request-gave-way.md) | Fixed |
+| F383 | [In a cut, a working site with one rotten pack could be replaced](F383-rotten-pack-made-a-site-lost.md) | Fixed |
+| F384 | [`upgrade finish` exited 0 while every node ran the old release](F384-upgrade-finished-before-it-began.md) | Fixed |
+| F386 | [While the sites' clocks were over a day apart, a grant at the second site failed or came to nothing](F386-grant-under-differing-clocks.md) | Fixed |
+| F400 | [`site replace --accept-loss` in a cut left no `accept-loss` in the audit trail](F400-accept-loss-not-audited.md) | Fixed |
+| F401 | [`credential resume` revived the approvals that a suspension had ended](F401-resume-revives-approvals.md) | Fixed |
+| F402 | [An approval that was granted under fast clocks outlived its 7 days](F402-approval-outlives-its-week.md) | Fixed |
+| F403 | [A mended job was not tried at once](F403-mended-job-not-tried-at-once.md) | Fixed |
 
 ## Found in 0.5.0
 
