@@ -1,4 +1,152 @@
-# The promises, as a tester judged them on 669fe39e
+# The promises of 0.7.0, as testers judged them
+
+Three testers (models) who wrote none of the product judged 62575f66, and another judged 669fe39e. "Held" means only that their runs showed no violation, in the part that is named.
+A broken promise names its bug, whose page says whether it has been fixed since.
+
+Of the 206 promises, no tester judged these 63: B23, K9, K23, K31, K61, K77, U3, U4, U5, U6, U7, U8, U9, U10, U11, U12, U14, U15, U16, U18, U23, U24, U25, U26, U27, U28, U30, U31, U32, U33, U34, U35, U36, U37, U38, U39, U42, U43, U44, U45, U46, U47, U53, U55, U59, U62, U63, U64, U65, U72, U75, U77, U80, U81, U84, U85, U86, U87, U88, U89, U90, U91, U92.
+
+## Under faults, on 62575f66
+
+One tester's own rig and judge made 21 runs on 16, 24 and 32 nodes, with 2,169 faults and 112,111 requests. The disks were in memory, so no power cut was tried.
+No record showed a lost committed backup, wrong bytes or a broken lock. Six runs were cut short: two by F326, three by mistakes of the rig, and one by a node that ended with no line in its log.
+A probe is a fixed list of steps without load.
+
+| Promises | Verdict | Evidence |
+| --- | --- | --- |
+| B6, B19, K25 | Broken | F326 and F362, by script. Both need images of whole machines and a cut. Held in the records: 2,570 restores begun after an erasure, 3.4 million rows |
+| K66 | Broken | F326: never healthy again, in 2 runs and by script. Otherwise held in about 690 healings |
+| K69, K54 | Broken | F362: by script, and 1 of 2,392 uses of a revoked credential. Otherwise no old answer in 20 rollbacks of whole machines |
+| K45, K46, `latest` | Broken | F361, by script. Held in the records: 3,159 reads of `latest`; nothing left parked at the end of 15 runs |
+| K4, K60 (for approvals) | Broken | F382, by script. K4 held for backups |
+| B13, K40 | Broken | 1 to 397 duplicates after the last gc of every finished run, at most 4% of chunks: the known S16, or parking. The judge prints them and does not count them |
+| B15 | Held, in small | the project's `bench storm`, once: 200 servers, 22 MiB, 1.2 s, 0 index lookups, in memory. Not disks (P90) |
+| B22 | Held | no C, cgo or assembly under cmd, client and internal |
+| B24 | Held | probe: one byte put before 4 MB sent 106 and 250 KB. Chunking only |
+| K11 | Held | 93 restores at one site, with the other killed right after the first acknowledgement that followed a storm |
+| K12 | Held | probe: 100.1 MB took 125.3 MB; restored with west and two nodes dead. Not racks |
+| K15 | Held | probe: a 5 s lock ended in 5 to 6 s; clocks 10 years fast added nothing |
+| K19 | Held | 124 expiries that fell due in or after cuts of over 7 s, with 5 s of slack |
+| K26 | Held | 116 erasures with three nodes of each cell dead; probe exits 6 |
+| K27 | Held | 1,068 receipts verified or fetched again |
+| K41 | Held | probe: full at 24 MiB a node; list, restore, redact, erase, gc worked. Not repair |
+| K47 | Held | 178 removals of parked backups that had asked for a lock; probe |
+| K48 | Held | probe |
+| K44 | Held | 168,927 rows |
+| K53 | Held, in part | probe: 4 forbidden calls. The project's check: 383 exited 8 |
+| K57 | Held | probe at +10 and -10 years; 122 skews under load. Not renewal |
+| K62 | Held | probe: audited and warned of. Not the day's length |
+| K64 | Held | verifies after 15 runs; probe: `--since` with other hashes exits 1. No trail was edited |
+| K67 | Held | probe; 223 restarts on old disks and 97 on empty ones gave no old answer |
+| K68 | Held | probe: wrong disks, then the right ones. Not `--afresh` |
+| K72 | Held | 5 under load, and probe. Only "refused while it works" |
+| K74 | Held, in part | probe: one site's disks without state folders. Not `init` from the plan |
+| K75 | Held, in part | probe: no start without a state folder. Not mounts |
+| K79 | Held | probe: rot at both sites is `data-lost` and named; three silent nodes at each site are not. In 2,644 statuses, only parked backups that had lost their disks were called lost |
+| K80 | Held | probe |
+| K85 | Held, in part | probe: damaged sources only |
+| K87, K90 | Held, from 0.6.0 | two upgrades under load (16 and 32 nodes): 26 host restarts, one host taken back in each, storms in between, then old disks from before `finish` to choose from. 0.6.0 then refuses to start |
+| K88 | Held, in part | probe: a client of 0.6.0 saves and reads. No 0.5.0 here |
+| K89 | Held | exit 1 (old node), 5 (node down) and 0, twice each, with the nodes named |
+| B19 | Broken | F326. Shards on disk were looked at only by the project's check |
+| B1, K1, K6, U1 | Held | 7,605 restores at one site, nearly all less two nodes a cell. No power cuts: the disks were tmpfs |
+| B2, B9, B10, B14, B18, B20, K37, K78 | Held | 22,608 restores compared, with cleanup every 2 s; 52 faults that rotted, cut or removed shards, keys, logs, state and indexes |
+| B3, K2, K7, U2 | Held | 501 failed backups, and no unknown row, in some 15,000 listings |
+| B4, B7, B21, K13, K14 | Held | 4,574 checks of removals under a lock; 1.9 million dates |
+| B5, K3 | Held | refused removals, locks and holds never showed; 4% of officers' calls were frozen midway. No copies were held up in the network |
+| B11, K5, K8 | Held | 3.4 million rows; final listings of 15 runs. K5 only at the end of a run |
+| B12, K10 | Held | 1,754 changes while apart: none exited 0. That reads go on was judged only by the restores at one site |
+| K17, K50 | Held | 810 removals under a hold, 20,232 checks of holds on sources, 1,433 rows with a lone hold |
+| K18 | Held | no backup went before its keep |
+| K29, K30, B17 | Held | 3,476 backups kept one row; 2,054 checks after a closing |
+| K43 | Held | 132; only "never exit 4" |
+| K63 | Held | 10,386 changes in the trails; each removal once |
+| K73 | Held | 35 reshapings, 14 of them of a lost cell or site |
+| K76 | Held | 12,625 requests under a mild fault or none. The 2 s were not judged |
+| K82 | Held | never healthy during a fault; the restores at one site followed "healthy" |
+| U19, U20 | Held | 1,247 names raced for, 1,326 reads |
+
+## The clients and connectors, on 62575f66
+
+These runs used 16 nodes and real tools.
+
+| Promises | Verdict | Evidence |
+| --- | --- | --- |
+| K24 | Broken | F322 (attack unmarked, last good backup expired), F323 (false alarm), F324 (`last-normal` is a quick backup). Marks were right in 16 orders of parking at two sites |
+| U67 | Broken | F348 (a policy's lock stops every recovery), F349 (a policy expires the failover's base backup). Days were scaled to seconds. Held for 3 moments across parked WAL, under a policy, at the site that had not parked |
+| U69 | Held | An erased middle segment stopped PostgreSQL. F348 is a false gap, not a false end. With the parking site dead from the start, the recovery went live without the parked rows, as the page says |
+| U68 | Held | Same bytes exit 0 (also at a full quota), other bytes 3, a new name at a full quota 5; by the command, once each |
+| U70 | Held | 3 recoveries stopped at the parked segment; 3 passed it with `--parked`, one from a parked base backup |
+| K44, K45 | Held | That one outage: `latest` passed over the parked base backup; it and the WAL committed, and recovered from west alone |
+| K20, K21 | Held | Quick and full jobs in one day, with `--exclude`, `--exclude-file`, `--exclude-caches`, `--one-file-system`: the first and newest of each stayed, and both firsts were locked |
+| U13 | Held | 580 random trees: `ls` equal to the tester's own matcher, for 6 forms of pattern. No absolute patterns or variables |
+| U48 | Held | 580 rollbacks on ext4, XFS, btrfs and tmpfs, 524 with exit 0: bytes, modes, times, attributes and hard links compared, with edits under the same size and time |
+| U49 | Held | The same runs, with symlinks and hard links to a folder outside |
+| U52 | Held | The same runs; excluded paths only |
+| U54, U51 | Held | 56 of them exited 1, as the dry run foresaw, and deleted nothing. Only the obstacles that random trees make; no `--path`, no damage |
+| U56 | Held | The same runs: no change, the same exit code, and after exit 0 the same deletions. Other actions were not compared |
+| U40 | Held | About 2,850 exits 5 from lack of blocks or inodes. 58 (XFS, btrfs) changed DEST: they said to resume, or were resumes that dropped the earlier hidden folder. Missing `--path` not tried |
+| U50, U41 | Held | 188 SIGKILLs, 62 after DEST had begun to change: files old or new, and the same command finished. `--delete` only; no power cut |
+| U58 | Held | Reads, attributes, links, listings and stat through open descriptors, and NBD, after erase, redact, case redact, expiry, and redact under SIGSTOP; once each. No mmap |
+| U57 | Held | Saved bytes by mount and NBD, EROFS, new backups shown, a read during a cut; `latest` followed three redactions |
+| U60 | Held | Another user is refused by the mount; nothing else |
+| U61 | Held | Listing added no entry, and looking in did; rest not tried |
+| U29 | Held | 6 images by qemu-nbd equal to the disk after gc; read whole after the parent was erased or redacted; right with the parent erased during the run. No clones |
+| K42 | Held | 56 racing puts and multipart uploads through both sites, half with nodes killed: never over the quota at rest, and no refused key listed. For a moment after a completion, `quota show` counts the parts and the object (60 of 50 MiB) |
+| U82 | Held | 403 QuotaExceeded for put, part, copy, copied part, completion and marker. A refused completion can be repeated. Its message names a wrong quota (25 MiB for 10). 501 not tried |
+| U76 | Held | Default retention on each version by put, copy and multipart from five tools and boto3; delete and shorten 403; extend and hold work over the quota |
+| U78 | Held | An overwrite that the quota refuses leaves the old version; 20 overwrites by multipart freed their room. Holds not tried |
+| U83 | Held | AWS CLI, rclone, restic, Barman and pgBackRest each met a full quota, and restored rightly afterwards; all but restic in locked buckets. Plain HTTP but for pgBackRest. No clone |
+
+## The operator's tools, on 62575f66
+
+These used 16 or 32 nodes. Most cases ran once or twice, on small data.
+
+| Promises | Verdict | Evidence |
+| --- | --- | --- |
+| K72 | Broken | F360 (last copies dropped without `--accept-loss`, 5 of 5) and F383 (a working site replaced in a cut, 3 of 3). Refused rightly without a cut, with a sound site behind a cut, with parked backups, and with rot or lost keys at the survivor |
+| B2, B4, B6 | Broken | By way of F360 only: 9 acknowledged backups gone, one locked for 7 years, and an erased one restores. No violation in the other upgrades and replacements |
+| K89 | Broken | F384: exit 0 with every node on 0.6.0. Held with some nodes old (exit 1, named) and a site down (exit 5, which names one address and no node) |
+| B15 | Held, at small scale | East killed, no cache: 200 restores at once of 500 KB each, all identical, in 7.4 s; `index_lookups` 16,334 before and after. Says nothing of P90 |
+| B19 | Held | 36 random 16-byte pieces that one backup added to the `keys/slots` files were in no file of any data or state folder after `erase`; its neighbour restored |
+| B22 | Held | cmd, client and internal have 2,234 Go files and no cgo; the rest is .proto, pages and test data |
+| B24 | Held, first half | One byte put before 20 MiB, saved from another source: `new_bytes` 23,857 with 4 KiB chunks. The collector was not read |
+| K15 | Held, first half | A 4 s lock with `max-skew` 2 s ended after 6.7 s |
+| K17, K50 | Held | Holds on backups and sources, and holds that one site took under either release, outlasted upgrade, going back, finish and replacement; `erase` exited 3 |
+| K20 | Held | With the newest backup damaged, a policy kept the newest whole one; across the upgrade it kept 3 of each attacked or shrunk source |
+| K24 | Held | 20 attacks on a baseline of 0.6.0 marked, 20 calm backups not, before and after finish, by both clients |
+| K26 | Held | Two nodes down: exit 0. Three: exit 6, and complete on their return |
+| K27, K28 | Held | Receipt verifies, an altered one exits 1, fetched again after exit 6; an existing receipt file erased nothing. Not tried with `--ca` |
+| K34 | Held | Exit 3 with a locked backup left, the others redacted; only that mix |
+| K36 | Held | An export verified after both sites had been replaced; no tampering tried |
+| K41 | Held | Full cell: backup exit 5; restore, lock, erase and gc worked, and a backup then passed |
+| K45 | Held | Parked backups committed with their ID and date across upgrade, going back, replacement and images from before the upgrade |
+| K48 | Held | One backup of a revoked credential still awaited an officer after upgrade and finish; `admit` not tried |
+| K53 | Held | 15 commands under admin, auditor, restore and source |
+| K55 | Held, plain case | Second and third use of a token exit 8 |
+| K56 | Held, in part | Issued by either site alone after approval, restored its source, ended on revocation |
+| K58, K59 | Held, in part | Restore, S3 and recovery credentials, re-enrolment and releasing another's hold exit 8, also after upgrade and `accept-old` |
+| K62 | Held | Audit entry, warning and alert; the metric outlasted replacing both sites |
+| K64 | Held | `--since` passed across upgrades and replacements, and exited 1 after a fork and after `--afresh` |
+| K66 | Held | An emptied node, and a site on images from before the upgrade, caught up |
+| K67 | Held | Old disks served nothing until `accept-old`; holds, revocations, keys, jobs, quotas and Object Lock stayed |
+| K68 | Held | Swapped and foreign disks refused, unharmed; a cell empty at both sites waited for `--afresh` |
+| K69 | Held | `list` exited 5 on a site on images in a cut |
+| K70, K71 | Held, in part | A held backup that the other history erased was held back, also between levels 2 and 3; holds of both stood. `reinstate` not tried |
+| K73 | Held, without load | Three `node replace` ended although packs were lost at both sites |
+| K74 | Held | Every node's config and state folder gone, after an upgrade: list, restore, then `site replace` |
+| K79 | Held | Lost chunks, trees and keys gave `data-lost`, and `check` named the backups, also at a replaced site; silent nodes were not called lost; `--lend` mended both sites 3 of 3. Once a `damaged` mark was still there 8 s after health; the next `check` passed |
+| K80 | Held | After a known loss, folders, images, parked backups, S3 puts and parts restored whole; S3 copies and completions of lost data got 500 |
+| K81, K83 | Held | 7 kinds of cut, 2 to 4 nodes down, 4 kinds of unwritable folder: a backup committed whenever `writable` was set. `failures_tolerated` not judged |
+| K84 | Held | Full cells, parked and held-back backups |
+| K85 | Held, JSON only | Missed, incomplete, damaged, shrunk, unusual and near, also after replacing both sites. A rolling upgrade forgets a failed job of a machine that is off, since 0.6.0 kept it in memory only |
+| K86 | Held, in part | Real Prometheus, `for` cut to 3 s. Fired: NodeDown, NodeUnwell, TooFewNodes, OtherSiteUnreachable, DataDegraded, NoRedundancyLeft, CellFull, DiskNearlyFull, QuotaRefuses, SecretsFileUsed, NoReport. A critical alert fired whenever a backup was refused; none in a rolling upgrade. The dashboard said "Not answering". Other alerts not judged |
+| K87, K88 | Held, for 0.6.0 to 0.7.0 | Locks, holds, cases, receipts and open multipart uploads carried over; 0.6.0 refused a folder after finish; old clients and endpoints worked. 0.5.0 not tried |
+| K90 | Held | Two runs of 16 host restarts (5 forward, 3 back, 8 forward) and finish under load: 244 backups, 91 S3 writes, and their locks, holds and erasures, with no error |
+| U20 | Held, in part | A repeat of `--once` after the data was lost exits 1 |
+| U66 | Held, in part | Damage exits 1; a result counts for its site only; a failed one outlasted replacing both sites |
+| U76 | Held, in part | Default retention and legal hold were on multipart uploads begun under 0.6.0 and completed in mid-upgrade or after finish; deletes not tried |
+
+## On 669fe39e
 
 A tester (a model) who wrote none of the product made nine runs on 16 nodes, and on 32 with several catalog cells, and judged their 39,635 requests with a checker of its own. One run was cut short.
 They had 303 faults, of which 46 were pauses to take an image and 35 made a site stand alone. No record showed a lost backup, wrong bytes, a broken lock or erased data that came back.

@@ -15,3 +15,14 @@ Scripts that pipe into `backup` run with `LOCKVAULT_TRUST_PIPE=1`.
 
 On b1cf4db5, 194 of the 202 passed, and the other eight are in the table. They were also run on 6974e1e0, on busy cores, and 193 passed. Six of the others are in the table, and two showed N31 and N35, which were open.
 The last was `attributes-exhaust-memory`, whose backup took 424 MB against a limit of 350. Four more runs took 262 to 287 MB. Four runs of 0.5.0 took 250 to 385 MB, so that is no regression. Its cause was not traced.
+
+## For 0.7.0
+
+All 303 scripts, with those of the bugs of 0.6.0, ran on 62575f66, four at a time on four busy cores. Of those, 294 passed.
+
+| Scripts | Outcome |
+| --- | --- |
+| `delete-removes-excluded-in-replaced-folder`, `commit-settled-by-its-abort`, `failed-backup-returns-committed` and `erased-chunk-ids-stay-in-index` | They could not tell, as on 0.5.0. [The changed tests](../changed-tests.md) say why, and what replaces each. |
+| `greedy-source-slows-all` and `one-broken-link-stalls-backups` | They failed, with backups of 4.6 and 8.7 s. Alone on eight cores, those took 1.7 and 0.8 s, and both passed. The first is the open N31. |
+| `open-cases-outgrow-a-message` | It failed: `restore` said that it could not check the 141 cases within 3 s, and so named none. Alone on eight cores it passed. |
+| `policy-preview-cannot-be-sent` and `wal-stops-at-quota-count` | They ran out of time while they made their backups. Alone on eight cores both passed. |

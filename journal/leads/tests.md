@@ -8,4 +8,6 @@
 | `judge/linear.py` drops each read of a value whose write has an unknown outcome, and lets a repeated completion get either answer. | Mended | Every read and refusal now counts. Only while the sites are apart may they differ about such a write, and only until the next is acknowledged. A repeat succeeds just while its version is the newest. |
 | `lone_site_approves_recovery` passes a lone site that asks for an approval by both. | Mended | That is now `refused-by-lone-site`. |
 | The judge does not expect `case redact` to find a case closed after a closing that exited 6. | Not settled | Seen once. |
-| A node of a development cluster stopped with nothing in its log. | Not settled | Seen twice on an overloaded machine, once while it was out of memory. |
+| A node of a development cluster stopped with nothing in its log. | Not settled | Seen three times on an overloaded machine that several testers shared, once while it was out of memory. Its process IDs wrapped within minutes, so another tester's kill may have hit it. That is a guess. It did not recur in 7,113 exits whose causes were noted. |
+| A short history of faults once ended with "demand hung". | Not settled | It was on ten overloaded cores, and the message did not say which demand. It does now. Fifteen more runs, three at a time on three cores, passed. |
+| A live backup that had once been parked kept four key shards of an earlier wrapping. | Partly settled | It did not recur in 160 parked backups. With such shards put back by hand, 12 erasures left none. Why upkeep missed them is unknown. |
