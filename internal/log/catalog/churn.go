@@ -60,7 +60,8 @@ func (c Comparison) suspects(b *Backup) bool {
 		return true
 	}
 	_, excused := c.widerChurn(b)
-	return c.Suspect || excused || slices.ContainsFunc(c.richer, func(earlier *Backup) bool {
+	_, doubted := c.narrowedChurn(b)
+	return c.Suspect || excused || doubted || slices.ContainsFunc(c.richer, func(earlier *Backup) bool {
 		return b.LogicalBytes >= earlier.LogicalBytes/2 && policy.Omissions(b.Filters).Within(earlier.Filters)
 	})
 }
@@ -86,10 +87,12 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 		wider.BetweenFiles = shareBetween(churn.UsualFiles, before.GetChangedFiles(), c.Last.Files, b.Files)
 	}
 	if c.LeftOutMuch {
-		wider.Since = c.Fuller[len(c.Fuller)-1].Created
+		wider.Since = c.fullest().Created
 	}
 	if b.Tracked {
 		churn.Wider, churn.Returned, churn.Turn = wider, c.returnedChurn(b), c.turn(b)
+		narrowed, _ := c.narrowedChurn(b)
+		churn.Narrowed = ifLower(narrowed, cmp.Or(wider, churn))
 	}
 	churn.Unusual = churn.Unusual || wider.GetUnusual() || churn.ReplacedSince() != 0
 	switch {
@@ -145,26 +148,44 @@ func (b *Backup) habit() *api.Churn { return cmp.Or(b.Churn.GetWider(), b.Churn)
 
 // widerChurn has a habit of its own, since a weekly job replaces more than the hourly one that runs in between.
 func (c Comparison) widerChurn(b *Backup) (_ *api.Churn, excused bool) {
-	if len(c.Fuller) == 0 {
-		if !policy.Omissions(c.Last.Filters).Within(b.Filters) {
-			return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}, false
-		}
-		own := c.Last.Churn.GetWider()
-		if own == nil || !policy.Omissions(b.Filters).Within(c.Last.Filters) && c.Last.hasMuchMoreThan(b) {
-			return nil, false
-		}
-		// The job has run twice in a row, and the other habit is still that of the one in between.
-		// It now also sees the changes which that one would have seen first.
-		habit := &api.Churn{UsualBytes: max(own.UsualBytes, own.BetweenBytes), UsualFiles: max(own.UsualFiles, own.BetweenFiles), Unusual: own.Unusual}
-		last := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: habit}
-		return churnSince(last, b, c.NewBytes, c.ChangedFiles, 1)
+	switch own := c.Last.Churn.GetWider(); {
+	case len(c.Fuller) > 0:
+		return c.churnSinceFuller(b, c.fullest().habit())
+	case !policy.Omissions(c.Last.Filters).Within(b.Filters):
+		return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}, false
+	case own == nil || b.narrows(c.Last):
+		return nil, false
+	default:
+		return c.churnInARow(b, own)
 	}
-	fullest := c.Fuller[len(c.Fuller)-1]
-	all := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: fullest.habit()}
+}
+
+// fullest returns the earliest of the backups that the new one is compared with.
+func (c Comparison) fullest() *Backup {
+	if len(c.Fuller) == 0 {
+		return c.Last
+	}
+	return c.Fuller[len(c.Fuller)-1]
+}
+
+// churnInARow is for a job that has run twice in a row, while the other habit is still that of the one in between.
+// It now also sees the changes which that one would have seen first.
+func (c Comparison) churnInARow(b *Backup, own *api.Churn) (_ *api.Churn, excused bool) {
+	wider := c.Last.Churn.GetWider()
+	habit := &api.Churn{
+		UsualBytes: max(own.UsualBytes, wider.GetBetweenBytes()), UsualFiles: max(own.UsualFiles, wider.GetBetweenFiles()), Unusual: own.Unusual,
+	}
+	last := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: habit}
+	return churnSince(last, b, c.NewBytes, c.ChangedFiles, 1)
+}
+
+// churnSinceFuller judges by a habit what all the earlier backups lack.
+func (c Comparison) churnSinceFuller(b *Backup, habit *api.Churn) (_ *api.Churn, excused bool) {
+	all := &Backup{LogicalBytes: c.Last.LogicalBytes, Files: c.Last.Files, Churn: habit}
 	for _, earlier := range c.Fuller {
 		all.LogicalBytes, all.Files = max(all.LogicalBytes, earlier.LogicalBytes), max(all.Files, earlier.Files)
 	}
-	return churnSince(all, b, c.UnseenBytes, c.UnseenFiles, c.turnsSince(fullest, b))
+	return churnSince(all, b, c.UnseenBytes, c.UnseenFiles, c.turnsSince(c.fullest(), b))
 }
 
 // churnSince judges what is new in b by the size and the habit of an earlier backup, which is so many turns back.

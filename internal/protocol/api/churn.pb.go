@@ -46,8 +46,10 @@ type Churn struct {
 	// Only in returned: the date of the last backup in which files came back.
 	LastReturn int64 `protobuf:"varint,824,opt,name=last_return,json=lastReturn,proto3" json:"last_return,omitempty"`
 	// Only in wider: what the backups in between usually replace, as shares of this one. Its own habit leaves that out.
-	BetweenBytes  uint32 `protobuf:"varint,825,opt,name=between_bytes,json=betweenBytes,proto3" json:"between_bytes,omitempty"`
-	BetweenFiles  uint32 `protobuf:"varint,826,opt,name=between_files,json=betweenFiles,proto3" json:"between_files,omitempty"`
+	BetweenBytes uint32 `protobuf:"varint,825,opt,name=between_bytes,json=betweenBytes,proto3" json:"between_bytes,omitempty"`
+	BetweenFiles uint32 `protobuf:"varint,826,opt,name=between_files,json=betweenFiles,proto3" json:"between_files,omitempty"`
+	// Level 3, after a job may have begun to leave out much: the habit that it had until then, for as long as that is the lower one.
+	Narrowed      *Churn `protobuf:"bytes,827,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,11 +175,18 @@ func (x *Churn) GetBetweenFiles() uint32 {
 	return 0
 }
 
+func (x *Churn) GetNarrowed() *Churn {
+	if x != nil {
+		return x.Narrowed
+	}
+	return nil
+}
+
 var File_internal_protocol_api_churn_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xb9\x03\n" +
+	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xec\x03\n" +
 	"\x05Churn\x12\x1b\n" +
 	"\tnew_bytes\x18\x01 \x01(\x04R\bnewBytes\x12#\n" +
 	"\rchanged_files\x18\x02 \x01(\x04R\fchangedFiles\x12\x1f\n" +
@@ -194,7 +203,8 @@ const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\vlast_return\x18\xb8\x06 \x01(\x03R\n" +
 	"lastReturn\x12$\n" +
 	"\rbetween_bytes\x18\xb9\x06 \x01(\rR\fbetweenBytes\x12$\n" +
-	"\rbetween_files\x18\xba\x06 \x01(\rR\fbetweenFilesB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\rbetween_files\x18\xba\x06 \x01(\rR\fbetweenFiles\x121\n" +
+	"\bnarrowed\x18\xbb\x06 \x01(\v2\x14.lockvault.api.ChurnR\bnarrowedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_churn_proto_rawDescOnce sync.Once
@@ -215,11 +225,12 @@ var file_internal_protocol_api_churn_proto_goTypes = []any{
 var file_internal_protocol_api_churn_proto_depIdxs = []int32{
 	0, // 0: lockvault.api.Churn.wider:type_name -> lockvault.api.Churn
 	0, // 1: lockvault.api.Churn.returned:type_name -> lockvault.api.Churn
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: lockvault.api.Churn.narrowed:type_name -> lockvault.api.Churn
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_churn_proto_init() }

@@ -37,6 +37,7 @@ func (m *Churn) CloneVT() *Churn {
 	r.LastReturn = m.LastReturn
 	r.BetweenBytes = m.BetweenBytes
 	r.BetweenFiles = m.BetweenFiles
+	r.Narrowed = m.Narrowed.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,6 +78,18 @@ func (m *Churn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Narrowed != nil {
+		size, err := m.Narrowed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.BetweenFiles != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BetweenFiles))
@@ -221,6 +234,10 @@ func (m *Churn) SizeVT() (n int) {
 	}
 	if m.BetweenFiles != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BetweenFiles))
+	}
+	if m.Narrowed != nil {
+		l = m.Narrowed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -537,6 +554,42 @@ func (m *Churn) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 827:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Narrowed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Narrowed == nil {
+				m.Narrowed = &Churn{}
+			}
+			if err := m.Narrowed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -870,6 +923,42 @@ func (m *Churn) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 827:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Narrowed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Narrowed == nil {
+				m.Narrowed = &Churn{}
+			}
+			if err := m.Narrowed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

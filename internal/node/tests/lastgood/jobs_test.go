@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -168,19 +170,71 @@ func TestKnownBug_F213_AnAttackThatAlsoDeletesHidesWhatAQuickBackupLeftOut(t *te
 	})
 }
 
+// weekOfTwoJobs returns the last full backup of a source whose quick job replaces a third of its few files.
+func weekOfTwoJobs(j jobs) (full *client.BackupResult) {
+	j.write("archive", chartsFrom(0, 300))
+	j.write("old", chartsFrom(500, 60))
+	j.write("work", chartsFrom(1000, 30))
+	j.save()
+	for day := range uint64(8) {
+		j.save("archive", "old")
+		j.write("work", chartsFrom(2000+100*day, 10))
+		full = j.save()
+		require.False(j.T, full.Unusual)
+	}
+	return full
+}
+
 func TestKnownBug_F322_AFullJobThatStartsToExcludeMuchTakesTheQuickJobsHabit(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
-		j.write("archive", chartsFrom(0, 300))
-		j.write("old", chartsFrom(500, 60))
-		j.write("work", chartsFrom(1000, 30))
-		j.save()
-		for day := range uint64(8) {
-			j.save("archive", "old")
-			j.write("work", chartsFrom(2000+100*day, 10))
-			require.False(t, j.save().Unusual)
-		}
+		weekOfTwoJobs(j)
 		j.save("old")
 		j.write("archive", chartsFrom(9000, 200))
 		knowntest.Expect(t, j.save("old").Unusual, "replacing 60% of a quiet source raises an alarm")
+	})
+}
+
+func TestF330_TheLastGoodBackupIsKeptAfterAFullJobStartsToExcludeMuch(t *testing.T) {
+	// These are the backups between the last with no exclude and the one that sees the attack: n for the full job, q for the quick one.
+	for _, between := range []string{"", "n", "nn", "nqn"} {
+		t.Run("after "+between, func(t *testing.T) {
+			withJobs(t, func(t *testing.T, j jobs) {
+				good := weekOfTwoJobs(j)
+				for _, job := range between {
+					if job == 'n' {
+						good = j.save("old")
+					} else {
+						j.save("archive", "old")
+					}
+				}
+				j.write("archive", chartsFrom(9000, 160))
+				j.save("old")
+				j.save()
+				j.save()
+				for _, at := range []vault.Site{nodetest.East, nodetest.West} {
+					require.GreaterOrEqual(t, expiringAt(j.TwoSites, at, "ward")[good.ID], policy.AlarmWindow)
+				}
+			})
+		})
+	}
+}
+
+func TestF330_ABusyQuickJobKeepsNoBackupFromPolicies(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("archive", chartsFrom(0, 70))
+		j.write("work", chartsFrom(1000, 100))
+		j.save()
+		for day := range uint64(20) {
+			for hour := range uint64(2) {
+				j.write("work", chartsFrom(2000+1000*day+100*hour, 50))
+				require.False(t, j.save("archive").Unusual)
+			}
+			require.False(t, j.save().Unusual)
+		}
+		ages := expiringAt(j.TwoSites, nodetest.East, "ward")
+		require.Len(t, ages, 60)
+		for _, age := range ages {
+			require.Less(t, age, time.Hour)
+		}
 	})
 }

@@ -1,0 +1,24 @@
+# F330: After a large new exclude, a policy expired the last good backup
+
+The loss is fixed, at format level 3. The missed alarm is still open, as part of [F322](F322-full-backup-took-the-quick-habit.md).
+
+**Found by** a tester of the fixes (a model), with a script.
+
+**How it showed.** Beside a quick job, the full job began to exclude a sixth of its files. Half of the rest was then encrypted. No backup was marked, and a policy expired the last good one at once.
+
+**Cause.** A backup with further filters that is a tenth smaller than its predecessor is taken for a quick job's. It kept only the quick job's habit, which was 30%, and lost the full job's 1.4%.
+
+**Fix.** Such a backup carries the full job's habit on in `churn.narrowed`, and so do those after it, until the alarm's own habit is as low. One that is far above it is suspect: policies keep it and the backup before it for 30 days. No alarm changes.
+
+A true quick job is not caught by this. The habit includes what the quick job replaces as a share of the whole, and is turned into a share of the smaller backup as if all changes lay there. That gives the quick job its own habit back, so the field is dropped at once.
+In a throwaway model of 3,000 random schedules, none of 346,181 ordinary backups became suspect by this rule. The model had no imports of files.
+
+**What is open.** There is still no alarm, so `last-normal` gives the encrypted files, and the good backup expires if nobody notices for 30 days.
+The more a job excludes, the higher the habit that it is given: ten times as high if a tenth is left. An attack below that is not caught.
+
+**Weighed, and not built.** Raising the alarm by this habit. The quick job's share is estimated from the last quick backup alone, so two quick jobs of different sizes could raise a false one. A false alarm holds `last-normal` back for 30 days, while a false suspicion only costs space.
+Using the full job's habit as it is. It fades to nothing where a quick job sees each change first, so a busy quick job would keep each full backup for 30 days.
+
+**Cost.** A few bytes in those records. Two backups stay for 30 days after each suspect one.
+
+**Tests.** `TestF330_TheLastGoodBackupIsKeptAfterAFullJobStartsToExcludeMuch` and `TestF330_ABusyQuickJobKeepsNoBackupFromPolicies`.
