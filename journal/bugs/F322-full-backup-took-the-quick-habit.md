@@ -11,7 +11,7 @@ Fixed, unless the full job starts to exclude much. It needs format level 3.
 **Fix.** A backup with its predecessor's filters carries both on, and either can raise the alarm.
 
 **Two bugs of the fix.** A tester of the fixes (a model) showed both. The habit was lost again if the full job gained an exclude, so it now also goes to a backup with further filters that is not a tenth smaller.
-And one missed quick backup raised a false alarm, since the full job's habit leaves out the changes that the quick one sees first. A full backup now notes those as a share of its own size, for the next to go by.
+And one missed quick backup raised a false alarm, since the full job's habit leaves out the changes that the quick one sees first. A full backup now notes those as a share of its own size, for the next to go by. That share was at first a guess, which was [wrong in three ways](F331-share-between-full-backups-was-a-guess.md).
 
 **What is open.** A full job that starts to exclude a tenth or more goes by the quick job's habit, until that has faded. It looks like a quick job, whose own churn would raise false alarms under the full one's habit.
 So an attack in that time can go unmarked, and `last-normal` then gives the encrypted files. A policy also expired the last good backup, which was a loss. It now [keeps that for 30 days](F330-new-exclude-let-the-last-good-backup-expire.md), but nothing tells anyone to look.

@@ -10,13 +10,13 @@ The loss is fixed, at format level 3. The missed alarm is still open, as part of
 
 **Fix.** Such a backup carries the full job's habit on in `churn.narrowed`, and so do those after it, until the alarm's own habit is as low. One that is far above it is suspect: policies keep it and the backup before it for 30 days. No alarm changes.
 
-A true quick job is not caught by this. The habit includes what the quick job replaces as a share of the whole, and is turned into a share of the smaller backup as if all changes lay there. That gives the quick job its own habit back, so the field is dropped at once.
-In a throwaway model of 3,000 random schedules, none of 346,181 ordinary backups became suspect by this rule. The model had no imports of files.
+A true quick job is not caught by this. The habit includes what the quick job replaces as a share of the whole, and is turned into a share of the smaller backup as if all changes lay there. That usually gives the quick job its own habit back, so the field is dropped at once.
+In a throwaway model of 3,000 random schedules, none of 346,181 ordinary backups became suspect by this rule. The model added and deleted no files. A quick job that does much of that may be suspect each day, which keeps 30 days of such backups and no more.
 
 **What is open.** There is still no alarm, so `last-normal` gives the encrypted files, and the good backup expires if nobody notices for 30 days.
 The more a job excludes, the higher the habit that it is given: ten times as high if a tenth is left. An attack below that is not caught.
 
-**Weighed, and not built.** Raising the alarm by this habit. The quick job's share is estimated from the last quick backup alone, so two quick jobs of different sizes could raise a false one. A false alarm holds `last-normal` back for 30 days, while a false suspicion only costs space.
+**Weighed, and not built.** Raising the alarm by this habit. Each earlier change to the alarm's habits had caused a false one somewhere, and this habit does not include files that a quick job saves and that are gone by the next full backup. A false alarm holds `last-normal` back for 30 days, while a false suspicion only costs space.
 Using the full job's habit as it is. It fades to nothing where a quick job sees each change first, so a busy quick job would keep each full backup for 30 days.
 
 **Cost.** A few bytes in those records. Two backups stay for 30 days after each suspect one.

@@ -29,6 +29,8 @@ type Comparison struct {
 	// Fuller are the earlier backups that may hold what Last has left out. Unseen is what they and Last all lack.
 	Fuller                   []*Backup
 	UnseenBytes, UnseenFiles uint64
+	// SinceFullest is what the earliest of those lacks.
+	SinceFullestBytes, SinceFullestFiles uint64
 	// LeftOutMuch says that Last lacks much of what both the new backup and the fullest of those have.
 	LeftOutMuch bool
 	// Former, if set, has files that those all lack. Returned is what is new in the ones that have come back.
@@ -83,8 +85,7 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	churn := c.churnSinceLast(b)
 	wider, _ := c.widerChurn(b)
 	if len(c.Fuller) > 0 {
-		wider.BetweenBytes = shareBetween(churn.UsualBytes, before.GetNewBytes(), c.Last.LogicalBytes, b.LogicalBytes)
-		wider.BetweenFiles = shareBetween(churn.UsualFiles, before.GetChangedFiles(), c.Last.Files, b.Files)
+		wider.BetweenBytes, wider.BetweenFiles = c.habitAlone(b, churn)
 	}
 	if c.LeftOutMuch {
 		wider.Since = c.fullest().Created
@@ -104,11 +105,14 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	return churn
 }
 
-// shareBetween turns the habit of a quick job into a share of a whole backup. Some of the habit may be that already,
-// so it is taken to be no less than what was new in the quick backup.
-func shareBetween(habit uint32, fresh, quick, whole uint64) uint32 {
-	count := max(float64(habit)*float64(quick), wholeShare*float64(fresh))
-	return uint32(min(float64(habit), count/float64(max(whole, 1))))
+// habitAlone returns how much b's job would usually replace if no other ran in between. That is taken to be
+// no more than the habit of the series, which learns nothing from an alarm.
+func (c Comparison) habitAlone(b *Backup, series *api.Churn) (bytes, files uint32) {
+	own := c.fullest()
+	before := own.Churn.GetWider()
+	bytes = replacedOf(own.LogicalBytes, b.LogicalBytes, c.SinceFullestBytes).habitAfter(before.GetBetweenBytes())
+	files = replacedOf(own.Files, b.Files, c.SinceFullestFiles).habitAfter(before.GetBetweenFiles())
+	return min(bytes, series.UsualBytes), min(files, series.UsualFiles)
 }
 
 // churnSinceLast takes the files that only a fuller backup has for no replacement of those that b leaves out in turn.

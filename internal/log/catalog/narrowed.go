@@ -36,7 +36,7 @@ func (c Comparison) narrowedChurn(b *Backup) (churn *api.Churn, doubted bool) {
 	return churn, doubted || churn.Unusual
 }
 
-// shareOfPart takes all of a habit's changes to lie in one part. For a true quick job that gives its own habit or more.
+// shareOfPart takes all of a habit's changes to lie in one part. For a true quick job that gives about its own habit.
 func shareOfPart(habit uint32, whole, part uint64) uint32 {
 	count := float64(habit+1) * float64(max(whole, part)) // a habit is rounded down
 	return uint32(min(count/float64(max(part, 1)), wholeShare))

@@ -121,10 +121,19 @@ func (g *Gateway) compareWithAll(
 		compared.UnseenBytes, compared.UnseenFiles = fresh.Bytes, fresh.Files
 		compared.LeftOutMuch = err == nil && leftOutMuch(ctx, n, earlier[0], earlier[len(earlier)-1], compared)
 	}
+	if err == nil && len(fuller) > 0 {
+		compared.SinceFullestBytes, compared.SinceFullestFiles, err = n.countSince(ctx, earlier[len(earlier)-1])
+	}
 	if err == nil && g.countReturned(ctx, n, fresh, earlier, &compared) != nil {
 		compared.Former, compared.Suspect = nil, true
 	}
 	return compared, -1, err
+}
+
+// countSince returns how much of the new backup an earlier one lacks.
+func (n newcomer) countSince(ctx context.Context, earlier *openBackup) (bytes, files uint64, err error) {
+	fresh, err := n.NewSince(ctx, earlier.tree)
+	return fresh.Bytes, fresh.Files, err
 }
 
 // leftOutMuch reports whether the last backup lacks many files that the new one and a fuller one have, although the totals

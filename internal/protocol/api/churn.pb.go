@@ -45,7 +45,7 @@ type Churn struct {
 	Since int64 `protobuf:"varint,823,opt,name=since,proto3" json:"since,omitempty"`
 	// Only in returned: the date of the last backup in which files came back.
 	LastReturn int64 `protobuf:"varint,824,opt,name=last_return,json=lastReturn,proto3" json:"last_return,omitempty"`
-	// Only in wider: what the backups in between usually replace, as shares of this one. Its own habit leaves that out.
+	// Only in wider: what its job would usually replace if no backup came in between. Its own habit leaves out what those saw first.
 	BetweenBytes uint32 `protobuf:"varint,825,opt,name=between_bytes,json=betweenBytes,proto3" json:"between_bytes,omitempty"`
 	BetweenFiles uint32 `protobuf:"varint,826,opt,name=between_files,json=betweenFiles,proto3" json:"between_files,omitempty"`
 	// Level 3, after a job may have begun to leave out much: the habit that it had until then, for as long as that is the lower one.

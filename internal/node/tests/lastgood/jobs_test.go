@@ -1,6 +1,7 @@
 package lastgood_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -235,6 +236,55 @@ func TestF330_ABusyQuickJobKeepsNoBackupFromPolicies(t *testing.T) {
 		require.Len(t, ages, 60)
 		for _, age := range ages {
 			require.Less(t, age, time.Hour)
+		}
+	})
+}
+
+func TestF331_ADayWithoutAFrequentQuickJobRaisesNoAlarm(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("archive", chartsFrom(0, 160))
+		for day := range uint64(22) {
+			for hour := range uint64(8) {
+				j.write(fmt.Sprint("work", hour), chartsFrom(1000+100*day+10*hour, 5))
+				if day > 0 && day < 21 {
+					require.False(t, j.save("archive").Unusual)
+				}
+			}
+			require.False(t, j.save().Unusual, "day %d", day)
+		}
+	})
+}
+
+func TestF331_AThirdJobHidesNoAttack(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("archive", chartsFrom(0, 300))
+		j.write("cache", chartsFrom(500, 5))
+		j.write("work", chartsFrom(1000, 20))
+		j.save()
+		for day := range uint64(8) {
+			j.save("archive", "cache")
+			j.write("work", chartsFrom(2000+100*day, 8))
+			j.save("cache")
+			require.False(t, j.save().Unusual)
+		}
+		good := j.save()
+		j.write("archive", chartsFrom(9000, 180))
+		require.True(t, j.save().Unusual)
+		requireLastNormal(j.TwoSites, good.ID)
+	})
+}
+
+func TestF331_ThreeJobsOnASteadySourceRaiseNoAlarm(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("data", chartsFrom(0, 180))
+		j.write("cache", chartsFrom(500, 4))
+		j.write("work", chartsFrom(1000, 16))
+		j.save()
+		for day := range uint64(22) {
+			j.write("data", chartsFrom(2000+100*day, 30))
+			for _, without := range [][]string{{"cache"}, {"cache", "data"}, nil} {
+				require.False(t, j.save(without...).Unusual, "day %d", day)
+			}
 		}
 	})
 }
