@@ -20,6 +20,10 @@ const maxAskedAround = 16
 // catchUpPatience is the most that CatchUp adds to a command.
 const catchUpPatience = 3 * time.Second
 
+// ErrRival is the failure to get the map from a node that serves a second cluster of this identity (R8).
+var ErrRival = vault.Errorf(vault.Failed, "this config is for one of two clusters whose cells 0 have replaced each other, and the node that answered "+
+	`serves the other: see "Two clusters" in the runbook, and enrol this machine anew in the one that stays`)
+
 // Refresh asks any node for its map, which may be of any age, and returns the newest known. See also Current.
 func (c *Cluster) Refresh(ctx context.Context) (*site.Map, error) {
 	if c.askAround(ctx, nil) == nil {
@@ -95,6 +99,9 @@ func (c *Cluster) getMap(ctx context.Context, from wire.Caller) error {
 	if err != nil {
 		return err
 	}
+	if isRival(reply.Map, c.Map()) {
+		return ErrRival
+	}
 	c.Learn(reply.Map)
 	return nil
 }
@@ -120,9 +127,23 @@ func (c *Cluster) replace(known, confirmed *site.Map) {
 }
 
 // mayFollow reports whether m is a map of the same cluster. No version number brings back a site that has been replaced (R8).
+// Nor does one lead to a second cluster, which lacks this one's backups.
 func mayFollow(m, known *site.Map) bool {
 	return bytes.Equal(m.GetClusterId(), known.ClusterId) && len(m.GetSites()) == vault.Sites && len(m.GetCells()) > 0 &&
-		m.Sites[0].Incarnation >= known.Sites[0].Incarnation && m.Sites[1].Incarnation >= known.Sites[1].Incarnation
+		m.Sites[0].Incarnation >= known.Sites[0].Incarnation && m.Sites[1].Incarnation >= known.Sites[1].Incarnation && !isRival(m, known)
+}
+
+// isRival reports whether m is the map of a second cluster, as the cells that both list hand it out.
+// Addresses alone do not show that, since an operator may have edited those of a config.
+func isRival(m, known *site.Map) bool {
+	return bytes.Equal(m.GetClusterId(), known.ClusterId) && (site.AreRivals(known, m, 0) || site.AreRivals(known, m, 1)) &&
+		listsDropped(m, known) && listsDropped(known, m)
+}
+
+// listsDropped reports whether m lists a node that the other map has dropped, and so does not descend from it.
+func listsDropped(m, other *site.Map) bool {
+	next := other.NextNode()
+	return slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return n.NodeID() < next && other.Node(n.NodeID()) == nil })
 }
 
 // supersedes reports whether m is a later map of the same cluster.

@@ -1,6 +1,8 @@
 package remote
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +42,48 @@ func TestR8_TheNewestMapIsRememberedUnlessDamaged(t *testing.T) {
 	value[len(value)-1]++
 	kept.Put(MapKey(mapAt(1, 0)), value)
 	require.EqualValues(t, 0, incarnation())
+}
+
+// replaced returns a later map, in which a site's cell 0 is two new nodes.
+func replaced(m *site.Map, at uint32) *site.Map {
+	next, first := m.CloneVT(), uint32(m.NextNode())
+	next.Version++
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(n *site.Node) bool { return n.Site == at })
+	for _, id := range []uint32{first, first + 1} {
+		next.Nodes = append(next.Nodes, &site.Node{Id: id, Site: at, Address: fmt.Sprintf("site%d:%d", at, id)})
+	}
+	return next
+}
+
+func TestF370_AClientFollowsEveryReplacementButARivals(t *testing.T) {
+	first := replaced(replaced(mapAt(1, 0), 0), 1)
+	for at := range uint32(2) {
+		history := []*site.Map{first}
+		for _, lost := range []uint32{at, 1 - at, 1 - at, at} {
+			history = append(history, replaced(history[len(history)-1], lost))
+		}
+		for i, known := range history {
+			edited := known.CloneVT()
+			for _, n := range edited.Nodes {
+				n.Address = "proxy-" + n.Address
+			}
+			for j, m := range history {
+				require.Equal(t, j > i, supersedes(m, known), "from %d to %d", i, j)
+				require.Equal(t, j > i, supersedes(m, edited), "from %d, edited, to %d", i, j)
+				require.False(t, isRival(m, known) || isRival(m, edited))
+			}
+		}
+
+		own, rival := history[1], replaced(first, 1-at)
+		rival.Version += 9
+		kept := cache.Folder{Path: t.TempDir(), Bytes: cache.DefaultBytes}
+		saveMap(kept, rival) // as on a machine that has been enrolled anew
+		c, err := New(nil, own, kept, "")
+		require.NoError(t, err)
+		require.Same(t, own, c.Map())
+		c.Learn(rival)
+		require.Same(t, own, c.Map())
+		c.Learn(history[2])
+		require.Same(t, history[2], c.Map())
+	}
 }

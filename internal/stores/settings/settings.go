@@ -130,7 +130,7 @@ func (s *Service) take(m *site.Map) error {
 		if err := checkStays(self, m.Node(self.NodeID())); err != nil {
 			return err
 		}
-		if self.Cell == 0 && areRivals(s.Map(), m, self.SiteID()) {
+		if self.Cell == 0 && site.AreRivals(s.Map(), m, self.SiteID()) {
 			return errSplit // it would retire this cell, and with it the backups that the other cluster lacks
 		}
 		if int(self.Cell) >= len(m.Cells) {

@@ -125,7 +125,7 @@ func (s *Service) findRival(ctx context.Context, m *site.Map, patience time.Dura
 				to, done := s.config.Dial(other)
 				defer done()
 				reply, err := fetchMethod.Call(ctx, to, new(FetchRequest))
-				if err == nil && reply.Map != nil && reply.Map.Node(other.NodeID()) != nil && hasGivenUp(reply.Map, m.Members(survivor, 0)) {
+				if err == nil && reply.Map != nil && reply.Map.Node(other.NodeID()) != nil && reply.Map.HasGivenUp(m.Members(survivor, 0)) {
 					found.Store(true)
 					s.split.rivals[at].Store(reply.Map)
 				}
@@ -134,18 +134,6 @@ func (s *Service) findRival(ctx context.Context, m *site.Map, patience time.Dura
 	}
 	all.Wait()
 	return found.Load()
-}
-
-// areRivals reports whether two maps have each given up a cell 0 that the other has kept. The one that own has kept is at a site.
-func areRivals(own, other *site.Map, at vault.Site) bool {
-	return hasGivenUp(other, own.Members(at, 0)) && hasGivenUp(own, other.Members(at.Other(), 0))
-}
-
-// hasGivenUp reports whether a map has dropped a whole cell, and is not merely older than all its nodes.
-func hasGivenUp(m *site.Map, members []*site.Node) bool {
-	listed := func(n *site.Node) bool { return m.Node(n.NodeID()).GetAddress() == n.Address }
-	known := func(n *site.Node) bool { return n.NodeID() < m.NextNode() }
-	return !slices.ContainsFunc(members, listed) && slices.ContainsFunc(members, known)
 }
 
 // Report tells of a second cluster.

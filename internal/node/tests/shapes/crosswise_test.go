@@ -130,3 +130,25 @@ func TestR8_ASecondClusterCannotTakeAwayTheCellsThatBothList(t *testing.T) {
 		with.requireRestores()
 	})
 }
+
+func TestF370_AClientOfTheClusterThatWasLeftStaysWithIt(t *testing.T) {
+	t.Parallel()
+	afterACrosswiseCut(t, func(t *testing.T, with, without *rival) {
+		c, refused := without.use().Client(""), 0
+		for i := range 32 {
+			m, err := c.Shape(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, without.m.Members(0, 0)[0].Address, m.Members(0, 0)[0].Address)
+			if source := fmt.Sprint("late", i); m.CellFor(source) == 1 {
+				_, err = c.Backup(t.Context(), nodetest.Text(source), client.BackupOptions{Source: source})
+				require.ErrorContains(t, err, "two clusters")
+				refused++
+			}
+		}
+		require.NotZero(t, refused)
+		for _, id := range without.saved {
+			_, err := c.Describe(t.Context(), id)
+			require.NoError(t, err)
+		}
+	})
+}
