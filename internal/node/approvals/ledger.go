@@ -174,9 +174,20 @@ func (l *ledger) vacancy() *api.Approval {
 	if len(all) == 0 {
 		return nil
 	}
-	return slices.MinFunc(all, func(a, b *api.Approval) int {
+	return l.oldest(all)
+}
+
+// oldest goes by run time. A leader of 0.6.0 records none, so only the date can place its records among the others,
+// unless that shows that the clock has gone back.
+func (l *ledger) oldest(all []*api.Approval) *api.Approval {
+	slices.SortStableFunc(all, func(a, b *api.Approval) int {
 		return cmp.Or(cmp.Compare(l.madeAt(a), l.madeAt(b)), cmp.Compare(a.Asked, b.Asked))
 	})
+	timed := slices.IndexFunc(all, func(a *api.Approval) bool { return a.RunTime != 0 })
+	if timed > 0 && all[timed].Asked < all[0].Asked && all[0].Asked <= l.now {
+		return all[timed]
+	}
+	return all[0]
 }
 
 // madeAt orders records whatever the clocks say. A run time that lies ahead is from before the site was replaced.

@@ -164,6 +164,37 @@ func TestF382_RequestsOfOneTickGiveWayInTheirOrder(t *testing.T) {
 	require.NoError(t, d.try("x", 2, nil))
 }
 
+func TestF372_ARequestWithoutARunTimeGivesWayByItsDate(t *testing.T) {
+	for name, c := range map[string]struct {
+		untimed func(text string) bool
+		fast    int64
+	}{
+		"an earlier release made the newest":                  {untimed: func(text string) bool { return text == "x" }},
+		"it made the others":                                  {untimed: func(text string) bool { return text != "x" }},
+		"it made the others, and the clock has been set back": {untimed: func(text string) bool { return text != "x" }, fast: -1000},
+	} {
+		d := &desk{now: 5000}
+		for i := range maxApprovals - 1 {
+			d.now++
+			require.ErrorIs(t, d.try(fmt.Sprint(i), 1, nil), vault.Denied)
+		}
+		d.now, d.fast = d.now+1, c.fast
+		require.ErrorIs(t, d.try("x", 1, nil), vault.Denied)
+		require.NoError(t, d.change(func(l *ledger) error {
+			for a := range l.approvals.all() {
+				if c.untimed(a.Text) {
+					a.RunTime = 0
+					l.approvals.save(a)
+				}
+			}
+			return nil
+		}))
+		require.ErrorIs(t, d.try("y", 1, nil), vault.Denied)
+		d.grantAll()
+		require.NoError(t, d.try("x", 2, nil), name)
+	}
+}
+
 func TestTheLimitOnErasuresCoversAnyDay(t *testing.T) {
 	d := new(desk)
 	require.NoError(t, d.erase(0, 6))
