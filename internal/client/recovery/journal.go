@@ -147,14 +147,19 @@ func (j *Journal) Forget() error {
 // clusterMark starts the key of the record that names a journal's cluster. The rest is its ID, in hexadecimal.
 const clusterMark = "cluster-"
 
-// Bind notes the cluster that the backups come from. It fails if earlier tries had another: their backups would pass for erased ones.
+// Bind notes the cluster that the backups come from. It fails if earlier tries chose any in another: those would pass for erased ones.
 func (j *Journal) Bind(cluster []byte) error {
 	own := fmt.Sprintf("%s%x", clusterMark, cluster)
+	chose := slices.ContainsFunc(slices.Collect(maps.Values(j.records)), func(r Record) bool { return r.Backup != vault.BackupID{} })
 	for key, r := range j.records {
-		if strings.HasPrefix(key, clusterMark) && key != own && r.Stage != Dropped {
+		if !strings.HasPrefix(key, clusterMark) || key == own || r.Stage == Dropped {
+			continue
+		}
+		if chose {
 			return vault.Errorf(vault.Failed, "an unfinished recovery by this plan took its backups from another cluster: "+
 				"use that one's config, or give --restart to begin anew with this one")
 		}
+		j.Note(key, Record{Stage: Dropped})
 	}
 	j.Note(own, Record{Stage: Chosen})
 	return nil

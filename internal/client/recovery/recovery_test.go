@@ -75,6 +75,24 @@ func FuzzPlan(f *testing.F) {
 	})
 }
 
+func TestF371_OnlyAChosenBackupBindsAJournalToItsCluster(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "journal")
+	try := func(cluster string, r Record) error {
+		j := OpenJournal(path)
+		err := j.Bind([]byte(cluster))
+		if err == nil {
+			j.Note("db", r)
+		}
+		require.NoError(t, j.Close(false))
+		return err
+	}
+	chosen := Record{vault.NewBackupID(0, 0, 1, 7), Chosen}
+	require.NoError(t, try("wrong", Record{Stage: wanted}))
+	require.NoError(t, try("right", chosen))
+	require.NoError(t, try("right", chosen))
+	require.ErrorContains(t, try("wrong", chosen), "another cluster")
+}
+
 func TestAJournalOutlivesACrashButNotALongRest(t *testing.T) {
 	path, id := filepath.Join(t.TempDir(), "journal"), vault.NewBackupID(0, 0, 1, 7)
 	j := OpenJournal(path)
