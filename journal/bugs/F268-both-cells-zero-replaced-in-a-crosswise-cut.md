@@ -1,6 +1,6 @@
 # F268: Both cells 0 can be replaced in a crosswise cut
 
-The losses are fixed. Such a cut can still leave two clusters, as in [F24](F24-working-site-replaced-in-a-cut.md), and that has no fix.
+The losses at the nodes are fixed. One more, through clients and the runbook, is [F370](F370-a-client-moved-to-the-second-cluster.md). Such a cut can still leave two clusters, as in [F24](F24-working-site-replaced-in-a-cut.md), and that has no fix.
 
 **Found by** the developer of that fix (a model). Another developer (a model) showed the losses in a simulation.
 
@@ -11,7 +11,7 @@ The losses are fixed. Such a cut can still leave two clusters, as in [F24](F24-w
 
 **Cause.** A repeated hold trades maps with every cell, and a cell 0 took up a map that retired it even though it had itself replaced that map's makers. And both clusters had given the same IDs to their new nodes, so the shared cells took one's nodes for the other's.
 
-**Fix.** A node of cell 0 refuses a map if each of the two has given up the cell 0 that the other kept (`settings.areRivals`). Every node refuses a caller whose ID its map lists at the other site (`roll.isNamesake`). So both clusters run on, each restores what it acknowledged in the cut, and at format level 3 both say so in `status`. The [runbook](../../docs/runbook.md#two-clusters) says which must stay.
+**Fix.** A node of cell 0 refuses a map if each of the two has given up the cell 0 that the other kept (`site.AreRivals`). Every node refuses a caller whose ID its map lists at the other site (`roll.isNamesake`). So both clusters run on, and each restores what it acknowledged in the cut, to a client that stays with it (F370). At format level 3 `status` says so. It asks a shared cell first, so with either config it shows the cluster that those serve. The [runbook](../../docs/runbook.md#two-clusters) says which must stay.
 
 **Why both are still accepted.** Each side of this cut sees just what it would see if east's cell 0 and west's cell 1, or the other two, were really lost. A rule that refuses one refuses the other.
 One was tried: both sides had to reach most of the second site's other cells. A tester (a model) found that cells which were lost crosswise could then be replaced in no order without `--accept-loss`, and it was undone. `TestR8_CellsThatAreLostCrosswiseCanBeReplaced` keeps that case working.

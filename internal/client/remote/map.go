@@ -20,8 +20,8 @@ const maxAskedAround = 16
 // catchUpPatience is the most that CatchUp adds to a command.
 const catchUpPatience = 3 * time.Second
 
-// ErrRival is the failure to get the map from a node that serves a second cluster of this identity (R8).
-var ErrRival = vault.Errorf(vault.Failed, "this config is for one of two clusters whose cells 0 have replaced each other, and the node that answered "+
+// errRival is the failure to get the map from a node that serves a second cluster of this identity (R8).
+var errRival = vault.Errorf(vault.Failed, "this config is for one of two clusters whose cells 0 have replaced each other, and the node that answered "+
 	`serves the other: see "Two clusters" in the runbook, and enrol this machine anew in the one that stays`)
 
 // Refresh asks any node for its map, which may be of any age, and returns the newest known. See also Current.
@@ -100,7 +100,7 @@ func (c *Cluster) getMap(ctx context.Context, from wire.Caller) error {
 		return err
 	}
 	if isRival(reply.Map, c.Map()) {
-		return ErrRival
+		return errRival
 	}
 	c.Learn(reply.Map)
 	return nil

@@ -134,18 +134,19 @@ func TestR8_ASecondClusterCannotTakeAwayTheCellsThatBothList(t *testing.T) {
 func TestF370_AClientOfTheClusterThatWasLeftStaysWithIt(t *testing.T) {
 	t.Parallel()
 	afterACrosswiseCut(t, func(t *testing.T, with, without *rival) {
-		c, refused := without.use().Client(""), 0
+		c, own := without.use().Client(""), len(with.saved)
 		for i := range 32 {
 			m, err := c.Shape(t.Context())
 			require.NoError(t, err)
 			require.Equal(t, without.m.Members(0, 0)[0].Address, m.Members(0, 0)[0].Address)
 			if source := fmt.Sprint("late", i); m.CellFor(source) == 1 {
-				_, err = c.Backup(t.Context(), nodetest.Text(source), client.BackupOptions{Source: source})
-				require.ErrorContains(t, err, "two clusters")
-				refused++
+				done, err := c.Backup(t.Context(), nodetest.Text(source), client.BackupOptions{Source: source})
+				require.NoError(t, err)
+				with.saved = append(with.saved, done.ID) // cell 1 saves it in the cluster that it serves
 			}
 		}
-		require.NotZero(t, refused)
+		require.Greater(t, len(with.saved), own)
+		with.requireRestores()
 		for _, id := range without.saved {
 			_, err := c.Describe(t.Context(), id)
 			require.NoError(t, err)
