@@ -87,6 +87,9 @@ func (c Comparison) Churn(b *Backup) *api.Churn {
 	if len(c.Fuller) > 0 {
 		wider.BetweenBytes, wider.BetweenFiles = c.habitAlone(b, churn)
 	}
+	if wider != nil {
+		wider.Wider = c.nearlyFullHabit(b)
+	}
 	if c.LeftOutMuch {
 		wider.Since = c.fullest().Created
 	}
@@ -113,6 +116,17 @@ func (c Comparison) habitAlone(b *Backup, series *api.Churn) (bytes, files uint3
 	bytes = replacedOf(own.LogicalBytes, b.LogicalBytes, c.SinceFullestBytes).habitAfter(before.GetBetweenBytes())
 	files = replacedOf(own.Files, b.Files, c.SinceFullestFiles).habitAfter(before.GetBetweenFiles())
 	return min(bytes, series.UsualBytes), min(files, series.UsualFiles)
+}
+
+// nearlyFullHabit returns the habit of a job that leaves out a little more than b, if one has run since b's own.
+// Its next backup may follow b, whose habit is that of a rarer job.
+func (c Comparison) nearlyFullHabit(b *Backup) *api.Churn {
+	for _, other := range slices.Concat([]*Backup{c.Last}, c.Fuller) {
+		if own := other.habit(); own != nil && !policy.Omissions(other.Filters).Within(b.Filters) && !b.hasMuchMoreThan(other) {
+			return &api.Churn{UsualBytes: max(own.UsualBytes, own.BetweenBytes), UsualFiles: max(own.UsualFiles, own.BetweenFiles), Unusual: own.Unusual}
+		}
+	}
+	return nil
 }
 
 // churnSinceLast takes the files that only a fuller backup has for no replacement of those that b leaves out in turn.
@@ -159,6 +173,8 @@ func (c Comparison) widerChurn(b *Backup) (_ *api.Churn, excused bool) {
 		return &api.Churn{UsualBytes: firstHabit, UsualFiles: firstHabit}, false
 	case own == nil || b.narrows(c.Last):
 		return nil, false
+	case own.Wider != nil && !policy.Omissions(b.Filters).Within(c.Last.Filters):
+		return c.churnInARow(b, own.Wider)
 	default:
 		return c.churnInARow(b, own)
 	}

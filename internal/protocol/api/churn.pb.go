@@ -35,7 +35,7 @@ type Churn struct {
 	// The date of the series' last unusual backup, which may be this one or may have gone. It is 0 after 30 days.
 	Alarmed int64 `protobuf:"varint,6,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
 	// Level 3, if that one left out something which this one has: the same counts against it and the earlier backups that had that.
-	// Backups that follow it and are about as full carry its habit on.
+	// Backups that follow it and are about as full carry its habit on. In wider: the habit of a nearly full job that ran in between.
 	Wider *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
 	// Level 3: how many backups of the series have come before it, but for those that leave out more.
 	Turn uint32 `protobuf:"varint,821,opt,name=turn,proto3" json:"turn,omitempty"`

@@ -288,3 +288,22 @@ func TestF331_ThreeJobsOnASteadySourceRaiseNoAlarm(t *testing.T) {
 		}
 	})
 }
+
+func TestF332_ANightlyJobKeepsItsHabitPastARareFullerOne(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("archive", chartsFrom(0, 180))
+		j.write("cache", chartsFrom(500, 2))
+		j.write("work", chartsFrom(1000, 18))
+		j.save()
+		for range 12 {
+			j.save("archive", "cache")
+			j.save("cache")
+		}
+		j.save()
+		good := j.save("cache")
+		j.save("archive", "cache")
+		j.write("archive", chartsFrom(9000, 80))
+		require.True(t, j.save("cache").Unusual)
+		requireLastNormal(j.TwoSites, good.ID)
+	})
+}

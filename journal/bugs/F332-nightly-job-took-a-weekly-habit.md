@@ -1,0 +1,20 @@
+# F332: A nightly job took the habit of a weekly one, and missed an attack
+
+Fixed. It came from a fix of [F322](F322-full-backup-took-the-quick-habit.md), was never released, and is all at format level 3.
+
+**Found by** a tester of the fixes (a model), with a script.
+
+**How it showed.** A source had a quick job, a nightly one that left out 1%, and a weekly complete one. It changed 0.5% a day. An attack on 40% got no mark, and `last-normal` gave the encrypted files.
+
+**Cause.** A backup that is nearly as full as its predecessor takes over that one's wider habit, in case it is the same job with a new exclude. The weekly job's starts at 20% and fades only once a week.
+
+**Fix.** A backup notes the habit of a nearly full job that has run since its own. If the next backup leaves out a little too, it goes by that.
+In the model of [F331](F331-share-between-full-backups-was-a-guess.md), four more attacks were caught, none fewer, and no schedule had more false alarms.
+
+**What is open.** By the code, the note is lost if the complete job runs twice in a row. The nightly job then takes its habit as before. This was not run.
+
+**Weighed.** Capping the habit at the series' own. A nightly job whose changes lie in what the quick one leaves out would then raise a false alarm after each complete backup.
+
+**Cost.** A few bytes in those records.
+
+**Test.** `TestF332_ANightlyJobKeepsItsHabitPastARareFullerOne`.
