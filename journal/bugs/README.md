@@ -323,6 +323,13 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F401 | [`credential resume` revived the approvals that a suspension had ended](F401-resume-revives-approvals.md) | Fixed |
 | F402 | [An approval that was granted under fast clocks outlived its 7 days](F402-approval-outlives-its-week.md) | Fixed |
 | F403 | [A mended job was not tried at once](F403-mended-job-not-tried-at-once.md) | Fixed |
+| F330 | [After a large new exclude, a policy expired the last good backup](F330-new-exclude-let-the-last-good-backup-expire.md) | Partly fixed |
+| F331 | [A guess at what other jobs had seen hid an attack, and raised false alarms](F331-share-between-full-backups-was-a-guess.md) | Fixed |
+| F332 | [A nightly job took the habit of a weekly one, and missed an attack](F332-nightly-job-took-a-weekly-habit.md) | Fixed |
+| F370 | [After a crosswise cut, a client moved to the other cluster](F370-a-client-moved-to-the-second-cluster.md) | Partly fixed |
+| F371 | [A recovery that chose nothing bound its plan to the wrong cluster](F371-a-try-that-chose-nothing-bound-the-journal.md) | Fixed |
+| F372 | [A request made under a leader of 0.6.0 gave way first](F372-an-old-leaders-request-gave-way-first.md) | Fixed |
+| F65 | [An erasure that had queued was refused for a hold on another source](F65-queued-erasure-refused-for-a-new-hold.md) | Fixed |
 
 ## Found in 0.5.0
 
