@@ -1,9 +1,9 @@
 # The promises of 0.7.0, as testers judged them
 
-Three testers (models) who wrote none of the product judged 62575f66, and another judged 669fe39e. "Held" means only that their runs showed no violation, in the part that is named.
+Three testers (models) who wrote none of the product judged 62575f66. Others judged 669fe39e and a build shortly after a42cd3fe. "Held" means only that their runs showed no violation, in the part that is named.
 A broken promise names its bug, whose page says whether it has been fixed since.
 
-Of the 206 promises, no tester judged these 63: B23, K9, K23, K31, K61, K77, U3, U4, U5, U6, U7, U8, U9, U10, U11, U12, U14, U15, U16, U18, U23, U24, U25, U26, U27, U28, U30, U31, U32, U33, U34, U35, U36, U37, U38, U39, U42, U43, U44, U45, U46, U47, U53, U55, U59, U62, U63, U64, U65, U72, U75, U77, U80, U81, U84, U85, U86, U87, U88, U89, U90, U91, U92.
+Of the 206 promises, no tester judged these 3: B23, K77, U90.
 
 ## Under faults, on 62575f66
 
@@ -145,6 +145,73 @@ These used 16 or 32 nodes. Most cases ran once or twice, on small data.
 | U20 | Held, in part | A repeat of `--once` after the data was lost exits 1 |
 | U66 | Held, in part | Damage exits 1; a result counts for its site only; a failed one outlasted replacing both sites |
 | U76 | Held, in part | Default retention and legal hold were on multipart uploads begun under 0.6.0 and completed in mid-upgrade or after finish; deletes not tried |
+
+## The remaining promises, shortly after a42cd3fe
+
+The machine had no LVM.
+
+| Promises | Verdict | Evidence |
+| --- | --- | --- |
+| K9 | Held | The link was cut at 15 moments of commits and erasures. Two `unconfirmed` commits and two `unconfirmed` erasures restored identically; the one site that had logged the erasure exited 5. |
+| K23 | Held | With a 30 s delay and all clocks 10 days fast, `gc --wait` expired nothing early. An undone policy expired nothing after its delay. Set again under fast clocks, it expired the 3 previewed backups after 35 s. |
+| K31 | Held | A copy under the same last name and a renamed folder of unchanged files both showed as `lookalike`, survived `case redact` (exit 7) and blocked `case close`. The included one was then redacted, the ruled-out one kept, and the case closed. |
+| K61 | Held | An officer's grant exited 8 for her own request, her administrator's and that one's administrator's. She could grant an independent administrator's, and a second officer could grant the other three. |
+| U3 | Held | Exit 0 and identical bytes after a node of each site was killed, with closed output, with full output, and with the terminal closed midway. |
+| U4 | Held | A 60 MiB backup at 5 MB/s was stopped after 9 s by SIGINT and by SIGKILL. Each repeat sent 18 MB and restored identically. The 7 days were not waited out. |
+| U5 | Held | An emptied folder, one with only `lost+found`, and empty streams under the old and a new name exited 1 with no backup. `--allow-empty` and `--once` exited 0. |
+| U6 | Held | Six backups with a missing or blank mount exited 7, with a stream and other paths in between. Excluding it, remounting it and `--allow-empty` each gave 0. |
+| U7 | Held | An unreadable file and folder, and 1.8 MB of attributes, were named with exit 7 and the rest was saved. With no readable file: exit 1 and no backup. |
+| U8 | Held | 16 backups under rewrites by `write` and `mmap`: the 4 with exit 0 held one version, and all 11 mixtures had exit 7. |
+| U9 | Held | Six backups of 1,000 files, each under 15 to 113 moves of files and folders: each of the 5 files that were missed was named with exit 7. |
+| U10 | Held | New bytes with the time set back, swapped folders and a swapped volume with equal sizes and times were all read and restored identically. An unchanged tree read 0 bytes, and `--reread` all. |
+| U11 | Held in part | Unchanged files on tmpfs and FUSE were read whole in each of three backups. FAT, network shares and `--trust-share-times` were not tried. |
+| U12 | Held | Renamed copies of a client config (also inside text), a node config, the secrets, a token, key shards and a data folder were skipped. A named config and one in an archive were saved; a named data folder was not. |
+| U14 | Held | With a FUSE server paused, backups ended with exit 0 under three forms of exclusion and `--one-file-system`. Without those, the backup hung. |
+| U15 | Broken | Space only. Rewriting the same 40 whole 8 KiB pages (320 KiB) cost 1,576, 1,429, 947 and 843 KiB on the second to fifth edits. Edits of 8 bytes a page cost 357 KiB. After older backups were erased and cleaned up, the rest restored identically at both sites. (F335) |
+| U16 | Held | Peak resident size was 265,280 and 264,056 KiB for a million files, and 161,904 KiB for a 700 MiB stream. |
+| U18 | Held | A pipe and a socket exited 2, directly and through a command that reads them. `--trust-pipe` and a command that ignores its input exited 0. |
+| U23 | Broken | On btrfs, with a counter written to 8 files in order and no fsync, 12 of 15 backups exited 0 with a mixture of moments or values from before the backup began. The kernel's snapshot holds the same bytes. With fsync, 0 of 15. A plain folder exited 1. LVM was not tried. (F333) |
+| U24 | Held | On btrfs, with `--snapshot` and `--as`, an exclusion by the live path applied, a case on the live path found both backups due, and a rollback to the live path matched the snapshot. |
+| U25 | Broken | Minor. A tmpfs with files under the path is left out with a note and exit 0, unless an earlier backup had its files. A nested subvolume and an ext4 mount gave exit 7, and a read-only snapshot a note. LVM was not tried. (F334) |
+| U26 | Held in part | On btrfs no snapshot remained after SIGKILL at 10 moments, 8 of them with a snapshot in place. With the helper killed too, one remained and the next `--snapshot` removed it. LVM was not tried. |
+| U27 | Held in part | Writes hidden from a bitmap were saved after 16 and 2 backups. Thirty backups of unchanged btrfs snapshots of 300 files read 300 files' worth. Restarts were not tried. |
+| U28 | Held | A file and a device that were written midway, and an NBD server that was killed midway, each gave exit 1 and no backup. |
+| U30 | Held | Twice, a sample met a write behind the bitmap: the new backup read everything and matched the disk, just the 16 and 1 bitmap backups since the last full read became `suspect`, a restore warned, and the trail had a `flag` each time. |
+| U31 | Held | The printed recipe was killed at 14 moments under steady writes through QEMU's monitor. Each next backup equalled the disk after some write within its own run, and 13 of them read only a part of the disk. |
+| U32 | Held | Over random bytes, a device and an export got the image with its zeros and kept what lay beyond. Too small, not blank and mounted targets exited 1, unchanged. |
+| U33 | Held | A tree with odd names, a hole, allocated zeros, set-ID bits, owners, nanosecond times of 1960 and 2200, attributes, ACLs, flags, links, devices and a FIFO compared equal, its top included. |
+| U34 | Held | The device under ext4, XFS and btrfs was copied right after the exit, for restores of 5 and 200 files. All six copies mounted with equal contents, modes and times. The control, a plain `cp`, lost its files. |
+| U35 | Held | Of 40 files with rot at one site: exit 5 with the other site down (15 absent and named), and exit 0 with it up. Rot at both: exit 1, 5 absent and named. No file had wrong bytes. |
+| U36 | Held in part | A volume without attributes, and a hard link across mounts, gave exit 1 with all contents restored. An ordinary user got exit 0 and a note on owners. Refused names and tuning flags were not tried. |
+| U37 | Held | A 6755 file became 755 where its owner could not be set. A 644 file whose ACL was refused became 600. |
+| U38 | Held | An owner and an ACL entry went from 5001 to 6001 by name, and stayed 5001 with `--numeric-owner` and when the backup had `etc/passwd`. |
+| U39 | Held | A clashing file made before the restore, and one made during it, each gave exit 1 and kept its bytes. |
+| U42 | Held | Four restores of 4,000 files were stopped in their renames by SIGINT, SIGTERM or SIGKILL. All 331 appends to placed files survived the resumes, and the other files were right. |
+| U43 | Held | A running restore, and three paused during their renames, exited 4 after the erasure. All 2,000 old files were as before and nothing else remained. A cut-off client was not tried. |
+| U44 | Held | After an erasure, `cat` and `--tar` exited 4 and delivered exactly the bytes that were already in the pipe. |
+| U45 | Held | An awkward tree unpacked by GNU tar equalled its source in contents, modes, owners, times, links and attributes. After each of 12 kills midway, tar exited 2. |
+| U46 | Held | Boundary seconds, offsets, local time in another zone and whole days chose the right one of three backups, or exit 4. A prefix shared with an erased backup exited 2. |
+| U47 | Held | `ls`, `find` and `diff` matched a tree of 300 files and its four changes. With a lost file list all three exited 1, and `find` listed the other backup's match in an unclosed array. |
+| U53 | Held | After a backup with a tmpfs over a folder, `--delete` and `--overwrite` exited 1, added the missing file and kept the real ones. `--path` rolled that folder back. |
+| U55 | Held | Eight destinations covering all five rows, and `latest` over the other folder of a source with two jobs, exited 1 with contents and metadata unchanged. |
+| U59 | Held in part | With both sites killed a read gave `EIO`; with one started, the same open file gave the right bytes. Damage was not tried under a mount. |
+| U62 | Held | No ordinary source's folder appeared before the critical source was in place. A damaged source, an occupied folder, a source with no backup up to `at` and an unmatched pattern failed, the others came back, and the exit was 1. |
+| U63 | Held | The same folder, a symlink, a bind mount and a folder beneath each of those two exited 2 with nothing written. A source with two jobs exited 2 without `saved`, and 0 with it. |
+| U64 | Held in part | After a failure and a newer backup, the repeat restored the first choice; `--restart` took the newest. A change of `at` and the three days were not tried. |
+| U65 | Held | An edited file of a source that was back survived the same plan, another plan with another spelling, `--only` and a newer backup. `--restart --only` replaced it. |
+| U72 | Held | Puts and parts that were cut short, had a wrong MD5, SHA-256, payload hash or trailer, or lacked the trailer, all got 400 and left no version or part. Correct ones got 200. |
+| U75 | Held | Twice, a stalled download of 30 MiB through the other site's endpoint delivered, after the 204, exactly the bytes that the sockets already held. |
+| U77 | Held | A key lifted its own hold and deleted the version. Under an officer's hold, lifting and deleting got 403 and the hold showed `ON`. |
+| U80 | Held | Get, copy, list, put and create outside the pattern got 403. Right after `revoke`, signed and presigned requests got 403 at both sites' endpoints. |
+| U81 | Held | `restore`, `ls`, `erase`, `lock` and `hold` exited 8 on a plain backup and on another bucket's object, as did a backup to another source. `list` showed only its own bucket. |
+| U84 | Held in part | Two jobs of one machine each ran once in their window, one after the other, and not again after the agent restarted. Summer time and catching up were not tried. |
+| U85 | Held in part | A failed job was tried again after exactly 300 s. An agent that was restarted without a network kept its jobs and tried the one that came due. The longer gaps were not waited out. |
+| U86 | Held | Commands with slashes, `..`, an argument or `;` exited 2 at `job set` and did not run. A command with exit 3 saved nothing, and one with exit 0 was saved. |
+| U87 | Held | Jobs that named the folder, a symlink to it or a file of the credentials were `refused`. A job of their parents saved neither the credentials nor a bind mount of the folder. |
+| U88 | Held | With the link cut, `job set` and `job remove` exited 5 and had changed nothing after it mended. A removal was in the audit trail and left the job's backup. |
+| U89 | Held in part | `missing-path`, `source-emptied`, `command-failed`, `quota-full`, `refused` and no job were named rightly. The text showed to the restore role, and not to an administrator or auditor. The other causes were not provoked. |
+| U91 | Held | An open file gave `Unavailable` with all nodes dead and the right bytes once they were back. After the erasure, `ReadAt`, `Stat` and `ReadDir` gave `NotFound`, also for bytes just read. |
+| U92 | Held in part | The cache had none of 3,000 known names or contents. Eight backups and restores were right with it damaged beforehand, or damaged or deleted throughout. It was not searched for keys. |
 
 ## On 669fe39e
 

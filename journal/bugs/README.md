@@ -286,7 +286,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C80a | [A file that keeps moving unwatched can be missed with exit 0](C80a-moves-that-cannot-be-watched.md) | Open |
 | F320 | [A hold on a source was taken for a repeat of one that had been released](F320-repeated-lone-hold-was-released.md) | Fixed |
 | F321 | [An overdue case was called retained while a parked backup held its paths](F321-retained-over-a-parked-backup.md) | Fixed |
-| F322 | [Two full backups in a row took the quick job's habit, and missed an attack](F322-full-backup-took-the-quick-habit.md) | Fixed |
+| F322 | [Two full backups in a row took the quick job's habit, and missed an attack](F322-full-backup-took-the-quick-habit.md) | Partly fixed |
 | F323 | [Two jobs that left out different folders raised an alarm](F323-two-excludes-raised-an-alarm.md) | Partly fixed |
 | F324 | [`last-normal` was a quick backup if the quick job saw the attack first](F324-quick-job-saw-the-attack-first.md) | Partly fixed |
 | F325 | [Two alarms for files that came back hid all later ones](F325-habit-of-returns-never-lapsed.md) | Fixed |
@@ -310,7 +310,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F356 | [`recover` advised a plain repeat for a step that it had refused](F356-repeat-advised-for-a-refused-step.md) | Fixed |
 | F357 | [A job that was mended during a failing run waited five minutes](F357-job-mended-during-its-run-waited.md) | Fixed |
 | F358 | [Two jobs hand a retired mount back and forth](F358-jobs-hand-a-retired-mount-back.md) | Open |
-| F360 | [A site was replaced through one on old machine images](F360-replaced-through-an-old-survivor.md) | Fixed |
+| F360 | [A site was replaced through one on old machine images](F360-replaced-through-an-old-survivor.md) | Partly fixed |
 | F361 | [A backup that was parked on old disks went before older ones](F361-parked-before-forgotten-backups.md) | Fixed |
 | F362 | [A twin's refusal passed for silence](F362-twins-refusal-passed-for-silence.md) | Fixed |
 | F380 | [A backup that was parked at a site out of reach was said not to exist](F380-parked-out-of-reach-exits-4.md) | Fixed |
@@ -323,9 +323,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F401 | [`credential resume` revived the approvals that a suspension had ended](F401-resume-revives-approvals.md) | Fixed |
 | F402 | [An approval that was granted under fast clocks outlived its 7 days](F402-approval-outlives-its-week.md) | Fixed |
 | F403 | [A mended job was not tried at once](F403-mended-job-not-tried-at-once.md) | Fixed |
-| F330 | [After a large new exclude, a policy expired the last good backup](F330-new-exclude-let-the-last-good-backup-expire.md) | Partly fixed |
+| F330 | [After a large new exclude, a policy expired the last good backup](F330-new-exclude-let-the-last-good-backup-expire.md) | Fixed |
 | F331 | [A guess at what other jobs had seen hid an attack, and raised false alarms](F331-share-between-full-backups-was-a-guess.md) | Fixed |
-| F332 | [A nightly job took the habit of a weekly one, and missed an attack](F332-nightly-job-took-a-weekly-habit.md) | Fixed |
+| F332 | [A nightly job took the habit of a weekly one, and missed an attack](F332-nightly-job-took-a-weekly-habit.md) | Partly fixed |
 | F370 | [After a crosswise cut, a client moved to the other cluster](F370-a-client-moved-to-the-second-cluster.md) | Partly fixed |
 | F371 | [A recovery that chose nothing bound its plan to the wrong cluster](F371-a-try-that-chose-nothing-bound-the-journal.md) | Fixed |
 | F372 | [A request made under a leader of 0.6.0 gave way first](F372-an-old-leaders-request-gave-way-first.md) | Fixed |
