@@ -18,7 +18,8 @@ import (
 //go:embed keeper.sh
 var keeperScript string
 
-// Take takes a snapshot of the file system that holds a path. warn is told of earlier ones that cannot be removed.
+// Take takes a snapshot of the file system that holds a path. warn is told of earlier ones that cannot be removed,
+// and of writes that this one may lack.
 func Take(path string, warn func(error)) (*Snapshot, error) {
 	o, err := originOf(path)
 	if err != nil {
@@ -33,6 +34,10 @@ func Take(path string, warn func(error)) (*Snapshot, error) {
 		return nil, err
 	}
 	defer holder.Close() // the keeper has the lock too
+	if err := o.writeOut(holder); err != nil {
+		// The error may be any file's, and a disk that fails needs its backup most.
+		warn(fmt.Errorf("its file system could not write everything out, so the snapshot may lack recent writes: %w", err))
+	}
 	keeper := o.keeper("take", holder)
 	lifeline, errIn := keeper.StdinPipe()
 	answer, errOut := keeper.StdoutPipe()
@@ -51,6 +56,15 @@ func Take(path string, warn func(error)) (*Snapshot, error) {
 		return nil, keeper.explain(err)
 	}
 	return &Snapshot{Path: filepath.Join(holder.Name(), "files", o.inside), Remove: remove}, nil
+}
+
+// writeOut puts all writes so far on the disk. A btrfs snapshot holds only what is there, and its own flush can pass
+// over a busy file time after time. LVM freezes the file system instead. On btrfs, the holder is on the origin's.
+func (o origin) writeOut(holder *os.File) error {
+	if o.kind != "btrfs" {
+		return nil
+	}
+	return unix.Syncfs(int(holder.Fd()))
 }
 
 // keeper is a run of keeper.sh.
