@@ -39,3 +39,12 @@ func TestAMountThatASnapshotLacksIsNotCalledGone(t *testing.T) {
 	require.Equal(t, 7, said.Code)
 	require.NotContains(t, said.Stderr, "not mounted now")
 }
+
+func TestF334_ATmpfsThatASnapshotLacksIsNamed(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t, e2e.StartCluster(t), newBtrfs+`cd m/srv; echo 1 >file; mkdir run; mount -t tmpfs none run; echo 2 >run/file`)
+	backup := func(flags ...string) []string { return append(append(m.backup("m/srv"), "--snapshot"), flags...) }
+	require.Contains(t, m.names(7, backup()...), "/srv/run: it is another file system or subvolume")
+	m.OK(backup("--exclude", "run")...)
+	m.OK(backup("--one-file-system")...)
+}

@@ -99,7 +99,7 @@ func (d *Disk) lackedBySnapshot(in handle, n *Node) (skipped string, err error) 
 	switch m := d.machineMounts[d.realPath(n.Path)]; {
 	case m == nil && !in.isStub(n), d.patterns.empties(d.top, n.Path):
 		return "", nil
-	case d.filter.OneFileSystem, m != nil && isVolatile(m):
+	case d.filter.OneFileSystem, m != nil && isSystemScratch(m):
 		return SkippedMount, nil
 	case m != nil && slices.Contains([]string{"proc", "sysfs"}, m.FSType):
 		return skippedKernel, nil

@@ -45,7 +45,7 @@ func (d *Disk) unsentIn(dir string, names []string) map[string]string {
 		switch realPath := d.realPath(dir) + "/" + name; {
 		case isSent:
 		case d.machineMounts[realPath] != nil: // it is not touched, since it may hang
-			if !isVolatile(d.machineMounts[realPath]) {
+			if !isSystemScratch(d.machineMounts[realPath]) {
 				unsent[name] = ""
 			}
 		case !isFolder:

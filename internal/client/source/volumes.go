@@ -91,6 +91,15 @@ func isVolatile(m *mountinfo.Info) bool {
 	return slices.Contains([]string{"tmpfs", "ramfs", "devtmpfs", "hugetlbfs", "mqueue"}, m.FSType)
 }
 
+// isSystemScratch reports whether a mount is one of those in memory that a system makes for itself.
+// A snapshot may lack them, or no backup of a snapshot of "/" would be complete.
+func isSystemScratch(m *mountinfo.Info) bool {
+	if m.FSType == "devtmpfs" {
+		return true
+	}
+	return isVolatile(m) && slices.Contains([]string{"/dev", "/run", "/tmp"}, m.Mountpoint)
+}
+
 // AtMount reports whether a node is to be marked with tree.MountPoint: it is a mount point, or it is the top
 // or a named path's folder and lies on another mount than the folder above it. The mount at "/" does not count.
 func (r *Review) AtMount(n *Node) bool {
