@@ -12,6 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 const pageBytes = 4 << 10
@@ -69,6 +70,19 @@ func TestAnEditThatRecursCostsOneFragment(t *testing.T) {
 		require.Less(t, int(d.night().SentBytes), 1<<10)
 		require.Zero(t, d.queried, "an unchanged split chunk is known by its key")
 	}
+}
+
+func TestKnownBug_F335_APageThatIsRewrittenWholeCostsMoreThanItsFragment(t *testing.T) {
+	d := newDatabase(t, vault.SplitLevel)
+	var sentBytes int
+	for range 3 {
+		for _, page := range d.hot {
+			_, _ = d.random.Read(d.data[page*pageBytes:][:pageBytes])
+		}
+		sentBytes = int(d.night().SentBytes)
+	}
+	t.Logf("the second edit sent %d KiB", sentBytes>>10)
+	knowntest.Expect(t, sentBytes < len(d.hot)*10<<10, "each later edit costs only the fragments that it touches")
 }
 
 func TestR15_ASplitChunkReachesNoByteThatWasOverwritten(t *testing.T) {
