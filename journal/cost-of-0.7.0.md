@@ -39,3 +39,16 @@ The host was busy during the first runs. Pair by pair, the night is 29%, 15% and
 | The run's wait for its host's processors | 76, 80 and 66 s | 72, 168 and 193 s | |
 
 The host was busier in the last two runs of 669fe39e, so the ratios may overstate the cost. In the one pair with equal waits, the second night was 7% longer and took 15% more CPU.
+
+## The last fixes, on 16 nodes
+
+The first section's method, with no change to the nodes after ff20b1d2. Both listings and 108,160 restores were right in all six runs.
+
+| | e991509c | ff20b1d2 | Ratio of medians |
+| --- | --- | --- | --- |
+| The first night's window | 15.83, 14.14 and 13.13 s | 16.38, 13.36 and 13.20 s | 0.94 |
+| The second night's window | 7.42, 7.50 and 6.91 s | 9.99, 8.87 and 8.48 s | 1.20 |
+| Its nodes' CPU | 115, 114 and 102 s | 171, 163 and 157 s | 1.42 |
+| Its p99 | 0.50, 0.81 and 0.41 s | 0.76, 0.54 and 0.53 s | 1.08 |
+
+This night has no quick jobs, so it does not time the further passes over a tree that their alarms need.

@@ -330,6 +330,9 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F371 | [A recovery that chose nothing bound its plan to the wrong cluster](F371-a-try-that-chose-nothing-bound-the-journal.md) | Fixed |
 | F372 | [A request made under a leader of 0.6.0 gave way first](F372-an-old-leaders-request-gave-way-first.md) | Fixed |
 | F65 | [An erasure that had queued was refused for a hold on another source](F65-queued-erasure-refused-for-a-new-hold.md) | Fixed |
+| F333 | [Busy files in a btrfs snapshot are old, and of different moments](F333-busy-files-in-a-btrfs-snapshot.md) | Partly fixed |
+| F334 | [A snapshot lacked a tmpfs, and the backup exited 0](F334-tmpfs-under-a-snapshot.md) | Fixed |
+| F335 | [Pages that are rewritten whole cost more than their fragments](F335-rewritten-pages-cost-whole-chunks.md) | Open |
 
 ## Found in 0.5.0
 
