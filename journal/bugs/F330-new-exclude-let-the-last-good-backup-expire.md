@@ -20,5 +20,6 @@ The more a job excludes, the higher the habit that it is given: ten times as hig
 Using the full job's habit as it is. It fades to nothing where a quick job sees each change first, so a busy quick job would keep each full backup for 30 days.
 
 **Cost.** A few bytes in those records. Two backups stay for 30 days after each suspect one.
+A tester (a model) met that with no attack and no new exclude (F337). A quick job saved spool files that were gone by the nightly backup, and a policy left 37 of 81 backups where it had left one. One of 64 random schedules showed it too.
 
 **Tests.** `TestF330_TheLastGoodBackupIsKeptAfterAFullJobStartsToExcludeMuch` and `TestF330_ABusyQuickJobKeepsNoBackupFromPolicies`.

@@ -1,6 +1,6 @@
 # F332: A nightly job took the habit of a weekly one, and missed an attack
 
-Fixed. It came from a fix of [F322](F322-full-backup-took-the-quick-habit.md), was never released, and is all at format level 3.
+Fixed, unless the complete job runs twice in a row. It came from a fix of [F322](F322-full-backup-took-the-quick-habit.md), was never released, and is all at format level 3.
 
 **Found by** a tester of the fixes (a model), with a script.
 
@@ -11,10 +11,11 @@ Fixed. It came from a fix of [F322](F322-full-backup-took-the-quick-habit.md), w
 **Fix.** A backup notes the habit of a nearly full job that has run since its own. If the next backup leaves out a little too, it goes by that.
 In the model of [F331](F331-share-between-full-backups-was-a-guess.md), four more attacks were caught, none fewer, and no schedule had more false alarms.
 
-**What is open.** By the code, the note is lost if the complete job runs twice in a row. The nightly job then takes its habit as before. This was not run.
+**What is open.** The note is lost if the complete job runs twice in a row, and the nightly job then takes its habit as before. A tester (a model) showed it on the real programs in 5 of 5 runs: an attack on 36% got no mark, which the code from before that fix of F322 did give. The last good backup was kept in those runs. No fix was tried.
+The note is also passed over if a quick backup follows the complete one, which is [F336](F336-complete-job-in-place-of-the-nightly-one.md).
 
 **Weighed.** Capping the habit at the series' own. A nightly job whose changes lie in what the quick one leaves out would then raise a false alarm after each complete backup.
 
 **Cost.** A few bytes in those records.
 
-**Test.** `TestF332_ANightlyJobKeepsItsHabitPastARareFullerOne`.
+**Tests.** `TestF332_ANightlyJobKeepsItsHabitPastARareFullerOne` and `TestKnownBug_F332_ANightlyJobTakesTheHabitOfACompleteOneThatRanTwiceInARow`.

@@ -1,0 +1,64 @@
+package lastgood_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// threeJobs runs a schedule and returns its last backup: q is the quick job, n the nightly one and F the complete one.
+func threeJobs(j jobs, schedule string) (last *client.BackupResult) {
+	j.write("archive", chartsFrom(0, 90))
+	j.write("cache", chartsFrom(500, 2))
+	j.write("work", chartsFrom(1000, 108))
+	j.save()
+	without := map[rune][]string{'q': {"archive", "cache"}, 'n': {"cache"}}
+	for i, job := range schedule {
+		if job == 'q' {
+			j.write("work", chartsFrom(2000+uint64(i), 1))
+		}
+		last = j.save(without[job]...)
+		require.False(j.T, last.Unusual)
+	}
+	return last
+}
+
+// weeks is a schedule in which the complete job takes the nightly one's place on each seventh day.
+func weeks(count int) string { return strings.Repeat("qnqnqnqnqnqnqF", count) }
+
+// attackTheArchive replaces 40% of the files, none of which the quick job saves, and returns the next nightly backup.
+func attackTheArchive(j jobs) *client.BackupResult {
+	j.save("archive", "cache")
+	j.write("archive", chartsFrom(9000, 80))
+	return j.save("cache")
+}
+
+func TestKnownBug_F336_TheLastGoodBackupExpiresIfACompleteJobRunsInPlaceOfTheNightlyOne(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		good := threeJobs(j, weeks(3)+"qn")
+		attackTheArchive(j)
+		j.save("archive", "cache")
+		j.save("cache")
+		knowntest.Expect(t, expiringAt(j.TwoSites, nodetest.East, "ward")[good.ID] >= policy.AlarmWindow, "policies keep the last good backup")
+	})
+}
+
+func TestKnownBug_F336_ANightlyJobTakesTheHabitOfACompleteOneThatRanInItsPlace(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		threeJobs(j, weeks(3)+"qn")
+		knowntest.Expect(t, attackTheArchive(j).Unusual, "replacing 40% of a quiet source raises an alarm")
+	})
+}
+
+func TestKnownBug_F332_ANightlyJobTakesTheHabitOfACompleteOneThatRanTwiceInARow(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		threeJobs(j, strings.Repeat("qn", 12)+"FFn")
+		knowntest.Expect(t, attackTheArchive(j).Unusual, "replacing 40% of a quiet source raises an alarm")
+	})
+}
