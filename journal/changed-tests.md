@@ -387,3 +387,4 @@ A tester (a model) who wrote none of them read each change, and ran those where 
 | twin/rig_test.go, `simulate` (all its tests) | Sets the new `ConfirmForRemoval` to the old stub | As strict. |
 | Helpers: nodetest/holds.go, steered.go, bench/history/check.go | A flag, `KnownLevel` passed on, a longer message | As strict. |
 | `judge/logs.py` and `judge/space.py` | Parked logs are judged for phantoms. Over a fifth of a site's chunks stored twice is no longer the known issue. | Stricter, by another tester (a model). The first rule for phantoms missed a planted one, so only an unknown outcome now accounts for an unknown ID. |
+| `TestN66_AJobThatKeepsToOneFileSystem…` | Its tmpfs is no longer named `disk`. | A tester (a model) advised it: that name made `mkfs.btrfs disk` refuse in other tests, which then skipped. No check changed. |

@@ -42,7 +42,7 @@ The host was busier in the last two runs of 669fe39e, so the ratios may overstat
 
 ## The last fixes, on 16 nodes
 
-The first section's method, with no change to the nodes after ff20b1d2. Both listings and 108,160 restores were right in all six runs.
+This is by the first section's method. Both listings and 108,160 restores were right in all six runs.
 
 | | e991509c | ff20b1d2 | Ratio of medians |
 | --- | --- | --- | --- |
@@ -52,3 +52,14 @@ The first section's method, with no change to the nodes after ff20b1d2. Both lis
 | Its p99 | 0.50, 0.81 and 0.41 s | 0.76, 0.54 and 0.53 s | 1.08 |
 
 This night has no quick jobs, so it does not time the further passes over a tree that their alarms need.
+
+## The last fixes, on 1,000 nodes
+
+Every answer was right in all six runs. Only the first pair waited over 3 s for its host's processors.
+
+| | e991509c | 7c88a9c7 | Ratio of medians |
+| --- | --- | --- | --- |
+| The first night's window | 23.6, 16.2 and 16.2 s | 18.4, 16.4 and 17.9 s | 1.10 |
+| The second night's window | 10.9, 9.1 and 9.3 s | 12.8, 11.8 and 12.3 s | 1.33 |
+| Its nodes' CPU | 183, 151 and 157 s | 246, 228 and 236 s | 1.50 |
+| Its p99 | 0.84, 0.72 and 0.78 s | 0.87, 0.87 and 0.88 s | 1.12 |

@@ -5,6 +5,11 @@ A broken promise names its bug, whose page says whether it has been fixed since.
 
 Of the 206 promises, no tester judged these 3: B23, K77, U90.
 
+## After the nodes' last fixes
+
+The rig and judge of the next section ran again on ff20b1d2, with seed 9450: 665 faults and 26,307 requests, on two clusters of 16 nodes and two of 32 with two catalog cells.
+They showed no loss and no wrong answer. The one violation was a client that [something killed](leads/tests.md). Up to 2.6% of the chunks were stored twice, which this judge does not count.
+
 ## Under faults, on 62575f66
 
 One tester's own rig and judge made 21 runs on 16, 24 and 32 nodes, with 2,169 faults and 112,111 requests. The disks were in memory, so no power cut was tried.

@@ -17,7 +17,7 @@ func TestN66_AJobThatKeepsToOneFileSystemDoesNotCoverAMountUnderIt(t *testing.T)
 	e2e.WriteFile(t, root+"/etc/settings", []byte("1"))
 	for _, point := range []string{root + "/home", root + "/home/ana"} {
 		require.NoError(t, os.Mkdir(point, 0o755))
-		if unix.Mount("disk", point, "tmpfs", 0, "") != nil {
+		if unix.Mount("tmpfs", point, "tmpfs", 0, "") != nil {
 			t.Skip("this needs root")
 		}
 		t.Cleanup(func() { require.NoError(t, unix.Unmount(point, unix.MNT_DETACH)) })

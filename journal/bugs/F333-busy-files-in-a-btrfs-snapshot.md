@@ -29,3 +29,6 @@ With the fix, the script that found this restored no file from before the start 
 **Cost.** The backup waits until the whole file system, with its other subvolumes, is written out. The time was not measured.
 
 **Tests.** `TestF333_ASnapshotHoldsWhatWasWrittenBeforeTheBackupBegan` and `TestKnownBug_F333_BusyFilesInABtrfsSnapshotAreOfDifferentMoments`. Both need root.
+
+**A bug of the fix.** A tester of the fix (a model) killed a backup during the sync, which left an empty holder until the next snapshot. The sync now comes before the holder is made. Only that tester's script shows this.
+In one run with 900 MB of other files unwritten, the sync took a small backup from 0.05 to 0.91 s.

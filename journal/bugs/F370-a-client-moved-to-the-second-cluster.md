@@ -8,7 +8,7 @@ Fixed in this release's client. A client of 0.6.0 still moves, so the runbook's 
 
 **Cause.** The client took up any map of a higher version, and the shared cells hand out their cluster's. Only nodes refused a rival's map. F268's tests made a new client for each read, and so missed it.
 
-**Fix.** The client refuses a rival's map, from a node or from its cache, by the nodes' rule (`site.AreRivals`). It then asks its own cell 0 for the map, and names the two clusters if that is gone.
+**Fix.** The client refuses a rival's map, from a node or from its cache, by the nodes' rule (`site.AreRivals`). It then asks its own cell 0 for the map, and is meant to name the two clusters if that is gone. A tester (a model) saw only "cannot reach" after the wipe.
 It also requires that each map lists an ID which the other has dropped. No earlier or later map of one history does that, even if a config's addresses have been edited.
 The runbook now has the operator make a new config from the secrets file, check it after listing, and stop the nodes before wiping them.
 

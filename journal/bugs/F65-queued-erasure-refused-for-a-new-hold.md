@@ -15,3 +15,5 @@ Fixed.
 **Cost.** One more reading of each site, only for an erasure during which the holds on sources change.
 
 **Test.** `TestF65_AnErasureThatQueuesAtTheGuardGoesByAHoldPlacedMeanwhile`. Its first draft used a credential that the guard does not count.
+
+**On real programs,** a tester (a model) queued 80 erasures. Twelve a round were refused before the fix, and none after it. One such refusal remained while a site was paused.

@@ -11,3 +11,5 @@
 | A node of a development cluster stopped with nothing in its log. | Not settled | Seen three times on an overloaded machine that several testers shared, once while it was out of memory. Its process IDs wrapped within minutes, so another tester's kill may have hit it. That is a guess. It did not recur in 7,113 exits whose causes were noted. |
 | A short history of faults once ended with "demand hung". | Not settled | It was on ten overloaded cores, and the message did not say which demand. It does now. Fifteen more runs, three at a time on three cores, passed. |
 | A live backup that had once been parked kept four key shards of an earlier wrapping. | Partly settled | It did not recur in 160 parked backups. With such shards put back by hand, 12 erasures left none. Why upkeep missed them is unknown. |
+| A client ended by SIGKILL in a tester's run, which its rig had not sent. | Not settled | Once in 26,307 requests, on the machine that testers shared. The kernel logged no lack of memory. The product sends that signal only to a dump's command and to a development cluster's nodes. |
+| A test that cannot make its file system skips, even in CI. | Not settled | One cause was a clash of names, which is mended. |

@@ -29,15 +29,15 @@ func Take(path string, warn func(error)) (*Snapshot, error) {
 		return nil, errors.New("only root can")
 	}
 	o.removeLeftovers(warn)
+	if err := o.writeOut(); err != nil {
+		// The error may be any file's, and a disk that fails needs its backup most.
+		warn(fmt.Errorf("its file system could not write everything out, so the snapshot may lack recent writes: %w", err))
+	}
 	holder, err := o.newHolder()
 	if err != nil {
 		return nil, err
 	}
 	defer holder.Close() // the keeper has the lock too
-	if err := o.writeOut(holder); err != nil {
-		// The error may be any file's, and a disk that fails needs its backup most.
-		warn(fmt.Errorf("its file system could not write everything out, so the snapshot may lack recent writes: %w", err))
-	}
 	keeper := o.keeper("take", holder)
 	lifeline, errIn := keeper.StdinPipe()
 	answer, errOut := keeper.StdoutPipe()
@@ -59,12 +59,17 @@ func Take(path string, warn func(error)) (*Snapshot, error) {
 }
 
 // writeOut puts all writes so far on the disk. A btrfs snapshot holds only what is there, and its own flush can pass
-// over a busy file time after time. LVM freezes the file system instead. On btrfs, the holder is on the origin's.
-func (o origin) writeOut(holder *os.File) error {
+// over a busy file time after time. LVM freezes the file system instead. On btrfs, the holders are on the origin's.
+func (o origin) writeOut() error {
 	if o.kind != "btrfs" {
 		return nil
 	}
-	return unix.Syncfs(int(holder.Fd()))
+	folder, err := os.Open(o.holders)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return unix.Syncfs(int(folder.Fd()))
 }
 
 // keeper is a run of keeper.sh.
