@@ -1,6 +1,6 @@
 # F336: A complete job ran in place of the nightly one, and a policy expired every good backup
 
-Open. It is a loss, and 0.6.0 has it too.
+The loss is fixed for this schedule, at format level 3. The missed alarm is still open. 0.6.0 has both.
 
 **Found by** a tester of the fixes (a model), with a script.
 
@@ -8,4 +8,14 @@ Open. It is a loss, and 0.6.0 has it too.
 
 **Cause.** The next nightly backup is compared with the complete one and takes its habit, which starts at 20% and fades only once a week. The note of [F332](F332-nightly-job-took-a-weekly-habit.md) has the nightly job's habit, but `widerChurn` reads it only if no quick backup lies between the two.
 
-**Tests.** `TestKnownBug_F336_TheLastGoodBackupExpiresIfACompleteJobRunsInPlaceOfTheNightlyOne` and `TestKnownBug_F336_ANightlyJobTakesTheHabitOfACompleteOneThatRanInItsPlace`.
+**Fix.** As in [F330](F330-new-exclude-let-the-last-good-backup-expire.md), the nightly backup carries the noted habit on in `churn.narrowed`. One that is far above it is suspect, so policies keep it and the backup before it for 30 days. The note includes the habit that was carried, so that it lasts from week to week. No alarm changes.
+On the real programs, the tester's script now finds the last good backup kept (one run). No tester has tried to break the fix, and it was not run on random schedules.
+
+**What is open.** There is still no alarm, so `last-normal` gives the encrypted files, and the good backup expires if nobody notices for 30 days.
+By the code, the good backup can still expire at once if the complete job runs twice in a row, which loses the note, or if that job is the first to see the attack while its own habit is high.
+
+**Weighed, and not built.** Raising the alarm by the noted habit. Each earlier change to the alarm's habits had caused a false one somewhere.
+
+**Cost.** A few bytes in those records. Two backups stay for 30 days after each suspect one.
+
+**Tests.** `TestF336_TheLastGoodBackupIsKeptIfACompleteJobRunsInPlaceOfTheNightlyOne`, `TestF336_AWeeklyCompleteJobKeepsNoBackupFromPolicies` and `TestKnownBug_F336_ANightlyJobTakesTheHabitOfACompleteOneThatRanInItsPlace`.

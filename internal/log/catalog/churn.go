@@ -123,7 +123,10 @@ func (c Comparison) habitAlone(b *Backup, series *api.Churn) (bytes, files uint3
 func (c Comparison) nearlyFullHabit(b *Backup) *api.Churn {
 	for _, other := range slices.Concat([]*Backup{c.Last}, c.Fuller) {
 		if own := other.habit(); own != nil && !policy.Omissions(other.Filters).Within(b.Filters) && !b.hasMuchMoreThan(other) {
-			return &api.Churn{UsualBytes: max(own.UsualBytes, own.BetweenBytes), UsualFiles: max(own.UsualFiles, own.BetweenFiles), Unusual: own.Unusual}
+			return &api.Churn{
+				UsualBytes: max(own.UsualBytes, own.BetweenBytes), UsualFiles: max(own.UsualFiles, own.BetweenFiles), Unusual: own.Unusual,
+				Narrowed: other.Churn.Narrowed,
+			}
 		}
 	}
 	return nil

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -20,6 +22,11 @@ func (c Comparison) narrowedChurn(b *Backup) (churn *api.Churn, doubted bool) {
 	own := earlier.Churn.GetNarrowed()
 	if own == nil && len(c.Fuller) == 0 && b.narrows(earlier) {
 		own = earlier.Churn.GetWider()
+	}
+	if own == nil && len(c.Fuller) > 0 && !b.narrows(earlier) && !policy.Omissions(b.Filters).Within(earlier.Filters) {
+		// A rarer job has run in place of b's, and has noted its habit.
+		noted := earlier.Churn.GetWider().GetWider()
+		own = cmp.Or(noted.GetNarrowed(), noted)
 	}
 	switch {
 	case own == nil:

@@ -3,10 +3,12 @@ package lastgood_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -39,13 +41,35 @@ func attackTheArchive(j jobs) *client.BackupResult {
 	return j.save("cache")
 }
 
-func TestKnownBug_F336_TheLastGoodBackupExpiresIfACompleteJobRunsInPlaceOfTheNightlyOne(t *testing.T) {
+func TestF336_TheLastGoodBackupIsKeptIfACompleteJobRunsInPlaceOfTheNightlyOne(t *testing.T) {
+	for name, schedule := range map[string]string{
+		"once":            strings.Repeat("qn", 12) + "qF",
+		"for two weeks":   weeks(2) + "qn",
+		"for three weeks": weeks(3) + "qn",
+	} {
+		t.Run(name, func(t *testing.T) {
+			withJobs(t, func(t *testing.T, j jobs) {
+				good := threeJobs(j, schedule)
+				attackTheArchive(j)
+				j.save("archive", "cache")
+				j.save("cache")
+				j.save()
+				for _, at := range []vault.Site{nodetest.East, nodetest.West} {
+					require.GreaterOrEqual(t, expiringAt(j.TwoSites, at, "ward")[good.ID], policy.AlarmWindow)
+				}
+			})
+		})
+	}
+}
+
+func TestF336_AWeeklyCompleteJobKeepsNoBackupFromPolicies(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
-		good := threeJobs(j, weeks(3)+"qn")
-		attackTheArchive(j)
-		j.save("archive", "cache")
-		j.save("cache")
-		knowntest.Expect(t, expiringAt(j.TwoSites, nodetest.East, "ward")[good.ID] >= policy.AlarmWindow, "policies keep the last good backup")
+		threeJobs(j, weeks(3))
+		ages := expiringAt(j.TwoSites, nodetest.East, "ward")
+		require.Len(t, ages, len(weeks(3)))
+		for _, age := range ages {
+			require.Less(t, age, time.Hour)
+		}
 	})
 }
 
