@@ -5,10 +5,10 @@ A broken promise names its bug, whose page says whether it has been fixed since.
 
 Of the 206 promises, no tester judged these 3: B23, K77, U90.
 
-## After the nodes' last fixes
+## After all but the nodes' last fix
 
 The rig and judge of the next section ran again on ff20b1d2, with seed 9450: 665 faults and 26,307 requests, on two clusters of 16 nodes and two of 32 with two catalog cells.
-They showed no loss and no wrong answer. The one violation was a client that [something killed](leads/tests.md). Up to 2.6% of the chunks were stored twice, which this judge does not count.
+Only the fix of F336 changed the nodes afterwards. The runs showed no loss and no wrong answer. The one violation was a client that [something killed](leads/tests.md). Up to 2.6% of the chunks were stored twice, which this judge does not count.
 
 ## Under faults, on 62575f66
 
