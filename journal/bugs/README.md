@@ -334,6 +334,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F334 | [A snapshot lacked a tmpfs, and the backup exited 0](F334-tmpfs-under-a-snapshot.md) | Fixed |
 | F335 | [Pages that are rewritten whole cost more than their fragments](F335-rewritten-pages-cost-whole-chunks.md) | Open |
 | F336 | [A complete job ran in place of the nightly one, and a policy expired every good backup](F336-complete-job-in-place-of-the-nightly-one.md) | Partly fixed |
+| F66 | [A site that was just starting listed a backup that it had as copying](F66-starting-cellmates-made-a-backup-copying.md) | Fixed |
 
 ## Found in 0.5.0
 

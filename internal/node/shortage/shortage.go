@@ -35,6 +35,8 @@ const (
 	cellPatience = 2 * nodePatience
 	// searchPatience bounds the second step. What is not found by then counts as lacking.
 	searchPatience = 5 * time.Second
+	// startPatience bounds its wait for the keys' holders. The nodes of a cell begin to serve a moment apart.
+	startPatience = time.Second
 	// partBytes is about the most that one question holds.
 	partBytes = 1 << 20
 )
@@ -168,6 +170,7 @@ func (s *Service) FlagCopying(ctx context.Context, state rsm.Reader, rows []*api
 			}
 		})
 	}
+	s.awaitHolders(ctx, backups, keyReads)
 	unreadable := s.unreadable(ctx, reached)
 	for row, b := range backups {
 		walkRefs(state, b, func(pack vault.PackID, slots refset.Slots) {
@@ -177,6 +180,20 @@ func (s *Service) FlagCopying(ctx context.Context, state rsm.Reader, rows []*api
 	for row, read := range keyReads {
 		row.Copying = row.Copying || !read.OpensHere(ctx)
 	}
+}
+
+// awaitHolders begins each reading anew while its holders do not answer. A key that stays unanswered counts as lacking.
+func (s *Service) awaitHolders(ctx context.Context, backups map[*api.Backup]*catalog.Backup, keyReads map[*api.Backup]keys.Reading) {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	_ = pace.Retry(ctx, startPatience, func() (silence error) {
+		for row, read := range keyReads {
+			if err := read.Unanswered(ctx); err != nil && ctx.Err() == nil {
+				silence, keyReads[row] = err, s.ReadKey(backups[row])
+			}
+		}
+		return silence
+	})
 }
 
 // walkRefs passes over a refset that cannot be read. Finding that is check's work.

@@ -55,6 +55,14 @@ func (r Reading) OpensHere(ctx context.Context) bool {
 	return err == nil
 }
 
+// Unanswered returns an error if the key is missed at this site only for now, as while its holders are silent.
+func (r Reading) Unanswered(ctx context.Context) error {
+	if _, err := r.here(ctx); vault.Transient(err) {
+		return err
+	}
+	return nil
+}
+
 var errGone = errors.New("too few of its shards are left at this site")
 
 func (r Reading) isCurrent(ctx context.Context) bool {

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,6 +52,28 @@ func TestR8_ABackupThatFiveOldDisksLackIsListedAsCopying(t *testing.T) {
 		s.BootAndSettle(five)
 		require.Equal(t, []client.BackupID{later}, requireTrueRows(t, s, 2))
 		requireAllRepaired(t, s, 2)
+	})
+}
+
+func TestF66_CellmatesThatAreJustStartingMakeNoBackupCopying(t *testing.T) {
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		five := s.Site(0)[:5]
+		s.Save("east", "before")
+		rollBack := s.Snapshot(five)
+		later := s.Save("east", "afterwards")
+		s.Halt(s.Site(1))
+		rollBack()
+		s.BootAndSettle(five)
+		var first atomic.Pointer[time.Time]
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "keys.fetch" {
+				if first.CompareAndSwap(nil, new(time.Now())); time.Since(*first.Load()) < 200*time.Millisecond {
+					return vault.Errorf(vault.Unavailable, "the node does not serve yet")
+				}
+			}
+			return h.Send()
+		})
+		require.Equal(t, []client.BackupID{later}, requireTrueRows(t, s, 2))
 	})
 }
 
