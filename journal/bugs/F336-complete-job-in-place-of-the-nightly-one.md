@@ -19,3 +19,5 @@ By the code, the good backup can still expire at once if the complete job runs t
 **Cost.** A few bytes in those records. Two backups stay for 30 days after each suspect one.
 
 **Tests.** `TestF336_TheLastGoodBackupIsKeptIfACompleteJobRunsInPlaceOfTheNightlyOne`, `TestF336_AWeeklyCompleteJobKeepsNoBackupFromPolicies` and `TestKnownBug_F336_ANightlyJobTakesTheHabitOfACompleteOneThatRanInItsPlace`.
+
+**After the fix,** a tester (a model) showed on real programs that the last good backup still expires if the complete job runs twice with only a quick one between. No fix was tried for that. On 47 random schedules without an attack, the fix kept no more backups and raised no alarm.
