@@ -35,3 +35,16 @@
 | Beside a blank twin, `cat` exited 5 with seven of twelve nodes up. | As documented, by reading. | With five down, a pack or key can lack three shards, and the twin has none to give. |
 | The row of the wrong-disks test in which old wraps open the key failed 3 times in 10. | The test's premise was wrong. | Its five nodes had only three shards in those runs. [F160](../bugs/F160-old-disks-could-not-open-a-rewrapped-key.md) |
 | With three or more cells, a crosswise cut may leave some with each of the two cells 0. | Not settled. | By reading, only if a side changes its nodes again in the cut, and just some cells hear of it. [F268](../bugs/F268-both-cells-zero-replaced-in-a-crosswise-cut.md) was run with two. |
+
+## Left by the last testers of 0.7.0
+
+Testers and developers (models) noted these, and none is settled.
+
+- A listing takes 5 s or more while a site lacks some backups and its twin is down.
+- With three or more cells, the shared cells may not all go to one cluster after a crosswise cut. Whether cleanup then sweeps the other's chunks was not tried.
+- After a heal and a second cut between two clusters, a client once tried the other cluster's nodes and exited 5.
+- By reading, a grant by a node of 0.6.0 keeps the request's run time, so the approval could lapse early.
+- A repeated lone hold on sources replaces the first one's listed reason.
+- `recover --only` after a failed whole plan takes a newer backup than the first try chose.
+- Beside a quick job, 54 backups were left under `--keep-all 1s`, against 5 without it. The rule for shrunk backups may explain that.
+- After a plain backup, a snapshot's backup counted four lacked mounts as seven paths.
