@@ -15,8 +15,10 @@ const (
 	// SplitLevel adds split chunks to trees.
 	SplitLevel = WideLevel
 	// GuardLevel adds the log entries, records and messages that let the log judge what callers judged alone before.
-	GuardLevel   Level = 3
-	highestLevel       = GuardLevel
+	GuardLevel Level = 3
+	// LineLevel adds all the formats of release 0.8.0, among them the records that keep a source's jobs apart.
+	LineLevel    Level = 4
+	highestLevel       = LineLevel
 )
 
 // Protocol is what this release agrees on in a TLS handshake. Later releases keep it, and differ by level.
@@ -24,7 +26,7 @@ const Protocol = "lockvault/5"
 
 var (
 	// Release is the release that this source is, or leads up to.
-	Release = "0.7.0"
+	Release = "0.8.0"
 	// KnownLevel is the highest level that this program can read and write.
 	KnownLevel = highestLevel
 	// linkedLevel replaces it if the linker sets it. That is how the tests of upgrades make a second release.

@@ -141,7 +141,17 @@ type Backup struct {
 	// Level 3: a tag for each thing that it is known to leave out of its paths.
 	Omits []uint32 `protobuf:"fixed32,820,rep,packed,name=omits,proto3" json:"omits,omitempty"`
 	// It was saved once, or is an object, so no backup of another name takes its place. Nodes of 0.6.0 leave it out.
-	Independent   bool `protobuf:"varint,830,opt,name=independent,proto3" json:"independent,omitempty"`
+	Independent bool `protobuf:"varint,830,opt,name=independent,proto3" json:"independent,omitempty"`
+	// The name of the job that made it, if it has one.
+	Job string `protobuf:"bytes,1000,opt,name=job,proto3" json:"job,omitempty"`
+	// Absent if its record does not say what it leaves out, or if it is independent.
+	Line *Line `protobuf:"bytes,1001,opt,name=line,proto3" json:"line,omitempty"`
+	// It is an S3 delete marker, which saves nothing.
+	DeleteMarker bool `protobuf:"varint,1002,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
+	// Absent from backups that were made below level 4.
+	Place *LinePlace `protobuf:"bytes,1100,opt,name=place,proto3" json:"place,omitempty"`
+	// It may be bad, although it raised no alarm (R30).
+	Doubtful      bool `protobuf:"varint,1101,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +340,176 @@ func (x *Backup) GetIndependent() bool {
 	return false
 }
 
+func (x *Backup) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Backup) GetLine() *Line {
+	if x != nil {
+		return x.Line
+	}
+	return nil
+}
+
+func (x *Backup) GetDeleteMarker() bool {
+	if x != nil {
+		return x.DeleteMarker
+	}
+	return false
+}
+
+func (x *Backup) GetPlace() *LinePlace {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *Backup) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
+}
+
+// Line identifies a source's backups of the same paths and filters. Compare two with policy.Line.
+type Line struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Series uint32                 `protobuf:"fixed32,1,opt,name=series,proto3" json:"series,omitempty"`
+	// Empty for a backup that was made below level 4.
+	SeriesRest    []byte   `protobuf:"bytes,2,opt,name=series_rest,json=seriesRest,proto3" json:"series_rest,omitempty"`
+	Filters       []uint32 `protobuf:"fixed32,3,rep,packed,name=filters,proto3" json:"filters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Line) Reset() {
+	*x = Line{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Line) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Line) ProtoMessage() {}
+
+func (x *Line) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Line.ProtoReflect.Descriptor instead.
+func (*Line) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Line) GetSeries() uint32 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *Line) GetSeriesRest() []byte {
+	if x != nil {
+		return x.SeriesRest
+	}
+	return nil
+}
+
+func (x *Line) GetFilters() []uint32 {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
+}
+
+// LinePlace is what a backup remembers of its line, since the earlier backups may have gone. Dates are Unix milliseconds.
+type LinePlace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The date of the line's first backup.
+	Began int64 `protobuf:"varint,1,opt,name=began,proto3" json:"began,omitempty"`
+	// The date of the line's backup before this one, or 0 if this is the first.
+	Previous int64 `protobuf:"varint,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The other series whose paths overlapped the line's when it began.
+	Overlaps []uint32 `protobuf:"fixed32,3,rep,packed,name=overlaps,proto3" json:"overlaps,omitempty"`
+	// The date of the backup that this one was compared with, or 0. That is the cut of an alarm or a doubt.
+	ComparedWith  int64 `protobuf:"varint,4,opt,name=compared_with,json=comparedWith,proto3" json:"compared_with,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinePlace) Reset() {
+	*x = LinePlace{}
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinePlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinePlace) ProtoMessage() {}
+
+func (x *LinePlace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinePlace.ProtoReflect.Descriptor instead.
+func (*LinePlace) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LinePlace) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *LinePlace) GetPrevious() int64 {
+	if x != nil {
+		return x.Previous
+	}
+	return 0
+}
+
+func (x *LinePlace) GetOverlaps() []uint32 {
+	if x != nil {
+		return x.Overlaps
+	}
+	return nil
+}
+
+func (x *LinePlace) GetComparedWith() int64 {
+	if x != nil {
+		return x.ComparedWith
+	}
+	return 0
+}
+
 // Timing is what a report knows of a backup beyond its date, in milliseconds. It rests on the client's clock, so nothing is decided by it.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +527,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +539,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +552,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Timing) GetTook() int64 {
@@ -419,7 +599,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +611,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +624,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hold) GetName() string {
@@ -520,7 +700,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +712,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +725,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Manifest) GetRoot() []byte {
@@ -674,7 +854,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +866,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +879,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Coverage) GetTopBytes() uint32 {
@@ -848,7 +1028,7 @@ type Switches struct {
 
 func (x *Switches) Reset() {
 	*x = Switches{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1040,7 @@ func (x *Switches) String() string {
 func (*Switches) ProtoMessage() {}
 
 func (x *Switches) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1053,7 @@ func (x *Switches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switches.ProtoReflect.Descriptor instead.
 func (*Switches) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Switches) GetOneFileSystem() bool {
@@ -914,7 +1094,7 @@ type Volumes struct {
 
 func (x *Volumes) Reset() {
 	*x = Volumes{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1106,7 @@ func (x *Volumes) String() string {
 func (*Volumes) ProtoMessage() {}
 
 func (x *Volumes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1119,7 @@ func (x *Volumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volumes.ProtoReflect.Descriptor instead.
 func (*Volumes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Volumes) GetTop() uint64 {
@@ -981,7 +1161,7 @@ type MountSums struct {
 
 func (x *MountSums) Reset() {
 	*x = MountSums{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1173,7 @@ func (x *MountSums) String() string {
 func (*MountSums) ProtoMessage() {}
 
 func (x *MountSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1186,7 @@ func (x *MountSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountSums.ProtoReflect.Descriptor instead.
 func (*MountSums) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MountSums) GetFolder() []byte {
@@ -1036,7 +1216,7 @@ type Symlinks struct {
 
 func (x *Symlinks) Reset() {
 	*x = Symlinks{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1228,7 @@ func (x *Symlinks) String() string {
 func (*Symlinks) ProtoMessage() {}
 
 func (x *Symlinks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1241,7 @@ func (x *Symlinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Symlinks.ProtoReflect.Descriptor instead.
 func (*Symlinks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Symlinks) GetLinks() []*Symlink {
@@ -1098,7 +1278,7 @@ type Symlink struct {
 
 func (x *Symlink) Reset() {
 	*x = Symlink{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1290,7 @@ func (x *Symlink) String() string {
 func (*Symlink) ProtoMessage() {}
 
 func (x *Symlink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1303,7 @@ func (x *Symlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Symlink.ProtoReflect.Descriptor instead.
 func (*Symlink) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Symlink) GetPath() []byte {
@@ -1158,7 +1338,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1350,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1363,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Account) GetGroup() bool {
@@ -1221,7 +1401,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[12]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1413,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_backup_proto_msgTypes[12]
+	mi := &file_internal_protocol_api_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1426,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_api_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mount) GetPoint() []byte {
@@ -1281,7 +1461,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
 	"monthNanos\x12\x15\n" +
-	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xb2\x05\n" +
+	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xe3\x06\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1309,7 +1489,22 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x0eawaits_officer\x18\xcf\x03 \x01(\bR\rawaitsOfficer\x12+\n" +
 	"\x05churn\x18\xbc\x05 \x01(\v2\x14.lockvault.api.ChurnR\x05churn\x12\x15\n" +
 	"\x05omits\x18\xb4\x06 \x03(\aR\x05omits\x12!\n" +
-	"\vindependent\x18\xbe\x06 \x01(\bR\vindependent\"\x87\x01\n" +
+	"\vindependent\x18\xbe\x06 \x01(\bR\vindependent\x12\x11\n" +
+	"\x03job\x18\xe8\a \x01(\tR\x03job\x12(\n" +
+	"\x04line\x18\xe9\a \x01(\v2\x13.lockvault.api.LineR\x04line\x12$\n" +
+	"\rdelete_marker\x18\xea\a \x01(\bR\fdeleteMarker\x12/\n" +
+	"\x05place\x18\xcc\b \x01(\v2\x18.lockvault.api.LinePlaceR\x05place\x12\x1b\n" +
+	"\bdoubtful\x18\xcd\b \x01(\bR\bdoubtful\"Y\n" +
+	"\x04Line\x12\x16\n" +
+	"\x06series\x18\x01 \x01(\aR\x06series\x12\x1f\n" +
+	"\vseries_rest\x18\x02 \x01(\fR\n" +
+	"seriesRest\x12\x18\n" +
+	"\afilters\x18\x03 \x03(\aR\afilters\"~\n" +
+	"\tLinePlace\x12\x14\n" +
+	"\x05began\x18\x01 \x01(\x03R\x05began\x12\x1a\n" +
+	"\bprevious\x18\x02 \x01(\x03R\bprevious\x12\x1a\n" +
+	"\boverlaps\x18\x03 \x03(\aR\boverlaps\x12#\n" +
+	"\rcompared_with\x18\x04 \x01(\x03R\fcomparedWith\"\x87\x01\n" +
 	"\x06Timing\x12\x12\n" +
 	"\x04took\x18\x01 \x01(\x03R\x04took\x12\x1f\n" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +
@@ -1406,48 +1601,52 @@ func file_internal_protocol_api_backup_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_backup_proto_rawDescData
 }
 
-var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_api_backup_proto_goTypes = []any{
 	(*Span)(nil),          // 0: lockvault.api.Span
 	(*Backup)(nil),        // 1: lockvault.api.Backup
-	(*Timing)(nil),        // 2: lockvault.api.Timing
-	(*Hold)(nil),          // 3: lockvault.api.Hold
-	(*Manifest)(nil),      // 4: lockvault.api.Manifest
-	(*Coverage)(nil),      // 5: lockvault.api.Coverage
-	(*Switches)(nil),      // 6: lockvault.api.Switches
-	(*Volumes)(nil),       // 7: lockvault.api.Volumes
-	(*MountSums)(nil),     // 8: lockvault.api.MountSums
-	(*Symlinks)(nil),      // 9: lockvault.api.Symlinks
-	(*Symlink)(nil),       // 10: lockvault.api.Symlink
-	(*Account)(nil),       // 11: lockvault.api.Account
-	(*Mount)(nil),         // 12: lockvault.api.Mount
-	nil,                   // 13: lockvault.api.Manifest.LabelsEntry
-	(*Churn)(nil),         // 14: lockvault.api.Churn
-	(*Image)(nil),         // 15: lockvault.api.Image
-	(*Object)(nil),        // 16: lockvault.api.Object
-	(*VolumeHistory)(nil), // 17: lockvault.api.VolumeHistory
+	(*Line)(nil),          // 2: lockvault.api.Line
+	(*LinePlace)(nil),     // 3: lockvault.api.LinePlace
+	(*Timing)(nil),        // 4: lockvault.api.Timing
+	(*Hold)(nil),          // 5: lockvault.api.Hold
+	(*Manifest)(nil),      // 6: lockvault.api.Manifest
+	(*Coverage)(nil),      // 7: lockvault.api.Coverage
+	(*Switches)(nil),      // 8: lockvault.api.Switches
+	(*Volumes)(nil),       // 9: lockvault.api.Volumes
+	(*MountSums)(nil),     // 10: lockvault.api.MountSums
+	(*Symlinks)(nil),      // 11: lockvault.api.Symlinks
+	(*Symlink)(nil),       // 12: lockvault.api.Symlink
+	(*Account)(nil),       // 13: lockvault.api.Account
+	(*Mount)(nil),         // 14: lockvault.api.Mount
+	nil,                   // 15: lockvault.api.Manifest.LabelsEntry
+	(*Churn)(nil),         // 16: lockvault.api.Churn
+	(*Image)(nil),         // 17: lockvault.api.Image
+	(*Object)(nil),        // 18: lockvault.api.Object
+	(*VolumeHistory)(nil), // 19: lockvault.api.VolumeHistory
 }
 var file_internal_protocol_api_backup_proto_depIdxs = []int32{
-	3,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
-	2,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
-	14, // 2: lockvault.api.Backup.churn:type_name -> lockvault.api.Churn
-	13, // 3: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
-	5,  // 4: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
-	15, // 5: lockvault.api.Manifest.image:type_name -> lockvault.api.Image
-	16, // 6: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
-	12, // 7: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
-	11, // 8: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
-	9,  // 9: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
-	8,  // 10: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
-	7,  // 11: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
-	17, // 12: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
-	6,  // 13: lockvault.api.Coverage.switches:type_name -> lockvault.api.Switches
-	10, // 14: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 0: lockvault.api.Backup.holds:type_name -> lockvault.api.Hold
+	4,  // 1: lockvault.api.Backup.timing:type_name -> lockvault.api.Timing
+	16, // 2: lockvault.api.Backup.churn:type_name -> lockvault.api.Churn
+	2,  // 3: lockvault.api.Backup.line:type_name -> lockvault.api.Line
+	3,  // 4: lockvault.api.Backup.place:type_name -> lockvault.api.LinePlace
+	15, // 5: lockvault.api.Manifest.labels:type_name -> lockvault.api.Manifest.LabelsEntry
+	7,  // 6: lockvault.api.Manifest.coverage:type_name -> lockvault.api.Coverage
+	17, // 7: lockvault.api.Manifest.image:type_name -> lockvault.api.Image
+	18, // 8: lockvault.api.Manifest.object:type_name -> lockvault.api.Object
+	14, // 9: lockvault.api.Coverage.mounts:type_name -> lockvault.api.Mount
+	13, // 10: lockvault.api.Coverage.acl_accounts:type_name -> lockvault.api.Account
+	11, // 11: lockvault.api.Coverage.symlinks:type_name -> lockvault.api.Symlinks
+	10, // 12: lockvault.api.Coverage.mount_sums:type_name -> lockvault.api.MountSums
+	9,  // 13: lockvault.api.Coverage.volumes:type_name -> lockvault.api.Volumes
+	19, // 14: lockvault.api.Coverage.histories:type_name -> lockvault.api.VolumeHistory
+	8,  // 15: lockvault.api.Coverage.switches:type_name -> lockvault.api.Switches
+	12, // 16: lockvault.api.Symlinks.links:type_name -> lockvault.api.Symlink
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_backup_proto_init() }
@@ -1465,7 +1664,7 @@ func file_internal_protocol_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_backup_proto_rawDesc), len(file_internal_protocol_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
