@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/node/compare"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -152,7 +153,10 @@ func (g *Gateway) makeDurable(
 	var compared catalog.Comparison
 	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed) (err error) {
 		if !request.Once && manifest.Object == nil {
-			compared, err = g.compare(ctx, newcomer{sound, u.Source, series, manifest, filters, request.Deserted, request.Incomplete, false})
+			compared, err = g.comparer.Compare(ctx, compare.Newcomer{
+				Surveyed: sound, Source: u.Source, Series: series, Manifest: manifest, Filters: filters,
+				Deserted: request.Deserted, Incomplete: request.Incomplete,
+			})
 		}
 		return err
 	})
@@ -188,7 +192,7 @@ func (g *Gateway) makeDurable(
 	manifest.Root = root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
-		Series: series, Strand: strand, Filters: filters, HasMounts: hasMounts(manifest), Compared: compared,
+		Series: series, Strand: strand, Filters: filters, HasMounts: compare.HasMounts(manifest), Compared: compared,
 		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
 		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameHash: g.Keys.StreamHash(u.Source, manifest),
 		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),

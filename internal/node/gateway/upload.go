@@ -24,6 +24,27 @@ const (
 	checkpointBytes = 64
 )
 
+type opener = func(context.Context, *vault.Identity, *api.BeginRequest) (*api.BeginReply, error)
+
+// withMounts adds the mounts that a backup should expect to the answer of its Hello or Begin.
+func (g *Gateway) withMounts(open opener) opener {
+	return func(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+		if request.Outline != nil {
+			if err := checkManifest(request.Outline); err != nil {
+				return nil, err
+			}
+		}
+		reply, err := open(ctx, from, request)
+		if err == nil {
+			err = g.comparer.TellMounts(ctx, request, reply)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return reply, nil
+	}
+}
+
 func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
 	if err := g.admitEntry(from, request); err != nil {
 		return nil, err

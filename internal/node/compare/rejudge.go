@@ -1,4 +1,4 @@
-package gateway
+package compare
 
 import (
 	"cmp"
@@ -24,62 +24,62 @@ const (
 	rejudgedAtOnce           = 8
 )
 
-func (g *Gateway) leadRejudging() {
-	tasks := &rsm.Tasks{Logger: g.Logger, LongestSleep: rejudgeEvery}
-	g.Log.Watch(rsm.Catalog, tasks.Notice)
-	g.Log.Lead(func(ctx context.Context, _ uint64) {
-		tasks.Run(ctx, rsm.Task{Name: "judge backups again", WakesOn: catalog.Reorders, Gap: rsm.Every(rejudgeGap), Run: g.rejudgeAll})
+func (s *Service) leadRejudging() {
+	tasks := &rsm.Tasks{Logger: s.Logger, LongestSleep: rejudgeEvery}
+	s.Log.Watch(rsm.Catalog, tasks.Notice)
+	s.Log.Lead(func(ctx context.Context, _ uint64) {
+		tasks.Run(ctx, rsm.Task{Name: "judge backups again", WakesOn: catalog.Reorders, Gap: rsm.Every(rejudgeGap), Run: s.rejudgeAll})
 	})
 }
 
 // rejudgeAll leaves what fails to its next run. Policies spare the predecessors meanwhile.
-func (g *Gateway) rejudgeAll(ctx context.Context) (time.Duration, error) {
+func (s *Service) rejudgeAll(ctx context.Context) (time.Duration, error) {
 	var work errgroup.Group
 	work.SetLimit(rejudgedAtOnce)
 	for after := (vault.BackupID{}); ctx.Err() == nil; {
-		state, release := g.Log.Snapshot()
-		ids := catalog.Misjudged(state, g.Peers.Self().SiteID(), after, rejudgedPerPage)
+		state, release := s.Log.Snapshot()
+		ids := catalog.Misjudged(state, s.Peers.Self().SiteID(), after, rejudgedPerPage)
 		release()
-		if len(ids) == 0 || g.Twin.TwinAway(ctx) {
+		if len(ids) == 0 || s.Twin.TwinAway(ctx) {
 			break
 		}
 		for _, id := range ids {
-			work.Go(guard.Work(func() error { return g.rejudge(ctx, id) }))
+			work.Go(guard.Work(func() error { return s.rejudge(ctx, id) }))
 		}
 		after = ids[len(ids)-1]
 	}
 	if err := work.Wait(); err != nil {
-		g.Logger.Debug("a backup could not be compared with the one before it", "error", err)
+		s.Logger.Debug("a backup could not be compared with the one before it", "error", err)
 	}
 	return rejudgeEvery, nil
 }
 
-func (g *Gateway) rejudge(ctx context.Context, id vault.BackupID) error {
-	state, release := g.Log.Snapshot()
+func (s *Service) rejudge(ctx context.Context, id vault.BackupID) error {
+	state, release := s.Log.Snapshot()
 	b, last := catalog.ToCompare(state, id)
 	release()
 	if last == nil {
 		return nil
 	}
-	now, err := g.openWhole(ctx, b)
+	now, err := s.openWhole(ctx, b)
 	if err != nil {
 		return err
 	}
-	compared, _, err := g.compareWith(ctx, newcomer{
-		Surveyed: now.tree, source: b.Source, series: b.Series, manifest: now.manifest, filters: b.Filters,
-		incomplete: b.Incomplete, wasUnusual: b.Churn.GetUnusual(),
+	compared, _, err := s.compareWith(ctx, Newcomer{
+		Surveyed: now.tree, Source: b.Source, Series: b.Series, Manifest: now.manifest, Filters: b.Filters,
+		Incomplete: b.Incomplete, wasUnusual: b.Churn.GetUnusual(),
 	}, last)
 	if err != nil {
 		return err
 	}
-	state, release = g.Log.Snapshot()
+	state, release = s.Log.Snapshot()
 	intent := compared.ToMark(state, b)
 	release()
-	intent.Date = g.Twin.OwnDate()
+	intent.Date = s.Twin.OwnDate()
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
 	return pace.Retry(ctx, site.ElectionPatience, func() error { // its commit may be under way still
-		refusal, err := g.Twin.Drive(ctx, id, intent)
+		refusal, err := s.Twin.Drive(ctx, id, intent)
 		return cmp.Or(err, refusal.Err())
 	})
 }

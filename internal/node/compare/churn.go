@@ -1,4 +1,4 @@
-package gateway
+package compare
 
 import (
 	"context"
@@ -13,7 +13,6 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/stores/packs"
 )
 
 // comparePatience is how long a comparison waits for one read of an earlier backup.
@@ -22,48 +21,48 @@ const comparePatience = site.CallTimeout / 2
 // The search for an earlier backup that can be read ends after so many, or after so long.
 const mostTries, tryFor = 8, time.Second
 
-// newcomer is a backup that is being judged.
-type newcomer struct {
+// Newcomer is a backup that is being judged.
+type Newcomer struct {
 	tree.Surveyed
-	source   string
-	series   uint32
-	manifest *api.Manifest
-	filters  policy.Omissions
+	Source   string
+	Series   uint32
+	Manifest *api.Manifest
+	Filters  policy.Omissions
 	// These are as in a CommitRequest.
-	deserted   [][]byte
-	incomplete bool
+	Deserted   [][]byte
+	Incomplete bool
 	// wasUnusual says that an earlier comparison raised an alarm, which this one may withdraw.
 	wasUnusual bool
 }
 
-// compare holds a new backup against its predecessor (R30), and refuses it if a folder has been emptied since (R17).
+// Compare holds a new backup against its predecessor (R30), and refuses it if a folder has been emptied since (R17).
 // A mark is not worth losing a backup for. If the predecessor cannot be read, an earlier one stands in, and policies spare both.
-func (g *Gateway) compare(ctx context.Context, n newcomer) (none catalog.Comparison, _ error) {
-	if len(n.deserted) > len(n.manifest.Paths)+1 {
+func (s *Service) Compare(ctx context.Context, n Newcomer) (none catalog.Comparison, _ error) {
+	if len(n.Deserted) > len(n.Manifest.Paths)+1 {
 		return none, vault.Errorf(vault.Invalid, "the backup calls more folders empty than it names")
 	}
-	for last := range g.latest(n.source, n.series) {
-		compared, emptied, err := g.compareWith(ctx, n, last)
+	for last := range s.latest(n.Source, n.Series) {
+		compared, emptied, err := s.compareWith(ctx, n, last)
 		if emptied >= 0 {
-			return none, api.ErrEmptied(path.Join(n.manifest.TopFolder(), string(n.deserted[emptied])))
+			return none, api.ErrEmptied(path.Join(n.Manifest.TopFolder(), string(n.Deserted[emptied])))
 		}
 		if err == nil {
 			compared.Suspect = compared.Suspect || none.Suspect
 			return compared, nil
 		}
-		g.Logger.Debug("a new backup could not be compared with an earlier one", "earlier", last.ID(), "error", err)
-		none.Suspect = len(n.deserted) > 0
+		s.Logger.Debug("a new backup could not be compared with an earlier one", "earlier", last.ID(), "error", err)
+		none.Suspect = len(n.Deserted) > 0
 	}
 	return none, nil
 }
 
 // latest yields a series' last few backups, the newest first, for a caller that wants one which it can read.
 // It ends early once the tries have been slow.
-func (g *Gateway) latest(source string, series uint32) iter.Seq[*catalog.Backup] {
+func (s *Service) latest(source string, series uint32) iter.Seq[*catalog.Backup] {
 	return func(yield func(*catalog.Backup) bool) {
 		var b *catalog.Backup
 		for tries, began := 0, time.Now(); tries < mostTries && time.Since(began) < tryFor; tries++ {
-			state, release := g.Log.Snapshot()
+			state, release := s.Log.Snapshot()
 			b = catalog.LastBefore(state, source, series, b)
 			release()
 			if b == nil || !yield(b) {
@@ -74,38 +73,38 @@ func (g *Gateway) latest(source string, series uint32) iter.Seq[*catalog.Backup]
 }
 
 // compareWith also returns which of the deserted folders had contents, or -1.
-func (g *Gateway) compareWith(ctx context.Context, n newcomer, last *catalog.Backup) (compared catalog.Comparison, emptied int, err error) {
-	unread := g.unread(n)
-	state, release := g.Log.Snapshot()
-	fuller := catalog.FullerThan(state, last, slices.Concat(n.filters, unread.tags()), n.wasUnusual)
+func (s *Service) compareWith(ctx context.Context, n Newcomer, last *catalog.Backup) (compared catalog.Comparison, emptied int, err error) {
+	unread := s.unread(n)
+	state, release := s.Log.Snapshot()
+	fuller := catalog.FullerThan(state, last, slices.Concat(n.Filters, unread.tags()), n.wasUnusual)
 	release()
-	compared, emptied, err = g.compareWithAll(ctx, n, unread, last, fuller)
+	compared, emptied, err = s.compareWithAll(ctx, n, unread, last, fuller)
 	if err != nil && len(fuller) > 0 {
-		g.Logger.Debug("a backup could not be compared with those before its predecessor", "earlier", last.ID(), "error", err)
-		compared, emptied, err = g.compareWithAll(ctx, n, unread, last, nil)
+		s.Logger.Debug("a backup could not be compared with those before its predecessor", "earlier", last.ID(), "error", err)
+		compared, emptied, err = s.compareWithAll(ctx, n, unread, last, nil)
 		compared.Suspect = true
 	}
 	return compared, emptied, err
 }
 
-func (g *Gateway) compareWithAll(
-	ctx context.Context, n newcomer, unread unreadPaths, last *catalog.Backup, fuller []*catalog.Backup,
+func (s *Service) compareWithAll(
+	ctx context.Context, n Newcomer, unread unreadPaths, last *catalog.Backup, fuller []*catalog.Backup,
 ) (compared catalog.Comparison, emptied int, err error) {
-	compared = catalog.Comparison{Last: last, Fuller: fuller, Suspect: n.manifest.Coverage.GetMountsOf() != nil}
+	compared = catalog.Comparison{Last: last, Fuller: fuller, Suspect: n.Manifest.Coverage.GetMountsOf() != nil}
 	var earlier []*openBackup
 	for _, record := range slices.Insert(slices.Clone(fuller), 0, last) {
 		b := &openBackup{Backup: record}
-		if b.tree.Refs, err = g.Twin.Refs(b.ID()); err != nil {
+		if b.tree.Refs, err = s.Twin.Refs(b.ID()); err != nil {
 			return compared, -1, err
 		}
 		compared.Weigh(record, b.tree.Chunks(), n.Chunks())
-		if len(fuller) == 0 && len(n.deserted)+len(unread) == 0 && n.Within(b.tree.Refs) {
+		if len(fuller) == 0 && len(n.Deserted)+len(unread) == 0 && n.Within(b.tree.Refs) {
 			return compared, -1, nil
 		}
-		if err := g.openTree(ctx, b); err != nil {
+		if err := s.openTree(ctx, b); err != nil {
 			return compared, -1, err
 		}
-		if emptied, err := g.emptiedSince(ctx, n, b, &compared); err != nil || emptied >= 0 {
+		if emptied, err := s.emptiedSince(ctx, n, b, &compared); err != nil || emptied >= 0 {
 			return compared, emptied, err
 		}
 		earlier = append(earlier, b)
@@ -124,21 +123,21 @@ func (g *Gateway) compareWithAll(
 	if err == nil && len(fuller) > 0 {
 		compared.SinceFullestBytes, compared.SinceFullestFiles, err = n.countSince(ctx, earlier[len(earlier)-1])
 	}
-	if err == nil && g.countReturned(ctx, n, fresh, earlier, &compared) != nil {
+	if err == nil && s.countReturned(ctx, n, fresh, earlier, &compared) != nil {
 		compared.Former, compared.Suspect = nil, true
 	}
 	return compared, -1, err
 }
 
 // countSince returns how much of the new backup an earlier one lacks.
-func (n newcomer) countSince(ctx context.Context, earlier *openBackup) (bytes, files uint64, err error) {
+func (n Newcomer) countSince(ctx context.Context, earlier *openBackup) (bytes, files uint64, err error) {
 	fresh, err := n.NewSince(ctx, earlier.tree)
 	return fresh.Bytes, fresh.Files, err
 }
 
 // leftOutMuch reports whether the last backup lacks many files that the new one and a fuller one have, although the totals
 // do not show it. If a tree cannot be read, the totals decide.
-func leftOutMuch(ctx context.Context, n newcomer, last, fuller *openBackup, c catalog.Comparison) bool {
+func leftOutMuch(ctx context.Context, n Newcomer, last, fuller *openBackup, c catalog.Comparison) bool {
 	isMuch := func(bytes, files uint64) bool { return bytes >= policy.LeastBytes || files >= policy.LeastFiles }
 	totalsShowIt := fuller.Files >= last.Files+policy.LeastFiles || fuller.LogicalBytes >= last.LogicalBytes+policy.LeastBytes
 	if totalsShowIt || !isMuch(c.NewBytes, c.ChangedFiles) {
@@ -149,8 +148,8 @@ func leftOutMuch(ctx context.Context, n newcomer, last, fuller *openBackup, c ca
 }
 
 // emptiedSince returns which of the deserted folders had contents in an earlier backup, if nobody has accepted that, or -1.
-func (g *Gateway) emptiedSince(ctx context.Context, n newcomer, b *openBackup, c *catalog.Comparison) (int, error) {
-	for i, folder := range n.deserted {
+func (s *Service) emptiedSince(ctx context.Context, n Newcomer, b *openBackup, c *catalog.Comparison) (int, error) {
+	for i, folder := range n.Deserted {
 		switch had, err := b.reader.HasContents(string(folder)); {
 		case err != nil:
 			return -1, err
@@ -160,13 +159,13 @@ func (g *Gateway) emptiedSince(ctx context.Context, n newcomer, b *openBackup, c
 			return i, nil
 		}
 		c.Suspect = true // the last one has either accepted that, or excluded all that the folder holds
-		state, release := g.Log.Snapshot()
-		own, next := catalog.LastOfJob(state, c.Last, c.Fuller, n.filters)
+		state, release := s.Log.Snapshot()
+		own, next := catalog.LastOfJob(state, c.Last, c.Fuller, n.Filters)
 		release()
 		if own != b.Backup {
 			continue
 		}
-		other, err := g.openWhole(ctx, next)
+		other, err := s.openWhole(ctx, next)
 		if err != nil {
 			return -1, err
 		}
@@ -189,15 +188,15 @@ type openBackup struct {
 }
 
 // openTree fills in all but the tree's refs.
-func (g *Gateway) openTree(ctx context.Context, b *openBackup) (err error) {
+func (s *Service) openTree(ctx context.Context, b *openBackup) (err error) {
 	b.tree.Fetch = func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, comparePatience)
 		defer cancel()
-		return g.Chunks(packs.Backup)(ctx, pointers)
+		return s.Fetch(ctx, pointers)
 	}
 	patient, cancel := context.WithTimeout(ctx, comparePatience)
 	defer cancel()
-	if b.manifest, err = g.Manifest(patient, b.Backup); err != nil {
+	if b.manifest, err = s.manifest(patient, b.Backup); err != nil {
 		return err
 	}
 	b.tree.Root, err = vault.ParsePointer(b.manifest.Root)
@@ -206,12 +205,12 @@ func (g *Gateway) openTree(ctx context.Context, b *openBackup) (err error) {
 }
 
 // openWhole is openTree with the refs.
-func (g *Gateway) openWhole(ctx context.Context, record *catalog.Backup) (b *openBackup, err error) {
+func (s *Service) openWhole(ctx context.Context, record *catalog.Backup) (b *openBackup, err error) {
 	b = &openBackup{Backup: record}
-	if b.tree.Refs, err = g.Twin.Refs(b.ID()); err != nil {
+	if b.tree.Refs, err = s.Twin.Refs(b.ID()); err != nil {
 		return nil, err
 	}
-	return b, g.openTree(ctx, b)
+	return b, s.openTree(ctx, b)
 }
 
 func treesOf(backups []*openBackup) (trees []tree.Surveyed) {

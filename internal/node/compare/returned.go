@@ -1,4 +1,4 @@
-package gateway
+package compare
 
 import (
 	"context"
@@ -13,20 +13,20 @@ import (
 
 // countReturned counts the files that were gone, and have come back with other contents (R30). fresh is what none of
 // the earlier backups has. Only the paths tell such files from those of a spool that has emptied and filled again.
-func (g *Gateway) countReturned(ctx context.Context, n newcomer, fresh tree.Novelty, earlier []*openBackup, c *catalog.Comparison) error {
-	state, release := g.Log.Snapshot()
-	formers := c.BeforeLosses(state, n.filters, fresh.Bytes, fresh.Files)
+func (s *Service) countReturned(ctx context.Context, n Newcomer, fresh tree.Novelty, earlier []*openBackup, c *catalog.Comparison) error {
+	state, release := s.Log.Snapshot()
+	formers := c.BeforeLosses(state, n.Filters, fresh.Bytes, fresh.Files)
 	release()
 	for _, c.Former = range formers {
-		if err := g.countSinceFormer(ctx, n, earlier, c); err != nil || c.MuchHasReturned() {
+		if err := s.countSinceFormer(ctx, n, earlier, c); err != nil || c.MuchHasReturned() {
 			return err
 		}
 	}
 	return nil
 }
 
-func (g *Gateway) countSinceFormer(ctx context.Context, n newcomer, earlier []*openBackup, c *catalog.Comparison) error {
-	former, err := g.openWhole(ctx, c.Former)
+func (s *Service) countSinceFormer(ctx context.Context, n Newcomer, earlier []*openBackup, c *catalog.Comparison) error {
+	former, err := s.openWhole(ctx, c.Former)
 	if err != nil {
 		return err
 	}

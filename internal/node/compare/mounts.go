@@ -1,4 +1,4 @@
-package gateway
+package compare
 
 import (
 	"bytes"
@@ -11,35 +11,24 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-type opener = func(context.Context, *vault.Identity, *api.BeginRequest) (*api.BeginReply, error)
-
-// withMounts tells a backup which mounts the earlier ones had. It could not otherwise notice that one is missing,
+// TellMounts tells a backup that begins which mounts the earlier ones had. It could not otherwise notice that one is missing,
 // and nor could any later backup (R17). If it gets no parent, the source's come in a manifest without a root.
-func (g *Gateway) withMounts(open opener) opener {
-	return func(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
-		if request.Outline != nil {
-			if err := checkManifest(request.Outline); err != nil {
-				return nil, err
-			}
+func (s *Service) TellMounts(ctx context.Context, request *api.BeginRequest, reply *api.BeginReply) (err error) {
+	if request.Outline != nil {
+		if reply.SeriesMounts, err = s.seriesMounts(ctx, request, reply); err != nil {
+			return err
 		}
-		reply, err := open(ctx, from, request)
-		if err == nil && request.Outline != nil {
-			reply.SeriesMounts, err = g.seriesMounts(ctx, request, reply)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if reply.ParentManifest == nil {
-			reply.ParentManifest = g.sourceMounts(ctx, request.Source)
-		}
-		return reply, nil
 	}
+	if reply.ParentManifest == nil {
+		reply.ParentManifest = s.sourceMounts(ctx, request.Source)
+	}
+	return nil
 }
 
 // sourceMounts returns nil if none of the source's last backups can be opened.
-func (g *Gateway) sourceMounts(ctx context.Context, source string) *api.Manifest {
-	for last := range g.latest(source, 0) {
-		if manifest, err := g.manifestForMounts(ctx, last); err == nil {
+func (s *Service) sourceMounts(ctx context.Context, source string) *api.Manifest {
+	for last := range s.latest(source, 0) {
+		if manifest, err := s.manifestForMounts(ctx, last); err == nil {
 			return &api.Manifest{Coverage: manifest.Coverage.OfMounts()}
 		}
 	}
@@ -51,16 +40,16 @@ func (g *Gateway) sourceMounts(ctx context.Context, source string) *api.Manifest
 //
 // It fails while they are only out of reach, unless the backup is to be parked: it then names the backup that has them,
 // and each later one does so until that can be opened. A key that is lost must not stop the source's backups.
-func (g *Gateway) seriesMounts(ctx context.Context, request *api.BeginRequest, reply *api.BeginReply) (*api.Coverage, error) {
-	series, _ := g.Keys.Series(request.Source, request.Outline, g.Clock.Now())
-	for last := range g.latest(request.Source, series) {
+func (s *Service) seriesMounts(ctx context.Context, request *api.BeginRequest, reply *api.BeginReply) (*api.Coverage, error) {
+	series, _ := s.Keys.Series(request.Source, request.Outline, s.Clock.Now())
+	for last := range s.latest(request.Source, series) {
 		if parent := reply.ParentManifest; parent != nil && bytes.Equal(last.Id, reply.Parent) && parent.Coverage.GetMountsOf() == nil {
 			break
 		}
 		if last.Tracked && !last.HasMounts {
 			return new(api.Coverage), nil
 		}
-		own, err := g.mountsOf(ctx, request, last)
+		own, err := s.mountsOf(ctx, request, last)
 		if err != nil {
 			return nil, err
 		}
@@ -70,7 +59,7 @@ func (g *Gateway) seriesMounts(ctx context.Context, request *api.BeginRequest, r
 		tried := last.Id
 		for tries := 0; tries < mostTries && own.MountsOf != nil && !bytes.Equal(own.MountsOf, tried) && err == nil; tries++ {
 			tried = own.MountsOf
-			err = g.addAwaitedMounts(ctx, request, own)
+			err = s.addAwaitedMounts(ctx, request, own)
 		}
 		return own, err
 	}
@@ -78,8 +67,8 @@ func (g *Gateway) seriesMounts(ctx context.Context, request *api.BeginRequest, r
 }
 
 // mountsOf returns nil for a backup that is not worth waiting for.
-func (g *Gateway) mountsOf(ctx context.Context, request *api.BeginRequest, b *catalog.Backup) (*api.Coverage, error) {
-	switch manifest, err := g.manifestForMounts(ctx, b); {
+func (s *Service) mountsOf(ctx context.Context, request *api.BeginRequest, b *catalog.Backup) (*api.Coverage, error) {
+	switch manifest, err := s.manifestForMounts(ctx, b); {
 	case err == nil:
 		c := manifest.Coverage
 		return &api.Coverage{
@@ -88,7 +77,7 @@ func (g *Gateway) mountsOf(ctx context.Context, request *api.BeginRequest, b *ca
 		}, nil
 	case !b.HasMounts || b.Damaged || vault.KindOf(err) == vault.Damaged:
 		return nil, nil
-	case request.Park && g.Twin.TwinAway(ctx):
+	case request.Park && s.Twin.TwinAway(ctx):
 		return &api.Coverage{MountsOf: b.Id}, nil
 	default:
 		return nil, vault.Errorf(vault.Unavailable, "a missing mount would go unnoticed, since the last backup cannot be opened now: %v", err.Error())
@@ -96,15 +85,15 @@ func (g *Gateway) mountsOf(ctx context.Context, request *api.BeginRequest, b *ca
 }
 
 // addAwaitedMounts adds those of the backup that a record names, if that is still there.
-func (g *Gateway) addAwaitedMounts(ctx context.Context, request *api.BeginRequest, to *api.Coverage) error {
+func (s *Service) addAwaitedMounts(ctx context.Context, request *api.BeginRequest, to *api.Coverage) error {
 	var awaited *catalog.Backup
 	if id, err := vault.ID16[vault.BackupID](to.MountsOf); err == nil {
-		g.Log.View(func(state rsm.Reader) { awaited = catalog.GetReadable(state, id) })
+		s.Log.View(func(state rsm.Reader) { awaited = catalog.GetReadable(state, id) })
 	}
 	if to.MountsOf = nil; awaited.GetSource() != request.Source {
 		return nil
 	}
-	more, err := g.mountsOf(ctx, request, awaited)
+	more, err := s.mountsOf(ctx, request, awaited)
 	for _, m := range more.GetMounts() {
 		if !slices.ContainsFunc(to.Mounts, func(known *api.Mount) bool { return bytes.Equal(known.Point, m.Point) }) {
 			to.Mounts = append(to.Mounts, m)
@@ -116,13 +105,14 @@ func (g *Gateway) addAwaitedMounts(ctx context.Context, request *api.BeginReques
 }
 
 // manifestForMounts troubles the other site only for a backup that is known to have mounts.
-func (g *Gateway) manifestForMounts(ctx context.Context, b *catalog.Backup) (*api.Manifest, error) {
+func (s *Service) manifestForMounts(ctx context.Context, b *catalog.Backup) (*api.Manifest, error) {
 	if b.HasMounts {
-		return g.Keys.StartRead(b).ManifestFromEitherSite(ctx)
+		return s.Keys.StartRead(b).ManifestFromEitherSite(ctx)
 	}
-	return g.Manifest(ctx, b)
+	return s.manifest(ctx, b)
 }
 
-func hasMounts(manifest *api.Manifest) bool {
+// HasMounts reports whether a manifest names mounts, which the next backup must be told of.
+func HasMounts(manifest *api.Manifest) bool {
 	return manifest.Coverage.OfMounts() != nil || len(manifest.Coverage.GetSnapshotMount())+len(manifest.Coverage.GetMountsOf()) > 0
 }

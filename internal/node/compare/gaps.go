@@ -1,4 +1,4 @@
-package gateway
+package compare
 
 import (
 	"context"
@@ -35,14 +35,14 @@ type unreadPath struct {
 type unreadPaths map[uint64]unreadPath
 
 // unread returns those of a backup. If an incomplete one does not say, its root stands for them.
-func (g *Gateway) unread(n newcomer) unreadPaths {
-	if !n.incomplete {
+func (s *Service) unread(n Newcomer) unreadPaths {
+	if !n.Incomplete {
 		return nil
 	}
-	unread, c := unreadPaths{}, n.manifest.Coverage
-	for _, marked := range n.manifest.Unread {
+	unread, c := unreadPaths{}, n.Manifest.Coverage
+	for _, marked := range n.Manifest.Unread {
 		digest := marked &^ api.TornBit
-		unread[digest] = unreadPath{tag: g.Keys.Gap(n.source, digest), torn: marked != digest}
+		unread[digest] = unreadPath{tag: s.Keys.Gap(n.Source, digest), torn: marked != digest}
 	}
 	listed := c.GetLeftOut()
 	if (c == nil || c.Partial) && len(listed)+len(unread) == 0 {
@@ -50,15 +50,15 @@ func (g *Gateway) unread(n newcomer) unreadPaths {
 	}
 	for _, path := range listed {
 		digest := api.PathDigest(string(path))
-		unread[digest] = unreadPath{tag: g.Keys.Gap(n.source, digest), path: string(path), listed: true}
+		unread[digest] = unreadPath{tag: s.Keys.Gap(n.Source, digest), path: string(path), listed: true}
 	}
 	return unread
 }
 
 // isVague reports whether the backup may not have named all that it could not read. Clients up to 0.6.0 do not say.
-func (n newcomer) isVague(gaps policy.Omissions) bool {
-	c := n.manifest.Coverage
-	return n.manifest.MoreUnread || len(gaps) > 0 && c != nil && c.Switches == nil
+func (n Newcomer) isVague(gaps policy.Omissions) bool {
+	c := n.Manifest.Coverage
+	return n.Manifest.MoreUnread || len(gaps) > 0 && c != nil && c.Switches == nil
 }
 
 func (u unreadPaths) tags() (tags policy.Omissions) {
@@ -76,7 +76,7 @@ type losses struct {
 }
 
 // lossesAmong returns a new backup's gaps, and the files that it lacks.
-func lossesAmong(ctx context.Context, n newcomer, unread unreadPaths, earlier []*openBackup) (gaps, lacks policy.Omissions, _ error) {
+func lossesAmong(ctx context.Context, n Newcomer, unread unreadPaths, earlier []*openBackup) (gaps, lacks policy.Omissions, _ error) {
 	l := losses{open: maps.Clone(unread)}
 	maps.DeleteFunc(l.open, func(_ uint64, p unreadPath) bool { return l.carryOn(p, earlier) })
 	for _, b := range earlier {
@@ -121,7 +121,7 @@ func (l *losses) carryOn(p unreadPath, earlier []*openBackup) bool {
 }
 
 // seekIn looks the listed paths up in an earlier backup. The others can only be where its tree differs from the new one.
-func (l *losses) seekIn(ctx context.Context, b *openBackup, n newcomer) error {
+func (l *losses) seekIn(ctx context.Context, b *openBackup, n Newcomer) error {
 	var listed []string
 	for _, p := range l.open {
 		if p.listed {
