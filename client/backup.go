@@ -87,8 +87,11 @@ func ReadExcludeFile(path string) ([]string, error) { return source.ReadPatternF
 
 // BackupOptions adjust a backup. Only Source is needed.
 type BackupOptions struct {
-	// Source names the machine or data set. Its last backup is what the new one is compared with.
+	// Source names the machine or data set. Its last backup of the same paths and filters is what the new one is compared with.
 	Source string
+	// Job names the backup's job, and is stored as the label "job". Streams and images of different jobs are never
+	// compared, and never expire each other. For paths it is only a name to choose by.
+	Job string
 	// Keep is how long until the backup expires. Lock is how long nobody can erase it.
 	Keep, Lock Span
 	Labels     map[string]string
@@ -149,9 +152,9 @@ type BackupResult struct {
 	Retries uint64
 	// These are by the servers' clocks, and zero for none.
 	KeepUntil, LockedUntil time.Time
-	// ShrunkFrom and Unusual are as in a Listing.
-	ShrunkFrom uint64
-	Unusual    bool
+	// ShrunkFrom, Unusual and Doubtful are as in a Listing.
+	ShrunkFrom        uint64
+	Unusual, Doubtful bool
 }
 
 // Backup makes a backup, and returns once it is durable at both sites.
@@ -165,7 +168,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	}
 	job := &backup.Job{
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache,
-		Source: options.Source, Keep: options.Keep.API(), Lock: options.Lock.API(), Labels: options.Labels,
+		Source: options.Source, Keep: options.Keep.API(), Lock: options.Lock.API(), Labels: options.labels(),
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
 		Once: options.Once, Park: options.Park, Progress: options.Progress, Note: options.Note, FileSaved: options.FileSaved,
 	}
@@ -191,7 +194,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	}
 	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
 	result.KeepUntil, result.LockedUntil = dateOf(made.Listing.GetKeepUntil()), dateOf(made.Listing.GetLockedUntil())
-	result.Unusual = made.Listing.GetChurn().GetUnusual()
+	result.Unusual, result.Doubtful = made.Listing.GetChurn().GetUnusual(), made.Listing.GetDoubtful()
 	result.ShrunkFrom, result.ReadBytes = made.Listing.GetShrunkFrom(), made.ReadBytes
 	if made.Listing.GetParked() {
 		result.Parked = true
@@ -237,6 +240,9 @@ func (o *BackupOptions) check(input Input) error {
 		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(value) {
 			return vault.Errorf(vault.Invalid, "the label %q must have a name, and be UTF-8", name+"="+value)
 		}
+	}
+	if err := o.checkJob(); err != nil {
+		return err
 	}
 	switch streamed := input.stream != nil || input.command != nil; {
 	case o.Source == "":

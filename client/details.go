@@ -117,6 +117,14 @@ func (c *Client) detailedPage(needed bool) pager {
 	}
 }
 
+// setDetails also takes the job's name from the label, since a record below level 4 lacks it. details may be nil.
+func (l *Listing) setDetails(details *Details) {
+	l.Details = details
+	if details != nil && l.Job == "" {
+		l.Job = details.Labels[api.JobLabel]
+	}
+}
+
 // addDetails sets the Details of those listings for which they can be had.
 func (c *Client) addDetails(ctx context.Context, listings []*Listing) {
 	ctx, cancel := context.WithTimeout(ctx, detailsPatience)
@@ -133,7 +141,7 @@ func (c *Client) addDetails(ctx context.Context, listings []*Listing) {
 			}
 			_ = c.describe(ctx, page, false)
 			for i, details := range page.details[:min(len(page.details), len(some))] {
-				some[i].Details = details
+				some[i].setDetails(details)
 			}
 		}
 	}

@@ -21,6 +21,8 @@ import (
 type Listing struct {
 	ID     BackupID
 	Source string
+	// Job is the name of the job that made it, or empty. For a backup from before 0.8.0 it may be known only along with Details.
+	Job string
 	// Unconfirmed means that the site which answered has yet to hear that the other has committed or removed it too.
 	Unconfirmed bool
 	// Parked means that only the site where it began has it, so it is not saved. AwaitsOfficer means that it stays so
@@ -46,17 +48,24 @@ type Listing struct {
 	MayBeSuspect bool
 	// ShrunkFrom, if not 0, is the size of its series' last backup that had not shrunk. This one is under half of it.
 	ShrunkFrom uint64
-	// Churn is nil if it was compared with nothing. Unusual means that it replaced far more than is its series' habit, as after ransomware.
+	// Churn is nil if it was compared with nothing. Unusual means that it replaced far more than its job usually does, as after ransomware.
 	Churn   *Churn
 	Unusual bool
+	// Doubtful means that it may be bad, although it raised no alarm. One example is a disk that was wiped or trimmed.
+	Doubtful bool
 	// Alarmed is the date of its series' last unusual backup so far, for 30 days. That one may have been erased.
 	Alarmed time.Time
 	// Series is equal for a source's backups of the same paths. It is 0 for those of releases up to 0.5.0.
 	Series uint32
 	// omits has a tag for each thing that it is known to leave out of those paths.
 	omits policy.Omissions
-	// independent means that no backup of another name takes its place: it was saved once, or is an S3 object.
-	independent bool
+	// Independent means that no backup of another name takes its place: it was saved once, or is an S3 object.
+	Independent bool
+	// DeleteMarker means that it only records the deletion of an S3 object.
+	DeleteMarker bool
+	// line and place are nil where its record lacks them. See Lines.
+	line  *api.Line
+	place *api.LinePlace
 	// replacedSince is as in api.Churn.ReplacedSince.
 	replacedSince time.Time
 	// fullerSince is the date of a backup with many of its files that the one before it left out, if the totals hide that.
@@ -107,8 +116,9 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
 		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, omits: b.Omits, seriesBefore: dateOf(b.Timing.GetSeriesBefore()),
 		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()), replacedSince: dateOf(b.Churn.ReplacedSince()),
-		fullerSince: dateOf(b.Churn.GetWider().GetSince()), independent: b.Independent || api.IsBucket(b.Source),
+		fullerSince: dateOf(b.Churn.GetWider().GetSince()), Independent: b.Independent || api.IsBucket(b.Source),
 		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
+		Job: b.Job, Doubtful: b.Doubtful, DeleteMarker: b.DeleteMarker, line: b.Line, place: b.Place,
 	}
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))
@@ -156,7 +166,8 @@ func (c *Client) merge(ctx context.Context, request *api.ListRequest, ask pager)
 				break
 			}
 			if listing.Alone = oldest.Alone; len(oldest.details) > 0 {
-				listing.Details, oldest.details = oldest.details[0], oldest.details[1:]
+				listing.setDetails(oldest.details[0])
+				oldest.details = oldest.details[1:]
 			}
 			if listing.Details != nil {
 				flagged.mark(ctx, c, listing, listing.Details.image)

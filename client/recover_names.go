@@ -19,7 +19,7 @@ func (c *Client) checkOneName(ctx context.Context, chosen *Listing, saved string
 		if err != nil {
 			return err
 		}
-		if l.independent && l.ID != chosen.ID {
+		if l.Independent && l.ID != chosen.ID {
 			batch = append(batch, l)
 		}
 		if len(batch) == api.MaxListPage {

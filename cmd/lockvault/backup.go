@@ -64,6 +64,7 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.Source, "source", "", "the `NAME` of this machine or data set (default: the credential's own)")
+	flags.StringVar(&f.Job, "job", "", "the `NAME` of this backup's job: give each dump or image of a source its own")
 	flags.Var(&f.Keep, "keep", "let the backup expire after this long (default: as the source's policy says, or never)")
 	flags.Var(&f.Lock, "lock", "let nobody erase the backup for this long")
 	flags.StringVar(&f.stdinName, "stdin-name", "", "back up standard input, or the command's output, as this `FILE`")
@@ -132,6 +133,8 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 	switch {
 	case f.Source == "" && command.Flags().Changed("source"):
 		return errors.New("--source is empty: name this machine or data set")
+	case f.Job == "" && command.Flags().Changed("job"):
+		return errors.New("--job is empty: name the job")
 	case isImage:
 		return imageErr
 	case !streamed && len(args) == 0:
@@ -198,6 +201,7 @@ type backupJSON struct {
 	Incomplete   bool             `json:"incomplete"`
 	Shrunk       bool             `json:"shrunk"`
 	Unusual      bool             `json:"unusual"`
+	Doubtful     bool             `json:"doubtful"`
 	Unreadable   uint64           `json:"unreadable"`
 	Torn         uint64           `json:"torn"`
 	Vanished     uint64           `json:"vanished"`
@@ -268,7 +272,10 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	if summary.Shrunk = result.ShrunkFrom > 0; summary.Shrunk {
 		a.note("this backup has shrunk to %s, from %s: check that its source is whole", human.Bytes(result.LogicalBytes), human.Bytes(result.ShrunkFrom))
 	}
-	summary.Unusual = result.Unusual
+	summary.Unusual, summary.Doubtful = result.Unusual, result.Doubtful
+	if result.Doubtful {
+		a.note("this backup is doubtful: it raises no alarm, but may not be sound, so check its source")
+	}
 	if result.Unusual {
 		a.note("this backup replaces far more than is usual for its source: see \"lockvault diff last-normal latest\"")
 	}

@@ -18,6 +18,7 @@ import (
 type listingJSON struct {
 	ID           client.BackupID `json:"id"`
 	Source       string          `json:"source"`
+	Job          string          `json:"job"`
 	State        string          `json:"state"`
 	LogicalBytes uint64          `json:"logical_bytes"`
 	LockedUntil  *time.Time      `json:"locked_until"`
@@ -31,6 +32,7 @@ type listingJSON struct {
 	Shrunk       bool            `json:"shrunk"`
 	Holds        []holdJSON      `json:"holds"`
 	Unusual      bool            `json:"unusual"`
+	Doubtful     bool            `json:"doubtful"`
 	// These are null for a backup that was compared with no earlier one.
 	NewBytes     *uint64 `json:"new_bytes"`
 	ChangedFiles *uint64 `json:"changed_files"`
@@ -83,7 +85,7 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 		ID: l.ID, Source: l.Source, Suspect: l.Suspect, MayBeSuspect: l.MayBeSuspect, State: stateOf(l), LogicalBytes: l.LogicalBytes,
 		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: human.Exact{Time: l.Created},
 		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Shrunk: l.ShrunkFrom > 0, Holds: []holdJSON{}, listing: l,
-		Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes,
+		Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes, Job: l.Job, Doubtful: l.Doubtful,
 	}
 	if l.Churn != nil {
 		out.Unusual, out.NewBytes, out.ChangedFiles = l.Unusual, &l.Churn.NewBytes, &l.Churn.ChangedFiles
@@ -154,6 +156,9 @@ func (j *listingJSON) String() string {
 	if j.Top != nil {
 		about = cmp.Or(*j.Top, about)
 	}
+	if j.Job != "" && j.Labels == nil {
+		about += "  " + human.Name("job="+j.Job)
+	}
 	for _, name := range slices.Sorted(maps.Keys(j.Labels)) {
 		about += "  " + human.Name(name+"="+j.Labels[name])
 	}
@@ -181,6 +186,9 @@ func remarks(l *client.Listing) string {
 	}
 	if l.Unusual {
 		all = append(all, fmt.Sprintf("unusual: %s new in %s", human.Bytes(l.Churn.NewBytes), human.Count(l.Churn.ChangedFiles, "file")))
+	}
+	if l.Doubtful {
+		all = append(all, "doubtful")
 	}
 	if l.Suspect {
 		all = append(all, "suspect")

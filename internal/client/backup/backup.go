@@ -193,18 +193,8 @@ type run struct {
 	changedLinks map[[2]uint64]int64
 }
 
-// outline returns the part of a manifest that names its series, for a backup that begins now.
-func (job *Job) outline() *api.Manifest {
-	_, zoneOffset := time.Now().Zone()
-	manifest := &api.Manifest{ScanStarted: time.Now().UnixNano(), ZoneOffset: int32(zoneOffset)}
-	for _, path := range job.Paths {
-		manifest.Paths = append(manifest.Paths, []byte(path))
-	}
-	return manifest
-}
-
 func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
-	manifest := job.outline()
+	manifest := job.newManifest()
 	manifest.Labels = job.Labels
 	if size := manifest.SizeVT(); size > maxManifestBytes {
 		return nil, false, vault.Errorf(vault.Invalid, "the paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)

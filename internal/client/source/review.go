@@ -214,14 +214,35 @@ func (r *Review) LacksMount(path string, expected []*api.Mount) bool {
 }
 
 // Switches returns what leaves files out, besides the patterns that Finish has listed in a record.
-func (r *Review) Switches(c *api.Coverage) *api.Switches {
-	filter := r.disk.filter
+func (r *Review) Switches(c *api.Coverage) *api.Switches { return r.disk.switches(c) }
+
+func (d *Disk) switches(c *api.Coverage) *api.Switches {
+	filter := d.filter
 	s := &api.Switches{OneFileSystem: filter.OneFileSystem, ExcludeCaches: filter.ExcludeCaches}
 	if c.Partial {
 		sum := sha256.Sum256([]byte(strings.Join(filter.Exclude, "\x00")))
 		s.UnlistedPatterns = sum[:]
 	}
 	return s
+}
+
+// Filters implements Tree.
+func (d *Disk) Filters(room int) *api.Coverage {
+	c := &api.Coverage{TopBytes: uint32(len(d.top))}
+	d.listPatterns(c, room)
+	c.Switches = d.switches(c)
+	return c
+}
+
+// listPatterns adds the patterns to a record if that then takes at most room bytes, and otherwise marks it as partial.
+func (d *Disk) listPatterns(c *api.Coverage, room int) {
+	before := c.SizeVT()
+	for _, p := range d.patterns.list {
+		c.Exclude = append(c.Exclude, []byte(p.text))
+	}
+	if c.SizeVT() > min(room, before+maxExcludeBytes) {
+		c.Exclude, c.Partial = nil, true
+	}
 }
 
 // Slips is Disk.Slips.
@@ -274,13 +295,7 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	}
 	c.MoreMounts = append(c.MoreMounts, slices.Sorted(maps.Values(r.sought))...) // those of other paths
 	c.MoreMounts = c.MoreMounts[:min(len(c.MoreMounts), most)]
-	before := c.SizeVT()
-	for _, p := range r.disk.patterns.list {
-		c.Exclude = append(c.Exclude, []byte(p.text))
-	}
-	if size := c.SizeVT(); size > min(room, before+maxExcludeBytes) {
-		c.Exclude, c.Partial = nil, true
-	}
+	r.disk.listPatterns(c, room)
 	c.StopsAtNamed = len(r.leftOut.paths) > 0 // before its size is taken
 	r.leftOut.fit(min(room-c.SizeVT(), maxLeftOutBytes))
 	c.StopsAtNamed = c.StopsAtNamed && r.leftOut.named != nil

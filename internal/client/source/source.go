@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // ErrVanished marks what was listed in its folder but was gone when its turn came.
@@ -79,6 +80,8 @@ type Tree interface {
 	Workers() int
 	// Review returns one for the next walk, or nil if the tree cannot change.
 	Review() *Review
+	// Filters returns what a record of about room bytes would say of the patterns and switches that leave files out, or nil.
+	Filters(room int) *api.Coverage
 }
 
 // Listing is a folder's names, in order.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // FS is a tree of files that are not on this machine's disks. It must not change
@@ -42,6 +43,7 @@ type virtual struct{ files FS }
 
 func (virtual) Locate(path string) string { return "/" + path }
 func (virtual) Review() *Review           { return nil }
+func (virtual) Filters(int) *api.Coverage { return nil }
 func (virtual) Workers() int              { return 0 }
 func (virtual) Root() (Node, error)       { return ImpliedFolder(""), nil }
 

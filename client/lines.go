@@ -1,0 +1,154 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/formats/policy"
+)
+
+// RunningWindow is how long a line still counts as running after its last backup. It covers a monthly job.
+const RunningWindow = 65 * 24 * time.Hour
+
+// Line is a source's backups of the same paths and the same filters, which the manual calls a job.
+//
+// Records of 0.6.0 do not say what they leave out, so each of their series is one line. A source's
+// independent backups, which are its S3 objects and the names that it saved once, are one line too.
+type Line struct {
+	// Last is its newest backup.
+	Last *Listing
+	// Job is the name in its newest backup that has one, or empty.
+	Job string
+	// Began is the date of its first backup, and Previous that of the one before Last, or zero. Both backups may have gone.
+	Began, Previous time.Time
+
+	// overlaps is as in api.LinePlace, if placed is set.
+	overlaps []uint32
+	placed   bool
+}
+
+// Lines groups one source's backups. The zero value is empty. It holds one Listing for each line.
+type Lines struct {
+	all      []*Line
+	bySeries map[uint32][]*Line
+}
+
+// LinesOf groups one source's backups, which come oldest first.
+func LinesOf(backups []*Listing) *Lines {
+	lines := new(Lines)
+	for _, l := range backups {
+		lines.Add(l)
+	}
+	return lines
+}
+
+// Add takes the source's next backup, and returns its line.
+func (ls *Lines) Add(l *Listing) *Line {
+	line := ls.Of(l)
+	if line == nil {
+		line = &Line{Began: l.Created}
+		if ls.bySeries == nil {
+			ls.bySeries = map[uint32][]*Line{}
+		}
+		ls.all = append(ls.all, line)
+		ls.bySeries[l.lineSeries()] = append(ls.bySeries[l.lineSeries()], line)
+	} else {
+		line.Previous = line.Last.Created
+	}
+	line.Last, line.Job = l, cmp.Or(l.Job, line.Job)
+	if l.place == nil {
+		return line
+	}
+	line.overlaps, line.placed = l.place.Overlaps, true
+	if began := dateOf(l.place.Began); !began.IsZero() && began.Before(line.Began) {
+		line.Began = began
+	}
+	if previous := dateOf(l.place.Previous); previous.After(line.Previous) {
+		line.Previous = previous
+	}
+	return line
+}
+
+// Of returns a backup's line, or nil if no backup of that line has been added.
+func (ls *Lines) Of(l *Listing) *Line {
+	for _, line := range slices.Backward(ls.bySeries[l.lineSeries()]) {
+		if line.Last.SameLine(l) {
+			return line
+		}
+	}
+	return nil
+}
+
+// All returns every line, by the date of its last backup, oldest first.
+func (ls *Lines) All() []*Line {
+	return slices.SortedStableFunc(slices.Values(ls.all), func(a, b *Line) int { return a.Last.Created.Compare(b.Last.Created) })
+}
+
+// Running returns the lines from which more backups can be expected, in the order of All. Such a line has had two
+// backups, the last within RunningWindow before now, and no line that may be an edit of its job has begun since.
+func (ls *Lines) Running(now time.Time) []*Line {
+	return slices.DeleteFunc(ls.All(), func(line *Line) bool { return !line.repeats(now) || ls.isReplaced(line) })
+}
+
+// repeats reports whether a line has had two backups, the last within RunningWindow before now.
+func (line *Line) repeats(now time.Time) bool {
+	return line.Began.Before(line.Last.Created) && line.isRecent(now)
+}
+
+func (line *Line) isRecent(now time.Time) bool { return now.Sub(line.Last.Created) <= RunningWindow }
+
+func (ls *Lines) isReplaced(line *Line) bool {
+	return slices.ContainsFunc(ls.all, func(later *Line) bool { return later.replaces(line) })
+}
+
+// replaces reports whether a line began after another's last backup, and may be an edit of the same job.
+// Where both have names, those decide. Otherwise their paths must overlap.
+func (line *Line) replaces(earlier *Line) bool {
+	switch {
+	case !line.Began.After(earlier.Last.Created), line.Last.Independent != earlier.Last.Independent:
+		return false
+	case line.Job != "" && earlier.Job != "":
+		return line.Job == earlier.Job
+	}
+	overlap, known := line.overlap(earlier)
+	return overlap || !known
+}
+
+// overlap reports whether a line's paths overlap those of one that began before it.
+// Records below level 4 do not say, and then only the Details of both can.
+func (line *Line) overlap(earlier *Line) (overlap, known bool) {
+	own, other := line.Last, earlier.Last
+	switch {
+	case own.SameSeries(other), slices.Contains(line.overlaps, other.Series):
+		return true, true
+	case own.Details != nil && other.Details != nil:
+		return slices.ContainsFunc(own.Details.Paths, other.Details.takesIn) || slices.ContainsFunc(other.Details.Paths, own.Details.takesIn), true
+	}
+	return false, line.placed && other.Series != 0
+}
+
+// SameSeries reports whether two backups of one source are of the same paths, whatever they exclude.
+func (l *Listing) SameSeries(other *Listing) bool {
+	return l.Independent == other.Independent && (l.Independent || l.identity().SameSeries(other.identity()))
+}
+
+// SameLine reports whether two backups of one source are of one Line.
+func (l *Listing) SameLine(other *Listing) bool {
+	if l.Independent || other.Independent {
+		return l.Independent == other.Independent
+	}
+	return (l.line == nil) == (other.line == nil) && l.identity().Same(other.identity())
+}
+
+func (l *Listing) identity() policy.Line {
+	return policy.Line{Series: l.Series, SeriesRest: l.line.GetSeriesRest(), Filters: l.line.GetFilters()}
+}
+
+// lineSeries is equal for the backups of one line.
+func (l *Listing) lineSeries() uint32 {
+	if l.Independent {
+		return 0
+	}
+	return l.Series
+}
