@@ -330,7 +330,7 @@ func (n *node) openCatalog() (err error) {
 		Admit:       n.revocations().Admit,
 		Guard:       n.guard,
 		ConfirmWhole: func(ctx context.Context, b *catalog.Backup, refs refset.Set) error {
-			return n.gateway.Load().ConfirmWhole(ctx, b, refs)
+			return n.gateway.Load().Committer.ConfirmWhole(ctx, b, refs)
 		},
 		PrepareObject: func(ctx context.Context, b *catalog.Backup, change *twin.Change, in *catalog.Intent) error {
 			return n.objects.PrepareErasure(ctx, b, change, in)
@@ -408,8 +408,10 @@ func (n *node) openGateway() error {
 	n.reporters = append(n.reporters, quotas.Report)
 	n.objects = objects.New(objects.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, Keys: n.keys, Compared: n.rebuild.Compared,
-		Buckets:      buckets.NewReader(n.gated, n.cell),
-		ConfirmWhole: func(ctx context.Context, id vault.BackupID) error { return n.gateway.Load().ConfirmRepeat(ctx, id) },
+		Buckets: buckets.NewReader(n.gated, n.cell),
+		ConfirmWhole: func(ctx context.Context, id vault.BackupID) error {
+			return n.gateway.Load().Committer.ConfirmRepeat(ctx, id)
+		},
 	})
 	n.start(n.objects.Run)
 	n.start(jobs.Register(jobs.Config{
@@ -435,7 +437,7 @@ func (n *node) openGateway() error {
 	parked := parking.New(parking.Config{
 		Peers: n.gated, Log: n.rebuild.Opened(), Logger: n.logger, Twin: n.twin, Keys: n.keys, Claims: claims, Names: door.Names,
 		GiveTwin: n.rebuild.GiveTwin, HearRevocations: n.settings.ConfirmAtBothSites, Doubts: n.revocations().Doubts, Server: n.server,
-		ReopenCases: cases.ParkedReopener(n.gated, n.cell), ClashesInOtherCells: door.ClashesInOtherCells,
+		ReopenCases: cases.ParkedReopener(n.gated, n.cell), ClashesInOtherCells: door.Committer.ClashesInOtherCells,
 	})
 	n.reporters = append(n.reporters, parked.Report)
 	logHolds := cases.Register(cases.Config{

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -106,13 +105,5 @@ func (g *Gateway) putInTurn(ctx context.Context, from *vault.Identity, request *
 		return nil, err
 	}
 	reply, err := g.put(ctx, from, permit, request)
-	return reply, g.unlessRoomComes(ctx, upload, vault.Busy, err)
-}
-
-// unlessRoomComes keeps the leftovers of interrupted backups from causing a refusal.
-func (g *Gateway) unlessRoomComes(ctx context.Context, upload vault.BackupID, instead vault.Kind, err error) error {
-	if vault.KindOf(err) == vault.Full && !quota.Refused(err) && g.Cleanup.MakeRoom(ctx, upload) {
-		return vault.Errorf(instead, "%v; cleanup is making room", err.Error())
-	}
-	return err
+	return reply, g.Committer.UnlessRoomComes(ctx, upload, vault.Busy, err)
 }

@@ -1,22 +1,19 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
-	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
-	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/node/compare"
-	"github.com/lockvault/lockvault/internal/node/quota"
+	"github.com/lockvault/lockvault/internal/node/commit"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/stores/packs"
-	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
 // maxManifestBytes bounds a backup's paths and labels, which go through the log.
@@ -42,7 +39,7 @@ func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api
 	reply, err := g.commitOpen(ctx, from, request)
 	// Any step may be the first to find the upload gone: the twin can know of a commit before this replica does.
 	if vault.KindOf(err) == vault.NotFound {
-		return g.commitAgain(ctx, from, vault.BackupID(request.Upload))
+		return g.Committer.Outcome(ctx, from, vault.BackupID(request.Upload))
 	}
 	return reply, err
 }
@@ -63,119 +60,66 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	if err != nil {
 		return nil, err
 	}
-	commit, parentRefs, err := g.makeDurable(ctx, u, request)
+	b, err := g.makeDurable(ctx, u, request)
 	if vault.KindOf(err) == vault.Denied {
 		err = g.Twin.UnlessBehind(ctx, u.Upload, err)
 	}
 	if err != nil {
-		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
+		return nil, g.Committer.UnlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
-	charged := quota.Backup{Upload: u.Upload, Refs: commit.Refs, ParentRefs: parentRefs, ManifestBytes: request.Manifest.SizeVT()}
-	charged.Completes = commit.Object.Completes()
-	if u.Alone {
-		commit.Ticket = ticket()
-		return g.park(ctx, from, request, commit, charged)
-	}
-	if commit.Object.HasRivals() {
+	b.From, b.Ticket, b.Terms, b.Stored.Began = from, ticket, terms, began
+	if request.Manifest.Object.HasRivals() && !u.Alone {
 		defer g.limitReservation(u.id)
-		if commit.Once, err = g.Objects.Judge(ctx, u.Upload, commit.Object); err != nil {
-			return nil, err
-		}
-	} else if request.Once { // before the quota, since a repeat adds nothing
-		verdict, err := g.judgeOnce(ctx, from, u, request.Manifest)
-		if err != nil {
-			return nil, err
-		}
-		if verdict.earlier != nil {
-			return &api.CommitReply{Backup: verdict.earlier}, nil
-		}
-		if verdict.parked != nil {
-			return g.answerParked(ctx, from, verdict.parked)
-		}
-		commit.Once = verdict.condition
-	} else {
-		commit.Waived |= catalog.AnyName
 	}
-	if commit.Charge, err = g.Quotas.Charge(ctx, charged); err != nil {
-		return nil, g.unlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
+	reply, err := g.Committer.Commit(ctx, b)
+	if bytes.Equal(reply.GetBackup().GetId(), u.Id) {
+		g.sessions.Remove(u.id)
 	}
-	commit.Waived |= catalog.QuotaWaiver(commit.Charge)
-	commit.Ticket, commit.Caller, commit.Terms = ticket(), from, terms
-	backup, err := g.Twin.Commit(ctx, u.Upload, commit)
-	if err != nil {
-		return nil, err
-	}
-	g.sessions.Remove(u.id)
-	return &api.CommitReply{Backup: backup}, g.confirmAgain(ctx, u.id, began)
-}
-
-// commitAgain answers a commit whose upload has ended, perhaps by this very commit.
-func (g *Gateway) commitAgain(ctx context.Context, from *vault.Identity, id vault.BackupID) (*api.CommitReply, error) {
-	if parked := g.shownParked(id); parked != nil {
-		return g.answerParked(ctx, from, parked)
-	}
-	backup, err := g.Twin.Outcome(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	if backup.Source != "" && !from.Owns(backup.Source) {
-		return nil, vault.Errorf(vault.Denied, "backup %s belongs to another source", id)
-	}
-	return &api.CommitReply{Backup: backup}, g.confirmAgain(ctx, id, time.Time{})
+	return reply, err
 }
 
 // makeDurable brings about all that a commit's record relies on: the root chunk,
 // the key's shards, and at both sites a hold on every ref that the tree reaches, and word that it can be read.
-// It completes the manifest's root.
-func (g *Gateway) makeDurable(
-	ctx context.Context, u *upload, request *api.CommitRequest,
-) (commit twin.Commit, parentRefs refset.Set, err error) {
+func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.CommitRequest) (*commit.Candidate, error) {
 	manifest := request.Manifest
 	if err := cmp.Or(checkManifest(manifest), manifest.GetObject().Check(u.Source)); err != nil {
-		return commit, nil, err
+		return nil, err
 	}
 	joined, err := g.join(ctx, u)
 	if err != nil {
-		return commit, nil, err
+		return nil, err
 	}
 	root, err := g.takeRoot(ctx, u, request)
 	if err != nil {
-		return commit, nil, err
+		return nil, err
 	}
 	key := keys.NewKey()
 	writing := g.writeKey(u, &key)
 	rights, err := g.grants.Rights(g.Twin, u.id, request.Grants, joined)
 	if err != nil {
-		return commit, nil, err
+		return nil, err
 	}
-	series, strand := g.Keys.Series(u.Source, manifest, g.Clock.Now())
-	filters := g.Keys.Filters(u.Source, manifest, g.Clock.Now())
-	var compared catalog.Comparison
-	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed) (err error) {
-		if !request.Once && manifest.Object == nil {
-			compared, err = g.comparer.Compare(ctx, compare.Newcomer{
-				Surveyed: sound, Source: u.Source, Series: series, Manifest: manifest, Filters: filters,
-				Deserted: request.Deserted, Incomplete: request.Incomplete,
-			})
-		}
-		return err
-	})
+	b := &commit.Candidate{
+		Upload: u.Upload, Alone: u.Alone, ParentRefs: rights.parent,
+		Manifest: manifest, Deserted: request.Deserted, Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Once: request.Once,
+	}
+	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed) error { return g.Committer.Compare(ctx, b, sound) })
 	if err != nil {
-		return commit, nil, err
+		return nil, err
 	}
 	unheld, err := rights.Unheld(summary.Refs)
 	if err != nil {
-		return commit, nil, err
+		return nil, err
 	}
 	word := g.claimsOf(u).Confirm(summary.Refs, site.CallTimeout) // but for a root that is being stored just now
 	wraps, err := writing.Wait(ctx)
 	if err != nil {
-		return commit, nil, err
+		return nil, err
 	}
 	if root.flush != nil {
 		liveAfter, err := root.flush.Wait(ctx)
 		if err != nil {
-			return commit, nil, err
+			return nil, err
 		}
 		root.Ref = root.flush.Refs[0]
 		summary.Refs.Add(root.Ref)
@@ -184,20 +128,13 @@ func (g *Gateway) makeDurable(
 		}
 	}
 	if err := g.claimAll(ctx, u, unheld, joined.Epochs); err != nil {
-		return commit, nil, err
+		return nil, err
 	}
 	if err := g.awaitReadable(ctx, u, word, manifest.IsStream() && manifest.Image == nil); err != nil {
-		return commit, nil, err
+		return nil, err
 	}
-	manifest.Root = root.Append(nil)
-	plain, err := manifest.MarshalVT()
-	return twin.Commit{
-		Series: series, Strand: strand, Filters: filters, HasMounts: compare.HasMounts(manifest), Compared: compared,
-		Refs: summary.Refs, Repeats: summary.Repeats, LogicalBytes: summary.LogicalBytes, Files: summary.Files,
-		Wraps: wraps, SealedManifest: keys.Seal(&key, u.id, plain), NameHash: g.Keys.StreamHash(u.Source, manifest),
-		Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
-		Object: manifest.Object,
-	}, rights.parent, err
+	b.Root, b.Summary, b.Stored = root.Pointer, summary, &commit.Stored{Key: key, Wraps: wraps}
+	return b, nil
 }
 
 // treeRoot is a tree's root. One that came with the commit has its bytes, and no ref until it is flushed.

@@ -16,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/commit"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -51,7 +52,7 @@ func (l *lagging) Barrier(context.Context) error {
 }
 
 // allReadable confirms every ref.
-type allReadable struct{ Claims }
+type allReadable struct{ commit.Claims }
 
 func (allReadable) Confirm(refset.Set, time.Duration) func(context.Context) (refset.Set, error) {
 	return func(context.Context) (refset.Set, error) { return nil, nil }

@@ -7,8 +7,6 @@
 package gateway
 
 import (
-	catalog "github.com/lockvault/lockvault/internal/log/catalog"
-	api "github.com/lockvault/lockvault/internal/protocol/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -173,195 +171,11 @@ func (x *Sightings) GetSightings() []*Sighting {
 	return nil
 }
 
-// JoinGroup opens a group at the twin, and gives it the key of each member.
-type JoinGroup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Open          *catalog.Command       `protobuf:"bytes,1,opt,name=open,proto3" json:"open,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *JoinGroup) Reset() {
-	*x = JoinGroup{}
-	mi := &file_internal_node_gateway_gateway_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *JoinGroup) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*JoinGroup) ProtoMessage() {}
-
-func (x *JoinGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_gateway_gateway_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
-func (*JoinGroup) Descriptor() ([]byte, []int) {
-	return file_internal_node_gateway_gateway_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *JoinGroup) GetOpen() *catalog.Command {
-	if x != nil {
-		return x.Open
-	}
-	return nil
-}
-
-func (x *JoinGroup) GetKeys() [][]byte {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-type JoinedGroup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         *catalog.Upload        `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Wraps         []*catalog.Wrap        `protobuf:"bytes,2,rep,name=wraps,proto3" json:"wraps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *JoinedGroup) Reset() {
-	*x = JoinedGroup{}
-	mi := &file_internal_node_gateway_gateway_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *JoinedGroup) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*JoinedGroup) ProtoMessage() {}
-
-func (x *JoinedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_gateway_gateway_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use JoinedGroup.ProtoReflect.Descriptor instead.
-func (*JoinedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_node_gateway_gateway_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *JoinedGroup) GetGroup() *catalog.Upload {
-	if x != nil {
-		return x.Group
-	}
-	return nil
-}
-
-func (x *JoinedGroup) GetWraps() []*catalog.Wrap {
-	if x != nil {
-		return x.Wraps
-	}
-	return nil
-}
-
-// NameRequest asks a cell for its backups of a stream's name. It needs level 3.
-type NameRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Source   string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Name     []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	FromTwin bool                   `protobuf:"varint,3,opt,name=from_twin,json=fromTwin,proto3" json:"from_twin,omitempty"`
-	// It is for a parked backup, which has taken its name already, and so waits for no rival.
-	IsParked bool `protobuf:"varint,820,opt,name=is_parked,json=isParked,proto3" json:"is_parked,omitempty"`
-	// The asking stream's. If an image has its name and bytes, the reply has the stream's own fingerprint.
-	Manifest      *api.Manifest `protobuf:"bytes,840,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NameRequest) Reset() {
-	*x = NameRequest{}
-	mi := &file_internal_node_gateway_gateway_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NameRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NameRequest) ProtoMessage() {}
-
-func (x *NameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_gateway_gateway_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
-func (*NameRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_gateway_gateway_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *NameRequest) GetSource() string {
-	if x != nil {
-		return x.Source
-	}
-	return ""
-}
-
-func (x *NameRequest) GetName() []byte {
-	if x != nil {
-		return x.Name
-	}
-	return nil
-}
-
-func (x *NameRequest) GetFromTwin() bool {
-	if x != nil {
-		return x.FromTwin
-	}
-	return false
-}
-
-func (x *NameRequest) GetIsParked() bool {
-	if x != nil {
-		return x.IsParked
-	}
-	return false
-}
-
-func (x *NameRequest) GetManifest() *api.Manifest {
-	if x != nil {
-		return x.Manifest
-	}
-	return nil
-}
-
 var File_internal_node_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/gateway/gateway.proto\x12\x11lockvault.gateway\x1a#internal/log/catalog/commands.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/backup.proto\",\n" +
+	"#internal/node/gateway/gateway.proto\x12\x11lockvault.gateway\",\n" +
 	"\x10SightingsRequest\x12\x18\n" +
 	"\auploads\x18\x01 \x03(\fR\auploads\"L\n" +
 	"\bSighting\x12\x16\n" +
@@ -369,19 +183,7 @@ const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\x03ago\x18\x02 \x01(\x03R\x03ago\x12\x16\n" +
 	"\x06asleep\x18\x03 \x01(\bR\x06asleep\"F\n" +
 	"\tSightings\x129\n" +
-	"\tsightings\x18\x01 \x03(\v2\x1b.lockvault.gateway.SightingR\tsightings\"O\n" +
-	"\tJoinGroup\x12.\n" +
-	"\x04open\x18\x01 \x01(\v2\x1a.lockvault.catalog.CommandR\x04open\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"m\n" +
-	"\vJoinedGroup\x12/\n" +
-	"\x05group\x18\x01 \x01(\v2\x19.lockvault.catalog.UploadR\x05group\x12-\n" +
-	"\x05wraps\x18\x02 \x03(\v2\x17.lockvault.catalog.WrapR\x05wraps\"\xaa\x01\n" +
-	"\vNameRequest\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1b\n" +
-	"\tfrom_twin\x18\x03 \x01(\bR\bfromTwin\x12\x1c\n" +
-	"\tis_parked\x18\xb4\x06 \x01(\bR\bisParked\x124\n" +
-	"\bmanifest\x18\xc8\x06 \x01(\v2\x17.lockvault.api.ManifestR\bmanifestB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
+	"\tsightings\x18\x01 \x03(\v2\x1b.lockvault.gateway.SightingR\tsightingsB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
 
 var (
 	file_internal_node_gateway_gateway_proto_rawDescOnce sync.Once
@@ -395,30 +197,19 @@ func file_internal_node_gateway_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_node_gateway_gateway_proto_rawDescData
 }
 
-var file_internal_node_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_node_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_node_gateway_gateway_proto_goTypes = []any{
 	(*SightingsRequest)(nil), // 0: lockvault.gateway.SightingsRequest
 	(*Sighting)(nil),         // 1: lockvault.gateway.Sighting
 	(*Sightings)(nil),        // 2: lockvault.gateway.Sightings
-	(*JoinGroup)(nil),        // 3: lockvault.gateway.JoinGroup
-	(*JoinedGroup)(nil),      // 4: lockvault.gateway.JoinedGroup
-	(*NameRequest)(nil),      // 5: lockvault.gateway.NameRequest
-	(*catalog.Command)(nil),  // 6: lockvault.catalog.Command
-	(*catalog.Upload)(nil),   // 7: lockvault.catalog.Upload
-	(*catalog.Wrap)(nil),     // 8: lockvault.catalog.Wrap
-	(*api.Manifest)(nil),     // 9: lockvault.api.Manifest
 }
 var file_internal_node_gateway_gateway_proto_depIdxs = []int32{
 	1, // 0: lockvault.gateway.Sightings.sightings:type_name -> lockvault.gateway.Sighting
-	6, // 1: lockvault.gateway.JoinGroup.open:type_name -> lockvault.catalog.Command
-	7, // 2: lockvault.gateway.JoinedGroup.group:type_name -> lockvault.catalog.Upload
-	8, // 3: lockvault.gateway.JoinedGroup.wraps:type_name -> lockvault.catalog.Wrap
-	9, // 4: lockvault.gateway.NameRequest.manifest:type_name -> lockvault.api.Manifest
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_gateway_gateway_proto_init() }
@@ -432,7 +223,7 @@ func file_internal_node_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_gateway_gateway_proto_rawDesc), len(file_internal_node_gateway_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,11 +29,6 @@ func overwriting[Request interface{ GetManifest() *api.Manifest }](
 	}
 }
 
-// ConfirmRepeat is the last step of a repeated commit, for a version that an earlier request has made.
-func (g *Gateway) ConfirmRepeat(ctx context.Context, id vault.BackupID) error {
-	return g.confirmAgain(ctx, id, time.Time{})
-}
-
 // reservationGrace is how long an endpoint has to try a commit again.
 const reservationGrace = 10 * time.Second
 

@@ -15,6 +15,9 @@ func (g *Gateway) Prepare(ctx context.Context, from *vault.Identity, request *ap
 		return twin.Commit{}, err
 	}
 	defer g.sessions.Remove(u.id)
-	commit, _, err := g.makeDurable(ctx, u, request)
-	return commit, err
+	b, err := g.makeDurable(ctx, u, request)
+	if err != nil {
+		return twin.Commit{}, err
+	}
+	return g.Committer.Describe(b)
 }

@@ -8,18 +8,12 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// No backup is acknowledged without recent word from both sites that they can read its key and all of its chunks (R19).
-
 const (
-	// wordLife is how long that word counts.
-	wordLife = 2 * time.Second
 	// A commit waits for a cell or a repair for an election's time and one part in waitShare
 	// of its upload's age, since the more that has done, the more it costs to do again.
 	waitShare   = 8
@@ -74,38 +68,4 @@ func (g *Gateway) notToInherit(ctx context.Context, u *upload, parent vault.Back
 		return encoded, nil
 	}
 	return nil, vault.Errorf(vault.Unavailable, "one of the sites cannot read %d chunks of backup %s", unreadable.Len(), parent)
-}
-
-// confirmAgain asks anew about a committed backup, unless word was had since a time that is recent. A commit
-// that was held up may have outlasted some disks.
-func (g *Gateway) confirmAgain(ctx context.Context, id vault.BackupID, since time.Time) error {
-	if time.Since(since) < wordLife {
-		return nil
-	}
-	refs, err := g.Twin.Refs(id)
-	if b := g.committed(id); b != nil && err == nil {
-		err = g.ConfirmWhole(ctx, b, refs)
-	}
-	if err == nil || g.committed(id) == nil { // it may have been erased, or have expired
-		return nil
-	}
-	return vault.Errorf(vault.Unknown, "backup %s is logged, but is not known to be whole at both sites: %v", id, err.Error())
-}
-
-func (g *Gateway) committed(id vault.BackupID) (b *catalog.Backup) {
-	g.Log.View(func(state rsm.Reader) { b = catalog.GetBackup(state, id) })
-	return b
-}
-
-// ConfirmWhole fails unless both sites now say that they can read a backup's key and chunks. It need not be filed at either.
-func (g *Gateway) ConfirmWhole(ctx context.Context, b *catalog.Backup, refs refset.Set) error {
-	keyOpens := g.Keys.Confirm(b)
-	unreadable, err := g.Claims.Confirm(refs, site.CallTimeout)(ctx)
-	if err != nil {
-		return err
-	}
-	if len(unreadable) > 0 {
-		return vault.Errorf(vault.Unavailable, "one of the sites cannot read %d of its chunks now", unreadable.Len())
-	}
-	return keyOpens(ctx)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/node/gateway"
+	"github.com/lockvault/lockvault/internal/node/commit"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/twin"
@@ -205,7 +205,7 @@ func guessTrusted() bug {
 		if err != nil || method != joinMethod {
 			return reply, err
 		}
-		joined := decoded[gateway.JoinedGroup](reply)
+		joined := decoded[commit.JoinedGroup](reply)
 		joined.Group.Epoch = min(joined.Group.Epoch, 1)
 		return joined.MarshalVT()
 	}}
@@ -255,11 +255,11 @@ func shardsBeforeOpening() bug {
 			if there == nil {
 				return nil, errSilent
 			}
-			opened, err := there.log.propose(there.life, rsm.Catalog, decoded[gateway.JoinGroup](request).Open.Encode())
+			opened, err := there.log.propose(there.life, rsm.Catalog, decoded[commit.JoinGroup](request).Open.Encode())
 			if err != nil {
 				return nil, err
 			}
-			joined := decoded[gateway.JoinedGroup](reply)
+			joined := decoded[commit.JoinedGroup](reply)
 			joined.Group = decoded[catalog.Upload](opened)
 			return joined.MarshalVT()
 		},

@@ -18,7 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/node/gateway"
+	"github.com/lockvault/lockvault/internal/node/commit"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -133,7 +133,7 @@ func TestR24_AParkedNameClashesWithARivalInAnotherCell(t *testing.T) {
 		nodetest.Split(sites[0], sites[1])
 		time.Sleep(nodetest.SettleTime)
 		s.Steer(func(call *nodetest.HeldCall) error {
-			if asked, is := call.Request.(*gateway.NameRequest); is {
+			if asked, is := call.Request.(*commit.NameRequest); is {
 				asked.Name = []byte("another") // as if only the other site had the rival
 			}
 			return call.Send()

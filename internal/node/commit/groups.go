@@ -1,4 +1,4 @@
-package gateway
+package commit
 
 import (
 	"context"
@@ -37,19 +37,11 @@ const (
 	longestPreparation = 2 * time.Minute
 )
 
-// groupWeight is a member's share of whichever fills first: the pack's slots, its bytes, or half a log command.
-func groupWeight(chunks, bytes int, inherited refset.Set, manifestBytes int) int {
-	const recordBytes, packBytes, slotBytes = 1 << 10, 24, 4 // the most that each adds to a record
-	record := recordBytes + manifestBytes + (len(inherited)+chunks)*packBytes + (inherited.Len()+chunks)*slotBytes
-	full := groupLimits.BatchWeight
-	return max((chunks+1)*(full/vault.MaxSlots), bytes, record*(2*full/rsm.MaxCommandBytes))
-}
-
 var joinGroupCall = wire.NewMethod[JoinGroup, JoinedGroup]("gateway.joinGroup", vault.RoleNode, wire.NeedsLeader)
 
 // groups gathers small backups, and is the group.Cluster in which they are committed.
 type groups struct {
-	*Gateway
+	*Committer
 	alone     bool // its groups are parked
 	queue     *batch.Batcher[waiter, struct{}]
 	twinEpoch atomic.Uint64 // as of the last group
@@ -61,8 +53,8 @@ type waiter struct {
 	done   chan struct{}
 }
 
-func newGroups(g *Gateway, alone bool) *groups {
-	s := &groups{Gateway: g, alone: alone}
+func newGroups(c *Committer, alone bool) *groups {
+	s := &groups{Committer: c, alone: alone}
 	s.queue = batch.New(groupLimits, s.run)
 	return s
 }
@@ -78,7 +70,7 @@ func (s *groups) join(ctx context.Context, member *group.Member, weight int) err
 		return nil
 	case <-ctx.Done():
 	}
-	if wasCutOff(ctx) { // the group stops too, and knows whether it got as far as its commit
+	if WasCutOff(ctx) { // the group stops too, and knows whether it got as far as its commit
 		select {
 		case <-w.done:
 			return nil
@@ -97,7 +89,7 @@ func (s *groups) run(waiters []waiter) ([]struct{}, error) {
 	self := s.Peers.Self()
 	id := vault.NewBackupID(self.CellID(), self.SiteID(), s.Twin.OwnDate(), rand.Uint64())
 	g := group.New(s.cluster(), self.NodeID(), id, members)
-	inTouch, stop := s.untilCutOff(context.Background())
+	inTouch, stop := s.UntilCutOff(context.Background())
 	ctx, cancel := context.WithTimeout(inTouch, twin.GroupLife)
 	prepared := make(chan struct{})
 	go func() {
@@ -215,11 +207,11 @@ func (s *groups) Store(_ context.Context, id vault.PackID, chunks []pack.Chunk) 
 func (s *groups) Claim(ctx context.Context, refs refset.Set, epochs vault.Cycles) refset.Set {
 	ctx, cancel := context.WithTimeout(ctx, groupClaimTimeout)
 	defer cancel()
-	return s.claimsIf(s.alone).Hold(ctx, refs, epochs) // Confirm sees that they can be read
+	return s.ClaimsIf(s.alone).Hold(ctx, refs, epochs) // Confirm sees that they can be read
 }
 
 func (s *groups) Confirm(refs refset.Set) func(context.Context) (refset.Set, error) {
-	return s.claimsIf(s.alone).Confirm(refs, site.ElectionPatience)
+	return s.ClaimsIf(s.alone).Confirm(refs, site.ElectionPatience)
 }
 
 func (s *groups) Epochs() (epochs vault.Cycles) {

@@ -1,4 +1,4 @@
-package gateway
+package commit
 
 import (
 	"context"
@@ -23,24 +23,24 @@ import (
 var nameCall = wire.NewMethod[NameRequest, api.StreamReply]("gateway.name", vault.RoleNode, wire.NeedsLeader)
 
 // askForName returns another log's backup of a stream's name and bytes, or nil. It fails as Locked if that has other bytes.
-func (g *Gateway) askForName(ctx context.Context, at vault.Site, cell vault.CellID, u *catalog.Upload, manifest *api.Manifest) (*api.Backup, error) {
-	if !g.guardsInLog() {
+func (c *Committer) askForName(ctx context.Context, at vault.Site, cell vault.CellID, u *catalog.Upload, manifest *api.Manifest) (*api.Backup, error) {
+	if !c.guardsInLog() {
 		return nil, nil
 	}
 	request := &NameRequest{
 		Source: u.Source, Name: keys.NameOf(manifest), FromTwin: cell == u.ID().Cell(), IsParked: u.Expected, Manifest: manifest,
 	}
-	reply, err := nameCall.Call(ctx, g.Peers.Cell(at, cell), request)
+	reply, err := nameCall.Call(ctx, c.Peers.Cell(at, cell), request)
 	if err != nil || reply.Backup == nil {
 		return nil, err
 	}
-	return reply.Backup, g.checkSameBytes(ctx, manifest, names.Saved{Fingerprint: reply.Fingerprint}, reply.Backup)
+	return reply.Backup, c.checkSameBytes(ctx, manifest, names.Saved{Fingerprint: reply.Fingerprint}, reply.Backup)
 }
 
 // checkNameAtTwin fails if the twin has parked the name, or holds it back. It must come before the upload reserves
 // the name, which would keep the twin from committing the very backup that the upload waits for.
-func (g *Gateway) checkNameAtTwin(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) error {
-	parked, err := g.askForName(ctx, u.ID().Home().Other(), u.ID().Cell(), u, manifest)
+func (c *Committer) checkNameAtTwin(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) error {
+	parked, err := c.askForName(ctx, u.ID().Home().Other(), u.ID().Cell(), u, manifest)
 	if err != nil || parked == nil {
 		return err
 	}
@@ -48,15 +48,15 @@ func (g *Gateway) checkNameAtTwin(ctx context.Context, u *catalog.Upload, manife
 }
 
 // checkNameInOtherCells fails if any has other bytes under the name. An upload that is to be parked asks only its own site.
-func (g *Gateway) checkNameInOtherCells(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) error {
+func (c *Committer) checkNameInOtherCells(ctx context.Context, u *catalog.Upload, manifest *api.Manifest) error {
 	var asking errgroup.Group
-	for _, cell := range g.Twin.OtherCellsOf(u.Source) {
+	for _, cell := range c.Twin.OtherCellsOf(u.Source) {
 		for at := range vault.Site(vault.Sites) {
 			if u.Alone && at != u.ID().Home() {
 				continue
 			}
 			asking.Go(func() error {
-				_, err := g.askForName(ctx, at, cell, u, manifest)
+				_, err := c.askForName(ctx, at, cell, u, manifest)
 				return err
 			})
 		}
@@ -66,13 +66,13 @@ func (g *Gateway) checkNameInOtherCells(ctx context.Context, u *catalog.Upload, 
 
 // ClashesInOtherCells reports whether any has other bytes under a parked stream's name.
 // A mark is not worth keeping it parked for, so one that does not answer is passed over.
-func (g *Gateway) ClashesInOtherCells(ctx context.Context, parked *catalog.Backup, manifest *api.Manifest) bool {
+func (c *Committer) ClashesInOtherCells(ctx context.Context, parked *catalog.Backup, manifest *api.Manifest) bool {
 	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
 	defer cancel()
 	u := &catalog.Upload{Id: parked.Id, Source: parked.Source, Expected: true}
 	for _, at := range []vault.Site{u.ID().Home(), u.ID().Home().Other()} {
-		for _, cell := range g.Twin.OtherCellsOf(u.Source) {
-			if _, err := g.askForName(ctx, at, cell, u, manifest); vault.KindOf(err) == vault.Locked {
+		for _, cell := range c.Twin.OtherCellsOf(u.Source) {
+			if _, err := c.askForName(ctx, at, cell, u, manifest); vault.KindOf(err) == vault.Locked {
 				return true
 			}
 		}
@@ -80,23 +80,23 @@ func (g *Gateway) ClashesInOtherCells(ctx context.Context, parked *catalog.Backu
 	return false
 }
 
-func (g *Gateway) serveName(ctx context.Context, _ *vault.Identity, request *NameRequest) (*api.StreamReply, error) {
-	if err := g.Log.Barrier(ctx); err != nil {
+func (c *Committer) serveName(ctx context.Context, _ *vault.Identity, request *NameRequest) (*api.StreamReply, error) {
+	if err := c.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	state, release := g.Log.Snapshot()
+	state, release := c.Log.Snapshot()
 	defer release()
 	query := names.Query{Source: request.Source, Name: request.Name}
 	if request.FromTwin {
 		query.Admits = func(b *catalog.Backup) bool { return b.Parking != nil } // it has the others itself
-	} else if !request.IsParked && g.Keys.NameHash(query.Source, query.Name).Reserved(state, query.Source) {
+	} else if !request.IsParked && c.Keys.NameHash(query.Source, query.Name).Reserved(state, query.Source) {
 		return nil, vault.Errorf(vault.Busy, "another cell may be saving the same name of source %q", query.Source)
 	}
-	saved, err := g.Names.FindOnce(ctx, state, query)
+	saved, err := c.Names.FindOnce(ctx, state, query)
 	if len(saved.Backups) == 0 {
 		return new(api.StreamReply), err
 	}
-	fingerprint, err := g.Names.FingerprintFor(ctx, request.Manifest, saved)
+	fingerprint, err := c.Names.FingerprintFor(ctx, request.Manifest, saved)
 	if err != nil {
 		return nil, vault.Errorf(vault.Unavailable, "compare the stream with backup %s, which has its name: %v", saved.Backups[0].ID(), err)
 	}

@@ -1,11 +1,10 @@
-package gateway
+package commit
 
 import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/group"
 )
 
@@ -20,11 +19,11 @@ func (s *groups) cluster() group.Cluster {
 	return s
 }
 
-func (g *Gateway) groupsIf(alone bool) *groups {
+func (c *Committer) groupsIf(alone bool) *groups {
 	if alone {
-		return g.loneGroups
+		return c.loneGroups
 	}
-	return g.groups
+	return c.groups
 }
 
 func (c loneCluster) Today(ctx context.Context) (int64, error) { return c.Twin.TodayAlone(ctx) }
@@ -51,13 +50,3 @@ func (c loneCluster) Join(_ context.Context, open *catalog.Command, keys []vault
 
 // Decide has nothing to do. Each member's answer waits for the marks.
 func (loneCluster) Decide(context.Context, vault.BackupID, []vault.BackupID) error { return nil }
-
-// newestFor returns the backup that the next of a source should build on, or nil.
-func (g *Gateway) newestFor(source string, alone bool) (b *catalog.Backup) {
-	newest := catalog.Newest
-	if alone {
-		newest = catalog.NewestReadable
-	}
-	g.Log.View(func(state rsm.Reader) { b = newest(state, source) })
-	return b
-}

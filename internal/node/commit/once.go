@@ -1,4 +1,4 @@
-package gateway
+package commit
 
 import (
 	"context"
@@ -33,16 +33,16 @@ type onceVerdict struct {
 }
 
 // judgeOnce waits a little for a rival or a change that is under way. The manifest must have its root.
-func (g *Gateway) judgeOnce(ctx context.Context, from *vault.Identity, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
-	if g.Keys.StreamHash(u.Source, manifest) == nil || manifest.Object != nil {
+func (c *Committer) judgeOnce(ctx context.Context, from *vault.Identity, u *catalog.Upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
+	if c.Keys.StreamHash(u.Source, manifest) == nil || manifest.Object != nil {
 		return verdict, errNoStream
 	}
 	var doubt error
 	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
-		if verdict, err = g.tryOnce(ctx, from, u, manifest); err != nil || verdict.same == nil {
+		if verdict, err = c.tryOnce(ctx, from, u, manifest); err != nil || verdict.same == nil {
 			return vault.NoEffect(err)
 		}
-		if verdict.earlier, err = g.Twin.Prolong(ctx, from, verdict.same, u.Upload); vault.KindOf(err) == vault.Unknown {
+		if verdict.earlier, err = c.Twin.Prolong(ctx, from, verdict.same, u); vault.KindOf(err) == vault.Unknown {
 			doubt = err
 		}
 		return err
@@ -54,38 +54,38 @@ func (g *Gateway) judgeOnce(ctx context.Context, from *vault.Identity, u *upload
 }
 
 // tryOnce changes nothing that a user can see.
-func (g *Gateway) tryOnce(ctx context.Context, from *vault.Identity, u *upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
+func (c *Committer) tryOnce(ctx context.Context, from *vault.Identity, u *catalog.Upload, manifest *api.Manifest) (verdict onceVerdict, err error) {
 	query := names.Query{Source: u.Source, Name: keys.NameOf(manifest)}
-	hash := g.Keys.NameHash(query.Source, query.Name)
-	if err := g.checkNameAtTwin(ctx, u.Upload, manifest); err != nil {
+	hash := c.Keys.NameHash(query.Source, query.Name)
+	if err := c.checkNameAtTwin(ctx, u, manifest); err != nil {
 		return verdict, err
 	}
-	if err := g.Twin.ReserveName(ctx, u.Upload, hash); err != nil {
+	if err := c.Twin.ReserveName(ctx, u, hash); err != nil {
 		return verdict, err
 	}
-	if err := g.checkNameInOtherCells(ctx, u.Upload, manifest); err != nil {
+	if err := c.checkNameInOtherCells(ctx, u, manifest); err != nil {
 		return verdict, err
 	}
-	state, release := g.Log.Snapshot()
+	state, release := c.Log.Snapshot()
 	defer release()
-	if catalog.GetUpload(state, u.id) == nil { // an earlier try may have committed it
-		return verdict, catalog.NoSuchUpload(u.id)
+	if catalog.GetUpload(state, u.ID()) == nil { // an earlier try may have committed it
+		return verdict, catalog.NoSuchUpload(u.ID())
 	}
-	saved, err := g.Names.FindOnce(ctx, state, query)
+	saved, err := c.Names.FindOnce(ctx, state, query)
 	if err != nil {
 		return verdict, err
 	}
 	switch {
 	case len(saved.Committed()) > 0:
-		verdict.same, err = g.standBy(ctx, manifest, saved)
+		verdict.same, err = c.standBy(ctx, manifest, saved)
 	case len(saved.Backups) > 0:
-		if err := g.checkSameBytes(ctx, manifest, saved, saved.Backups[0].Listing()); err != nil {
+		if err := c.checkSameBytes(ctx, manifest, saved, saved.Backups[0].Listing()); err != nil {
 			return verdict, err
 		}
-		if verdict.parked = g.parkedAlike(ctx, state, from, u.Upload, saved); verdict.parked == nil || !u.MayPark {
+		if verdict.parked = c.parkedAlike(ctx, state, from, u, saved); verdict.parked == nil || !u.MayPark {
 			return onceVerdict{}, errStillParked(saved.Backups[0].ID())
 		}
-	case g.guardsInLog():
+	case c.guardsInLog():
 		verdict.condition = catalog.OnceWithParked(state, u.Source, hash, u.Round)
 	default:
 		verdict.condition = catalog.OnceIn(state, u.Source, hash, u.Round)
@@ -94,19 +94,19 @@ func (g *Gateway) tryOnce(ctx context.Context, from *vault.Identity, u *upload, 
 }
 
 // standBy returns the committed backup that answers for the upload.
-func (g *Gateway) standBy(ctx context.Context, manifest *api.Manifest, saved names.Saved) (*catalog.Backup, error) {
+func (c *Committer) standBy(ctx context.Context, manifest *api.Manifest, saved names.Saved) (*catalog.Backup, error) {
 	committed := saved.Committed()
 	sound := slices.IndexFunc(committed, func(b *catalog.Backup) bool { return !b.Damaged })
 	earlier := committed[max(sound, 0)]
-	if err := g.Twin.AwaitSettled(ctx, earlier.ID()); err != nil {
+	if err := c.Twin.AwaitSettled(ctx, earlier.ID()); err != nil {
 		return nil, err
 	}
-	if err := g.checkSameBytes(ctx, manifest, saved, earlier.Listing()); err != nil {
+	if err := c.checkSameBytes(ctx, manifest, saved, earlier.Listing()); err != nil {
 		return nil, err
 	}
 	if earlier.Damaged {
 		return nil, vault.Errorf(vault.Damaged,
 			"no backup was made: backup %s has the same name and bytes, and is damaged: erase it, or save this copy without --once", earlier.ID())
 	}
-	return earlier, g.confirmAgain(ctx, earlier.ID(), time.Time{})
+	return earlier, c.confirmAgain(ctx, earlier.ID(), time.Time{})
 }

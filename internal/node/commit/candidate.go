@@ -1,0 +1,109 @@
+package commit
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/node/compare"
+	"github.com/lockvault/lockvault/internal/node/quota"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/keys"
+	"github.com/lockvault/lockvault/internal/stores/twin"
+)
+
+// Candidate is a backup whose chunks and tree a gateway has checked (R1, R2, R4). It has exactly one of Stored and Unstored.
+type Candidate struct {
+	From *vault.Identity
+	// Upload is as it is logged, or as it would be if the candidate had one.
+	Upload *catalog.Upload
+	// Alone means that it is to be parked.
+	Alone bool
+	// Ticket returns the newest ticket of its request (R18).
+	Ticket func() *api.Ticket
+	// Terms is nil unless it is an object.
+	Terms *twin.Terms
+
+	// These are as in a CommitRequest.
+	Manifest                     *api.Manifest
+	Deserted                     [][]byte
+	Incomplete, AllowEmpty, Once bool
+
+	Root vault.Pointer
+	// Summary is of its tree. While that is unstored, Refs has only what it inherits.
+	Summary    tree.Summary
+	ParentRefs refset.Set
+
+	Stored   *Stored
+	Unstored *Unstored
+
+	series, strand uint32
+	filters        policy.Omissions
+	compared       catalog.Comparison
+}
+
+// Stored describes a candidate whose chunks and key its own upload has made durable.
+type Stored struct {
+	Key   vault.BackupKey
+	Wraps [vault.Sites]*catalog.Wrap
+	// Began is a time before the sites confirmed that they can read it.
+	Began time.Time
+}
+
+// Unstored is what a group has yet to make durable for a candidate.
+type Unstored struct {
+	Chunks []pack.Chunk
+	// Draft is its tree, or nil if it keeps its parent's.
+	Draft *tree.Draft
+	// Bytes is the size of both, as they were sent.
+	Bytes int
+	// These are as in a group.Member.
+	NoParent bool
+	CutOff   uint64
+}
+
+// Compare finds the candidate's line, and holds its tree against the earlier backups there (R17, R30). It comes before Commit.
+func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Surveyed) (err error) {
+	source, now := b.Upload.Source, c.Clock.Now()
+	b.series, b.strand = c.Keys.Series(source, b.Manifest, now)
+	b.filters = c.Keys.Filters(source, b.Manifest, now)
+	if b.Once || b.Manifest.Object != nil {
+		return nil
+	}
+	b.compared, err = c.Comparer.Compare(ctx, compare.Newcomer{
+		Surveyed: sound, Source: source, Series: b.series, Manifest: b.Manifest, Filters: b.filters,
+		Deserted: b.Deserted, Incomplete: b.Incomplete,
+	})
+	return err
+}
+
+// Describe returns what the record of a stored candidate says of its contents. It completes the manifest's root.
+func (c *Committer) Describe(b *Candidate) (twin.Commit, error) {
+	record, err := c.describe(b, &b.Stored.Key)
+	record.Refs, record.Repeats, record.Wraps = b.Summary.Refs, b.Summary.Repeats, b.Stored.Wraps
+	return record, err
+}
+
+// describe is Describe without the refs and the wraps, which a group adds by itself.
+func (c *Committer) describe(b *Candidate, key *vault.BackupKey) (twin.Commit, error) {
+	manifest := b.Manifest
+	manifest.Root = b.Root.Append(nil)
+	plain, err := manifest.MarshalVT()
+	return twin.Commit{
+		Series: b.series, Strand: b.strand, Filters: b.filters, HasMounts: compare.HasMounts(manifest), Compared: b.compared,
+		LogicalBytes: b.Summary.LogicalBytes, Files: b.Summary.Files,
+		SealedManifest: keys.Seal(key, b.Upload.ID(), plain), NameHash: c.Keys.StreamHash(b.Upload.Source, manifest),
+		Incomplete: b.Incomplete, AllowEmpty: b.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
+		Object: manifest.Object,
+	}, err
+}
+
+// charged returns the candidate as its source's quota sees it.
+func (b *Candidate) charged() quota.Backup {
+	return quota.Backup{Upload: b.Upload, Refs: b.Summary.Refs, ParentRefs: b.ParentRefs, ManifestBytes: b.Manifest.SizeVT()}
+}
