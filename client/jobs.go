@@ -73,6 +73,19 @@ type Machine struct {
 	Release     string     `json:"release"`
 	LastContact time.Time  `json:"last_contact"`
 	Jobs        []JobState `json:"jobs"`
+	// UTCOffset is the seconds by which the machine's clock was ahead of UTC, if its agent says.
+	UTCOffset *int32 `json:"utc_offset,omitempty"`
+}
+
+// Zone returns the zone by which a machine reads its jobs' windows, or else the one given. A nil Machine has that too.
+func (m *Machine) Zone(otherwise *time.Location) *time.Location {
+	if m == nil || m.UTCOffset == nil {
+		return otherwise
+	}
+	if _, offset := m.LastContact.In(otherwise).Zone(); offset == int(*m.UTCOffset) {
+		return otherwise // which also knows of summer time
+	}
+	return time.FixedZone("", int(*m.UTCOffset))
 }
 
 // JobState is how one of a machine's jobs stands.
@@ -129,6 +142,7 @@ func (c *Client) Machines(ctx context.Context) ([]*Machine, error) {
 
 func machineFrom(m *api.Machine) *Machine {
 	out := &Machine{Source: m.Source, Release: m.Release, LastContact: time.Now().Add(-time.Duration(m.SilentFor)), Jobs: []JobState{}}
+	out.UTCOffset = m.UtcOffset
 	for _, j := range m.Jobs {
 		state := JobState{Job: j.Job, Running: j.Running, DoneBytes: j.DoneBytes, Cause: j.Cause, Error: j.Error}
 		state.Failed, state.Failure = dateOf(j.Failed), j.Failure

@@ -99,7 +99,7 @@ func (a *agent) nextDue() (due *task) {
 	now := wallClock()
 	for _, t := range a.Tasks {
 		terms, _ := jobfile.Check(t.Job) // a job that fails this fails its run, and is reported
-		t.plan(terms.Window, placeOf(a.Source), now)
+		t.plan(terms.Schedule.Window, placeOf(a.Source), now)
 		if t.isDue(now) && (due == nil || t.notBefore.Before(due.notBefore)) {
 			due = t
 		}
@@ -184,5 +184,5 @@ func (a *agent) taskOf(job *api.Job) *task {
 		return t
 	}
 	terms, _ := jobfile.Check(job)
-	return newTask(job, terms.Window, wallClock())
+	return newTask(job, terms.Schedule.Window, wallClock())
 }

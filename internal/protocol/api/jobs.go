@@ -38,11 +38,13 @@ const (
 	CauseIncomplete  = "unreadable-files"
 	CauseParked      = "parked"
 	CauseStalled     = "stalled"
+	CauseKilled      = "killed"
+	CauseOldAgent    = "old-agent"
 	CauseOther       = "other-error"
 )
 
 // Causes lists them.
 var Causes = []string{
 	CauseMissingPath, CauseEmptied, CauseCommand, CauseQuota, CauseFull, CauseUnavailable, CauseRefused,
-	CauseIncomplete, CauseParked, CauseStalled, CauseOther,
+	CauseIncomplete, CauseParked, CauseStalled, CauseKilled, CauseOldAgent, CauseOther,
 }

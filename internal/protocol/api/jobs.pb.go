@@ -36,12 +36,23 @@ type Job struct {
 	ExcludeCaches bool     `protobuf:"varint,8,opt,name=exclude_caches,json=excludeCaches,proto3" json:"exclude_caches,omitempty"`
 	OneFileSystem bool     `protobuf:"varint,9,opt,name=one_file_system,json=oneFileSystem,proto3" json:"one_file_system,omitempty"`
 	// The next four are as an operator writes them. The window is by the machine's clock.
-	Window        string `protobuf:"bytes,10,opt,name=window,proto3" json:"window,omitempty"`
-	Rate          string `protobuf:"bytes,11,opt,name=rate,proto3" json:"rate,omitempty"`
-	Keep          string `protobuf:"bytes,12,opt,name=keep,proto3" json:"keep,omitempty"`
-	Lock          string `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
-	Snapshot      bool   `protobuf:"varint,14,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Park          bool   `protobuf:"varint,15,opt,name=park,proto3" json:"park,omitempty"`
+	Window   string `protobuf:"bytes,10,opt,name=window,proto3" json:"window,omitempty"`
+	Rate     string `protobuf:"bytes,11,opt,name=rate,proto3" json:"rate,omitempty"`
+	Keep     string `protobuf:"bytes,12,opt,name=keep,proto3" json:"keep,omitempty"`
+	Lock     string `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
+	Snapshot bool   `protobuf:"varint,14,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// From level 4, nodes set this unless no_park is set.
+	Park bool `protobuf:"varint,15,opt,name=park,proto3" json:"park,omitempty"`
+	// Level 4: it runs once in each stretch of this length, counted from the window's opening. It is as an operator writes it.
+	Every string `protobuf:"bytes,1400,opt,name=every,proto3" json:"every,omitempty"`
+	// Level 4: the days on which the window opens, as "mon" to "sun". None stands for all.
+	Days []string `protobuf:"bytes,1401,rep,name=days,proto3" json:"days,omitempty"`
+	// Level 4: it fails while a site is away.
+	NoPark bool `protobuf:"varint,1402,opt,name=no_park,json=noPark,proto3" json:"no_park,omitempty"`
+	// Level 4, set by nodes: its last few schedules, oldest first and ending with the present one.
+	Periods []*JobPeriod `protobuf:"bytes,1403,rep,name=periods,proto3" json:"periods,omitempty"`
+	// Level 4, set by nodes: the compliance officer who set it, if it locks.
+	Officer       string `protobuf:"bytes,1404,opt,name=officer,proto3" json:"officer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,22 +192,207 @@ func (x *Job) GetPark() bool {
 	return false
 }
 
+func (x *Job) GetEvery() string {
+	if x != nil {
+		return x.Every
+	}
+	return ""
+}
+
+func (x *Job) GetDays() []string {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
+func (x *Job) GetNoPark() bool {
+	if x != nil {
+		return x.NoPark
+	}
+	return false
+}
+
+func (x *Job) GetPeriods() []*JobPeriod {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+func (x *Job) GetOfficer() string {
+	if x != nil {
+		return x.Officer
+	}
+	return ""
+}
+
+// JobPeriod is a time in which a job had one schedule, for one list of sources. It lasts until the next begins.
+type JobPeriod struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix milliseconds, by the cluster's date. It is 0 if the job was set below level 4.
+	Since         int64    `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Sources       []string `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Window        string   `protobuf:"bytes,3,opt,name=window,proto3" json:"window,omitempty"`
+	Every         string   `protobuf:"bytes,4,opt,name=every,proto3" json:"every,omitempty"`
+	Days          []string `protobuf:"bytes,5,rep,name=days,proto3" json:"days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobPeriod) Reset() {
+	*x = JobPeriod{}
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobPeriod) ProtoMessage() {}
+
+func (x *JobPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobPeriod.ProtoReflect.Descriptor instead.
+func (*JobPeriod) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *JobPeriod) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *JobPeriod) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *JobPeriod) GetWindow() string {
+	if x != nil {
+		return x.Window
+	}
+	return ""
+}
+
+func (x *JobPeriod) GetEvery() string {
+	if x != nil {
+		return x.Every
+	}
+	return ""
+}
+
+func (x *JobPeriod) GetDays() []string {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
+// RunRequest asks the agents of some sources to run their jobs once. Dates are the cluster's, in Unix milliseconds. Level 4.
+type RunRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A name, or the start of several followed by *.
+	Sources       string `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`
+	Made          int64  `protobuf:"varint,3,opt,name=made,proto3" json:"made,omitempty"`
+	Expires       int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunRequest) Reset() {
+	*x = RunRequest{}
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunRequest) ProtoMessage() {}
+
+func (x *RunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
+func (*RunRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RunRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RunRequest) GetSources() string {
+	if x != nil {
+		return x.Sources
+	}
+	return ""
+}
+
+func (x *RunRequest) GetMade() int64 {
+	if x != nil {
+		return x.Made
+	}
+	return 0
+}
+
+func (x *RunRequest) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
 // JobChange has exactly one of its three actions.
 type JobChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Set   *Job                   `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
 	// A job's name.
 	Remove string `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
-	// A source, whose jobs are to run now.
-	Run           string  `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
-	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// A source, or from level 4 a pattern, whose jobs are to run now.
+	Run    string  `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	Ticket *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Level 4: the site that gave the ticket takes the request for a run by itself.
+	Alone         bool `protobuf:"varint,1400,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobChange) Reset() {
 	*x = JobChange{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +404,7 @@ func (x *JobChange) String() string {
 func (*JobChange) ProtoMessage() {}
 
 func (x *JobChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +417,7 @@ func (x *JobChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobChange.ProtoReflect.Descriptor instead.
 func (*JobChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JobChange) GetSet() *Job {
@@ -252,6 +448,58 @@ func (x *JobChange) GetTicket() *Ticket {
 	return nil
 }
 
+func (x *JobChange) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+type JobChanged struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From level 4, the request for a run.
+	Run           *RunRequest `protobuf:"bytes,1400,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobChanged) Reset() {
+	*x = JobChanged{}
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobChanged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobChanged) ProtoMessage() {}
+
+func (x *JobChanged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobChanged.ProtoReflect.Descriptor instead.
+func (*JobChanged) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *JobChanged) GetRun() *RunRequest {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 type JobList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -261,7 +509,7 @@ type JobList struct {
 
 func (x *JobList) Reset() {
 	*x = JobList{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +521,7 @@ func (x *JobList) String() string {
 func (*JobList) ProtoMessage() {}
 
 func (x *JobList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +534,7 @@ func (x *JobList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobList.ProtoReflect.Descriptor instead.
 func (*JobList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JobList) GetJobs() []*Job {
@@ -310,15 +558,17 @@ type JobState struct {
 	// Until a run has ended: when a node first gave the machine this job, by that node's clock. Only nodes set it. Level 3.
 	Given int64 `protobuf:"varint,900,opt,name=given,proto3" json:"given,omitempty"`
 	// The end and the cause of the last earlier run that failed, which may be why a backup came late. Only nodes set them. Level 3.
-	Failed        int64  `protobuf:"varint,840,opt,name=failed,proto3" json:"failed,omitempty"`
-	Failure       string `protobuf:"bytes,841,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failed  int64  `protobuf:"varint,840,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failure string `protobuf:"bytes,841,opt,name=failure,proto3" json:"failure,omitempty"`
+	// How many runs in a row have saved nothing. Only nodes set it. Level 4.
+	Failures      uint32 `protobuf:"varint,1400,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobState) Reset() {
 	*x = JobState{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +580,7 @@ func (x *JobState) String() string {
 func (*JobState) ProtoMessage() {}
 
 func (x *JobState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +593,7 @@ func (x *JobState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobState.ProtoReflect.Descriptor instead.
 func (*JobState) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobState) GetJob() string {
@@ -409,6 +659,13 @@ func (x *JobState) GetFailure() string {
 	return ""
 }
 
+func (x *JobState) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
 // Machine is all that an agent has to say. It repeats it at each call.
 type Machine struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -416,14 +673,18 @@ type Machine struct {
 	Release string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
 	Jobs    []*JobState            `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// In a listing: the nanoseconds since that call.
-	SilentFor     int64 `protobuf:"varint,4,opt,name=silent_for,json=silentFor,proto3" json:"silent_for,omitempty"`
+	SilentFor int64 `protobuf:"varint,4,opt,name=silent_for,json=silentFor,proto3" json:"silent_for,omitempty"`
+	// Level 4: the seconds by which the machine's clock is ahead of UTC.
+	UtcOffset *int32 `protobuf:"zigzag32,1400,opt,name=utc_offset,json=utcOffset,proto3,oneof" json:"utc_offset,omitempty"`
+	// Level 4, only between nodes.
+	Delivery      *Delivery `protobuf:"bytes,1401,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Machine) Reset() {
 	*x = Machine{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +696,7 @@ func (x *Machine) String() string {
 func (*Machine) ProtoMessage() {}
 
 func (x *Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +709,7 @@ func (x *Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machine.ProtoReflect.Descriptor instead.
 func (*Machine) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Machine) GetSource() string {
@@ -479,21 +740,103 @@ func (x *Machine) GetSilentFor() int64 {
 	return 0
 }
 
+func (x *Machine) GetUtcOffset() int32 {
+	if x != nil && x.UtcOffset != nil {
+		return *x.UtcOffset
+	}
+	return 0
+}
+
+func (x *Machine) GetDelivery() *Delivery {
+	if x != nil {
+		return x.Delivery
+	}
+	return nil
+}
+
+// Delivery is what nodes remember of a machine, so that it gets no request for a run twice. Dates are a RunRequest's.
+type Delivery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The date of the newest request that it was given.
+	Given int64 `protobuf:"varint,1,opt,name=given,proto3" json:"given,omitempty"`
+	// It is given no request of this date or an earlier one.
+	Cutoff int64 `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// At its last call the agent knew of its jobs. If it knows of none at the next, it has lost its state.
+	HasState      bool `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Delivery) GetGiven() int64 {
+	if x != nil {
+		return x.Given
+	}
+	return 0
+}
+
+func (x *Delivery) GetCutoff() int64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *Delivery) GetHasState() bool {
+	if x != nil {
+		return x.HasState
+	}
+	return false
+}
+
 // Orders answer an agent.
 type Orders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// It changes each time that someone asks for a run.
+	// The ID of the newest request for a run that stands. The agent carries out each ID once.
 	Run []byte `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The nanoseconds until the agent is to call again.
-	Pause         int64 `protobuf:"varint,3,opt,name=pause,proto3" json:"pause,omitempty"`
+	Pause int64 `protobuf:"varint,3,opt,name=pause,proto3" json:"pause,omitempty"`
+	// Level 4: the last runs of those jobs of which the agent has said nothing.
+	Forgotten []*JobState `protobuf:"bytes,1400,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The cluster's format level, from level 4. Until an agent has heard it, it sends no field of that level.
+	FormatLevel   uint32 `protobuf:"varint,1401,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +848,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +861,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Orders) GetJobs() []*Job {
@@ -542,6 +885,20 @@ func (x *Orders) GetPause() int64 {
 	return 0
 }
 
+func (x *Orders) GetForgotten() []*JobState {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+func (x *Orders) GetFormatLevel() uint32 {
+	if x != nil {
+		return x.FormatLevel
+	}
+	return 0
+}
+
 type MachinesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The page starts after this source.
@@ -556,7 +913,7 @@ type MachinesRequest struct {
 
 func (x *MachinesRequest) Reset() {
 	*x = MachinesRequest{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +925,7 @@ func (x *MachinesRequest) String() string {
 func (*MachinesRequest) ProtoMessage() {}
 
 func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +938,7 @@ func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
 func (*MachinesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MachinesRequest) GetAfter() string {
@@ -616,7 +973,7 @@ type Machines struct {
 
 func (x *Machines) Reset() {
 	*x = Machines{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +985,7 @@ func (x *Machines) String() string {
 func (*Machines) ProtoMessage() {}
 
 func (x *Machines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +998,7 @@ func (x *Machines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machines.ProtoReflect.Descriptor instead.
 func (*Machines) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Machines) GetMachines() []*Machine {
@@ -662,7 +1019,7 @@ var File_internal_protocol_api_jobs_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/api/jobs.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"\xfa\x02\n" +
+	" internal/protocol/api/jobs.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"\x90\x04\n" +
 	"\x03Job\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x14\n" +
@@ -679,14 +1036,42 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x04keep\x18\f \x01(\tR\x04keep\x12\x12\n" +
 	"\x04lock\x18\r \x01(\tR\x04lock\x12\x1a\n" +
 	"\bsnapshot\x18\x0e \x01(\bR\bsnapshot\x12\x12\n" +
-	"\x04park\x18\x0f \x01(\bR\x04park\"\x8b\x01\n" +
+	"\x04park\x18\x0f \x01(\bR\x04park\x12\x15\n" +
+	"\x05every\x18\xf8\n" +
+	" \x01(\tR\x05every\x12\x13\n" +
+	"\x04days\x18\xf9\n" +
+	" \x03(\tR\x04days\x12\x18\n" +
+	"\ano_park\x18\xfa\n" +
+	" \x01(\bR\x06noPark\x123\n" +
+	"\aperiods\x18\xfb\n" +
+	" \x03(\v2\x18.lockvault.api.JobPeriodR\aperiods\x12\x19\n" +
+	"\aofficer\x18\xfc\n" +
+	" \x01(\tR\aofficer\"}\n" +
+	"\tJobPeriod\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x18\n" +
+	"\asources\x18\x02 \x03(\tR\asources\x12\x16\n" +
+	"\x06window\x18\x03 \x01(\tR\x06window\x12\x14\n" +
+	"\x05every\x18\x04 \x01(\tR\x05every\x12\x12\n" +
+	"\x04days\x18\x05 \x03(\tR\x04days\"d\n" +
+	"\n" +
+	"RunRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
+	"\asources\x18\x02 \x01(\tR\asources\x12\x12\n" +
+	"\x04made\x18\x03 \x01(\x03R\x04made\x12\x18\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\"\xa2\x01\n" +
 	"\tJobChange\x12$\n" +
 	"\x03set\x18\x01 \x01(\v2\x12.lockvault.api.JobR\x03set\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\"1\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x15\n" +
+	"\x05alone\x18\xf8\n" +
+	" \x01(\bR\x05alone\":\n" +
+	"\n" +
+	"JobChanged\x12,\n" +
+	"\x03run\x18\xf8\n" +
+	" \x01(\v2\x19.lockvault.api.RunRequestR\x03run\"1\n" +
 	"\aJobList\x12&\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\"\xe2\x01\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\"\xff\x01\n" +
 	"\bJobState\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\bR\arunning\x12\x1d\n" +
@@ -697,17 +1082,33 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x15\n" +
 	"\x05given\x18\x84\a \x01(\x03R\x05given\x12\x17\n" +
 	"\x06failed\x18\xc8\x06 \x01(\x03R\x06failed\x12\x19\n" +
-	"\afailure\x18\xc9\x06 \x01(\tR\afailure\"\x87\x01\n" +
+	"\afailure\x18\xc9\x06 \x01(\tR\afailure\x12\x1b\n" +
+	"\bfailures\x18\xf8\n" +
+	" \x01(\rR\bfailures\"\xf1\x01\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12+\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x17.lockvault.api.JobStateR\x04jobs\x12\x1d\n" +
 	"\n" +
-	"silent_for\x18\x04 \x01(\x03R\tsilentFor\"X\n" +
+	"silent_for\x18\x04 \x01(\x03R\tsilentFor\x12#\n" +
+	"\n" +
+	"utc_offset\x18\xf8\n" +
+	" \x01(\x11H\x00R\tutcOffset\x88\x01\x01\x124\n" +
+	"\bdelivery\x18\xf9\n" +
+	" \x01(\v2\x17.lockvault.api.DeliveryR\bdeliveryB\r\n" +
+	"\v_utc_offset\"U\n" +
+	"\bDelivery\x12\x14\n" +
+	"\x05given\x18\x01 \x01(\x03R\x05given\x12\x16\n" +
+	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12\x1b\n" +
+	"\thas_state\x18\x03 \x01(\bR\bhasState\"\xb4\x01\n" +
 	"\x06Orders\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12\x14\n" +
-	"\x05pause\x18\x03 \x01(\x03R\x05pause\"e\n" +
+	"\x05pause\x18\x03 \x01(\x03R\x05pause\x126\n" +
+	"\tforgotten\x18\xf8\n" +
+	" \x03(\v2\x17.lockvault.api.JobStateR\tforgotten\x12\"\n" +
+	"\fformat_level\x18\xf9\n" +
+	" \x01(\rR\vformatLevel\"e\n" +
 	"\x0fMachinesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
 	"\asources\x18\x02 \x01(\tR\asources\x12\"\n" +
@@ -728,30 +1129,38 @@ func file_internal_protocol_api_jobs_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_jobs_proto_rawDescData
 }
 
-var file_internal_protocol_api_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_api_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_protocol_api_jobs_proto_goTypes = []any{
 	(*Job)(nil),             // 0: lockvault.api.Job
-	(*JobChange)(nil),       // 1: lockvault.api.JobChange
-	(*JobList)(nil),         // 2: lockvault.api.JobList
-	(*JobState)(nil),        // 3: lockvault.api.JobState
-	(*Machine)(nil),         // 4: lockvault.api.Machine
-	(*Orders)(nil),          // 5: lockvault.api.Orders
-	(*MachinesRequest)(nil), // 6: lockvault.api.MachinesRequest
-	(*Machines)(nil),        // 7: lockvault.api.Machines
-	(*Ticket)(nil),          // 8: lockvault.api.Ticket
+	(*JobPeriod)(nil),       // 1: lockvault.api.JobPeriod
+	(*RunRequest)(nil),      // 2: lockvault.api.RunRequest
+	(*JobChange)(nil),       // 3: lockvault.api.JobChange
+	(*JobChanged)(nil),      // 4: lockvault.api.JobChanged
+	(*JobList)(nil),         // 5: lockvault.api.JobList
+	(*JobState)(nil),        // 6: lockvault.api.JobState
+	(*Machine)(nil),         // 7: lockvault.api.Machine
+	(*Delivery)(nil),        // 8: lockvault.api.Delivery
+	(*Orders)(nil),          // 9: lockvault.api.Orders
+	(*MachinesRequest)(nil), // 10: lockvault.api.MachinesRequest
+	(*Machines)(nil),        // 11: lockvault.api.Machines
+	(*Ticket)(nil),          // 12: lockvault.api.Ticket
 }
 var file_internal_protocol_api_jobs_proto_depIdxs = []int32{
-	0, // 0: lockvault.api.JobChange.set:type_name -> lockvault.api.Job
-	8, // 1: lockvault.api.JobChange.ticket:type_name -> lockvault.api.Ticket
-	0, // 2: lockvault.api.JobList.jobs:type_name -> lockvault.api.Job
-	3, // 3: lockvault.api.Machine.jobs:type_name -> lockvault.api.JobState
-	0, // 4: lockvault.api.Orders.jobs:type_name -> lockvault.api.Job
-	4, // 5: lockvault.api.Machines.machines:type_name -> lockvault.api.Machine
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: lockvault.api.Job.periods:type_name -> lockvault.api.JobPeriod
+	0,  // 1: lockvault.api.JobChange.set:type_name -> lockvault.api.Job
+	12, // 2: lockvault.api.JobChange.ticket:type_name -> lockvault.api.Ticket
+	2,  // 3: lockvault.api.JobChanged.run:type_name -> lockvault.api.RunRequest
+	0,  // 4: lockvault.api.JobList.jobs:type_name -> lockvault.api.Job
+	6,  // 5: lockvault.api.Machine.jobs:type_name -> lockvault.api.JobState
+	8,  // 6: lockvault.api.Machine.delivery:type_name -> lockvault.api.Delivery
+	0,  // 7: lockvault.api.Orders.jobs:type_name -> lockvault.api.Job
+	6,  // 8: lockvault.api.Orders.forgotten:type_name -> lockvault.api.JobState
+	7,  // 9: lockvault.api.Machines.machines:type_name -> lockvault.api.Machine
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_jobs_proto_init() }
@@ -760,13 +1169,14 @@ func file_internal_protocol_api_jobs_proto_init() {
 		return
 	}
 	file_internal_protocol_api_ticket_proto_init()
+	file_internal_protocol_api_jobs_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_jobs_proto_rawDesc), len(file_internal_protocol_api_jobs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

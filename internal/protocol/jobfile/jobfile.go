@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
@@ -68,24 +69,15 @@ func list(into *[]string, several *regexp.Regexp, check func(string) error) func
 
 // Terms are those parts of a job that it holds as text.
 type Terms struct {
-	Window     human.Hours
+	Schedule
 	Rate       human.Size
 	Keep, Lock human.Span
-}
-
-func (t *Terms) setWindow(text string) error {
-	window, ok := human.ParseHours(text)
-	if !ok {
-		return errors.New(`a job needs a "window", such as 22:00-06:00`)
-	}
-	t.Window = window
-	return nil
 }
 
 // Check refuses a job that cannot be run, as Invalid.
 func Check(j *api.Job) (terms Terms, _ error) {
 	err := cmp.Or(
-		checkShape(j), checkName(j.Name), policy.CheckPatterns(j.Sources), terms.setWindow(j.Window),
+		checkShape(j), checkName(j.Name), policy.CheckPatterns(j.Sources), terms.set(j.Window, j.Every, j.Days),
 		unlessEmpty(j.Image, checkPath), unlessEmpty(j.Command, checkName), unlessEmpty(j.File, checkName),
 		unlessEmpty(j.Rate, terms.Rate.Set), unlessEmpty(j.Keep, terms.Keep.Set), unlessEmpty(j.Lock, terms.Lock.Set),
 	)
@@ -126,14 +118,16 @@ func checkShape(j *api.Job) error {
 }
 
 var (
-	// A plain name cannot lead out of the folder of commands, on any system.
-	plainName = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]{0,63}$`)
+	// A plain name cannot lead out of the folder of commands, on any system. Counting its length here would cost megabytes at each start.
+	plainName = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]*$`)
 	// The machine's system may not be the operator's.
 	absolutePath = regexp.MustCompile(`^(/|[A-Za-z]:[\\/])`)
 )
 
+const maxNameLetters = 64
+
 func checkName(name string) error {
-	if !plainName.MatchString(name) {
+	if !plainName.MatchString(name) || utf8.RuneCountInString(name) > maxNameLetters {
 		return errors.New("a name is up to 64 letters, digits, dots, dashes and underscores, with no folder or arguments")
 	}
 	return nil
