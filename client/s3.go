@@ -62,6 +62,19 @@ func (c *Client) S3Keys(ctx context.Context) ([]S3Key, error) {
 	return keys, nil
 }
 
+// BucketSources returns the source of each bucket, with the date on which the bucket was made. Nodes of 0.7.0 list none.
+func (c *Client) BucketSources(ctx context.Context) (map[string]time.Time, error) {
+	reply, err := api.ListS3Keys.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
+	if err != nil {
+		return nil, err
+	}
+	sources := map[string]time.Time{}
+	for _, b := range reply.Buckets {
+		sources[b.Source()] = dateOf(b.Created)
+	}
+	return sources, nil
+}
+
 func s3KeyOf(key *api.S3Key) S3Key {
 	return S3Key{Name: key.Name, AccessKey: key.AccessKey, SecretKey: key.SecretKey, Buckets: key.Buckets, Issued: dateOf(key.Issued)}
 }

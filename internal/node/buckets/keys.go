@@ -129,6 +129,11 @@ func (s *service) listKeys(ctx context.Context, _ *vault.Identity, _ *api.Empty)
 				key.SecretKey, reply.Keys = "", append(reply.Keys, key)
 			}
 		}
+		for r := range records.List(state, record.Bucket, nil) {
+			if b := bucketIn(r); b != nil {
+				reply.Buckets = append(reply.Buckets, b)
+			}
+		}
 		return nil
 	})
 	return reply, vault.NoEffect(err)

@@ -140,7 +140,7 @@ func (s scrape) cell(r *api.CellReport, settings *site.Settings) {
 	s.counter("cell_removed_backups_total", "Backups that were erased or have expired.", float64(r.RemovedBackups))
 	if last := r.Rehearsal; last != nil {
 		s.gauge("rehearsal_finished_seconds", "When the last rehearsal of a recovery ended, in Unix time. Only cell 0 knows.", float64(last.Finished)/1000)
-		s.gauge("rehearsal_met", "Whether it read every source, within its deadline.", truth(last.Passed()))
+		s.gauge("rehearsal_met", "Whether the last rehearsal of each plan read every source, within its deadline.", truth(len(last.Failures()) == 0))
 		s.gauge("rehearsal_due_seconds", "How long the sources that the deadline covers took.", seconds(last.DueTook))
 		s.gauge("rehearsal_deadline_seconds", "How long they may take.", seconds(last.Deadline))
 	}

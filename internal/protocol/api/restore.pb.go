@@ -459,7 +459,11 @@ type Rehearsal struct {
 	// What limited the speed, as a sentence for an operator.
 	Limit string `protobuf:"bytes,13,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Set by the node that takes it: above that of each earlier result at its site, and at least finished.
-	Number        int64 `protobuf:"varint,220,opt,name=number,proto3" json:"number,omitempty"`
+	Number int64 `protobuf:"varint,220,opt,name=number,proto3" json:"number,omitempty"`
+	// Level 4, set by the node that takes it: the site's earlier failures that no result has replaced, newest first.
+	Standing []*Rehearsal `protobuf:"bytes,1300,rep,name=standing,proto3" json:"standing,omitempty"`
+	// Level 4: one more than the number of the result from which that node worked out standing.
+	Follows       int64 `protobuf:"varint,1301,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +585,20 @@ func (x *Rehearsal) GetLimit() string {
 func (x *Rehearsal) GetNumber() int64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Rehearsal) GetStanding() []*Rehearsal {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *Rehearsal) GetFollows() int64 {
+	if x != nil {
+		return x.Follows
 	}
 	return 0
 }
@@ -987,7 +1005,7 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\tReadReply\x12\x18\n" +
 	"\alengths\x18\x01 \x03(\rR\alengths\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x121\n" +
-	"\aholders\x18\x94\x05 \x03(\v2\x16.lockvault.api.HoldersR\aholders\"\xcc\x02\n" +
+	"\aholders\x18\x94\x05 \x03(\v2\x16.lockvault.api.HoldersR\aholders\"\x9e\x03\n" +
 	"\tRehearsal\x12\x1a\n" +
 	"\bfinished\x18\x01 \x01(\x03R\bfinished\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
@@ -1002,7 +1020,11 @@ const file_internal_protocol_api_restore_proto_rawDesc = "" +
 	"\bdue_took\x18\v \x01(\x03R\adueTook\x12\x1a\n" +
 	"\bdeadline\x18\f \x01(\x03R\bdeadline\x12\x14\n" +
 	"\x05limit\x18\r \x01(\tR\x05limit\x12\x17\n" +
-	"\x06number\x18\xdc\x01 \x01(\x03R\x06number\"f\n" +
+	"\x06number\x18\xdc\x01 \x01(\x03R\x06number\x125\n" +
+	"\bstanding\x18\x94\n" +
+	" \x03(\v2\x18.lockvault.api.RehearsalR\bstanding\x12\x19\n" +
+	"\afollows\x18\x95\n" +
+	" \x01(\x03R\afollows\"f\n" +
 	"\n" +
 	"Rehearsals\x12*\n" +
 	"\x03own\x18\x01 \x01(\v2\x18.lockvault.api.RehearsalR\x03own\x12,\n" +
@@ -1066,16 +1088,17 @@ var file_internal_protocol_api_restore_proto_depIdxs = []int32{
 	14, // 1: lockvault.api.OpenReply.manifest:type_name -> lockvault.api.Manifest
 	15, // 2: lockvault.api.ReadRequest.part:type_name -> lockvault.api.ReadPart
 	16, // 3: lockvault.api.ReadReply.holders:type_name -> lockvault.api.Holders
-	6,  // 4: lockvault.api.Rehearsals.own:type_name -> lockvault.api.Rehearsal
-	6,  // 5: lockvault.api.Rehearsals.twin:type_name -> lockvault.api.Rehearsal
-	10, // 6: lockvault.api.DetailsReply.details:type_name -> lockvault.api.Details
-	14, // 7: lockvault.api.Details.manifest:type_name -> lockvault.api.Manifest
-	13, // 8: lockvault.api.StreamReply.backup:type_name -> lockvault.api.Backup
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 4: lockvault.api.Rehearsal.standing:type_name -> lockvault.api.Rehearsal
+	6,  // 5: lockvault.api.Rehearsals.own:type_name -> lockvault.api.Rehearsal
+	6,  // 6: lockvault.api.Rehearsals.twin:type_name -> lockvault.api.Rehearsal
+	10, // 7: lockvault.api.DetailsReply.details:type_name -> lockvault.api.Details
+	14, // 8: lockvault.api.Details.manifest:type_name -> lockvault.api.Manifest
+	13, // 9: lockvault.api.StreamReply.backup:type_name -> lockvault.api.Backup
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_restore_proto_init() }

@@ -29,6 +29,8 @@ type Cluster struct {
 	Time time.Time `json:"time"`
 	// Rehearsal is the last rehearsal of a recovery, or nil if there has been none.
 	Rehearsal *Rehearsal `json:"rehearsal"`
+	// FailedRehearsals are those that no rehearsal of the same plan and site has replaced. The last may be among them.
+	FailedRehearsals []*Rehearsal `json:"failed_rehearsals"`
 	// Problems say why the cluster is not healthy, the gravest first.
 	Problems []string `json:"problems"`
 	// Warnings need attention, and endanger no data.
@@ -155,7 +157,7 @@ func (v *view) judge() *Cluster {
 	j.Rehearsal = lastRehearsal(reply)
 	j.explain(now)
 	j.explainUnreached(reply)
-	j.warnOfMissedRehearsals(reply)
+	j.noteFailedRehearsals(reply)
 	j.Warnings = append(j.Warnings, roomWarnings(reply)...)
 	j.Warnings = append(j.Warnings, nodeWarnings(reply)...)
 	j.Warnings = append(j.Warnings, quotaWarnings(reply)...)

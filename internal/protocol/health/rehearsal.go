@@ -67,11 +67,16 @@ func lastRehearsal(reply *api.StatusReply) *Rehearsal {
 	return RehearsalOf(last)
 }
 
-// warnOfMissedRehearsals names a site whose own last rehearsal failed before the other's, since its alert stands.
-func (j *judge) warnOfMissedRehearsals(reply *api.StatusReply) {
+// noteFailedRehearsals lists the failures that stand at either site. It warns of each but the last result, which is shown anyway.
+func (j *judge) noteFailedRehearsals(reply *api.StatusReply) {
+	j.FailedRehearsals = []*Rehearsal{}
 	for report := range reply.Reports() {
-		if r := report.GetCell().GetRehearsal(); r != nil && !r.Passed() && r.Site != j.Rehearsal.Site {
-			j.Warnings = append(j.Warnings, fmt.Sprintf("the last rehearsal that read %s failed. %s", r.Site, RehearsalOf(r).Verdict()))
+		for _, failure := range report.GetCell().GetRehearsal().Failures() {
+			r := RehearsalOf(failure)
+			j.FailedRehearsals = append(j.FailedRehearsals, r)
+			if *r != *j.Rehearsal {
+				j.Warnings = append(j.Warnings, fmt.Sprintf("for the plan %q, the last rehearsal that read %s failed. %s", r.Plan, r.Site, r.Verdict()))
+			}
 		}
 	}
 }
