@@ -119,9 +119,9 @@ type BackupOptions struct {
 	// It gains reading a thirtieth of the files after a restart, and not all. It is off, since a write to the unmounted disk
 	// leaves no trace. Turn it on where nothing else can reach the disk. See journal/bugs/I8-unchanged-without-proof.md.
 	TrustRestarts bool
-	// TrustBitmap lets a ChangedImage use a bitmap that nothing ties to the last backup's disk.
-	// It gains reading only the dirty ranges. It is off, since a clone at the same address would get the other disk's bytes.
-	// Turn it on for a remote server whose bitmaps cannot be named after backups. See journal/bugs/I3-disk-no-longer-in-use.md.
+	// TrustBitmap lets a ChangedImage use a bitmap whose name lacks the last backup's ID.
+	// It gains reading only the dirty ranges. It is off, since a clone in the disk's place would get the other disk's bytes.
+	// Turn it on if bitmaps cannot be named after backups, and disks are never exchanged. See journal/bugs/N37-bitmap-of-a-clone.md.
 	TrustBitmap bool
 	// BytesPerSecond limits what is sent; 0 means no limit.
 	BytesPerSecond int64

@@ -21,8 +21,9 @@ import (
 func Image(name, disk string) Input { return Input{name: name, image: &backup.Image{Name: disk}} }
 
 // ChangedImage is Image for an NBD export with a QEMU dirty bitmap that has every write since a backup. If since is the
-// whole ID of the source's last backup, it reads only the dirty ranges and a thirtieth of the rest. On any doubt it reads
-// everything, and says why in a note. If that thirtieth shows a write that the bitmap lacks, the earlier backups become Suspect.
+// whole ID of the job's last backup, and the bitmap's name contains it or TrustBitmap is set, it reads only the dirty ranges
+// and a thirtieth of the rest. On any doubt it reads everything, and says why in a note.
+// If that thirtieth shows a write that the bitmap lacks, the earlier backups become Suspect.
 func ChangedImage(name, export, bitmap, since string) Input {
 	return Input{name: name, image: &backup.Image{Name: export, Bitmap: bitmap, Since: since}}
 }

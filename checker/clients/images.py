@@ -64,7 +64,7 @@ class Disk(Solo):
     def back_up(self, address: str) -> None:
         """Some backups expire at once, so that the next may lose its parent while it runs."""
         brief = self.rng.random() < 0.25
-        flags = ["--dirty-bitmap", BITMAP, "--since", self.parent] if self.parent else []
+        flags = ["--dirty-bitmap", BITMAP, "--trust-bitmap", "--since", self.parent] if self.parent else []
         flags += ["--keep", "2s"] if brief else []
         made = self.save("--image", address, "--name", "disk", *flags, **mishap(self.rng, 0.15))
         if made["rc"] == 0:

@@ -30,7 +30,7 @@ func (h host) parkFlag(t *testing.T) (wrong string) {
 func (h host) parkNightAfter(wrong, site string) (saved e2e.Saved) {
 	h.T.Helper()
 	h.serving("-r -B nightly disk.qcow2", func(uri string) {
-		parked := h.Run(imageBackup(uri, "--dirty-bitmap", "nightly", "--since", wrong, "--park", "--site", site, "--json")...)
+		parked := h.Run(byNightlyBitmap(uri, wrong, "--park", "--site", site, "--json")...)
 		require.Equal(h.T, 9, parked.Code, parked.Stderr)
 		require.Contains(h.T, parked.Stderr, "differs")
 		require.NoError(h.T, json.Unmarshal([]byte(parked.Stdout), &saved))

@@ -52,10 +52,15 @@ func imageBackup(disk string, flags ...string) []string {
 	return append([]string{"backup", "--image", disk, "--name", "disk.img", "--source", "pacs-vm"}, flags...)
 }
 
+// byNightlyBitmap vouches for a bitmap whose name has no ID.
+func byNightlyBitmap(uri, since string, flags ...string) []string {
+	return append(imageBackup(uri, "--dirty-bitmap", "nightly", "--trust-bitmap", "--since", since), flags...)
+}
+
 // night backs the disk up by its bitmap, and clears that.
 func (h host) night(since string, flags ...string) (saved e2e.Saved) {
 	h.serving("-r -B nightly disk.qcow2", func(uri string) {
-		h.JSON(&saved, append(imageBackup(uri, "--dirty-bitmap", "nightly", "--since", since), flags...)...)
+		h.JSON(&saved, byNightlyBitmap(uri, since, flags...)...)
 	})
 	h.sh(`qemu-img bitmap --clear disk.qcow2 nightly`)
 	return saved
@@ -92,7 +97,7 @@ func TestR28_EveryGenerationOfAnImageRestoresAsItWas(t *testing.T) {
 		case 12: // the export has lost its bitmap
 			h.serving("-r disk.qcow2", func(uri string) {
 				var saved e2e.Saved
-				h.JSON(&saved, imageBackup(uri, "--dirty-bitmap", "nightly", "--since", last)...)
+				h.JSON(&saved, byNightlyBitmap(uri, last)...)
 				h.restores(saved.ID, "disk.qcow2")
 			})
 			usable = false // last is no longer the last
@@ -184,7 +189,7 @@ func TestR28_ABitmapIsNotAppliedToTheBackupOfAClone(t *testing.T) {
 	// The same file is known again at another address.
 	h.sh(`qemu-nbd --fork --socket $PWD/elsewhere -r -B nightly disk.qcow2`)
 	var again e2e.Saved
-	h.JSON(&again, imageBackup("nbd+unix:///?socket="+h.dir+"/elsewhere", "--dirty-bitmap", "nightly", "--since", ofClone.ID)...)
+	h.JSON(&again, byNightlyBitmap("nbd+unix:///?socket="+h.dir+"/elsewhere", ofClone.ID)...)
 	require.Less(t, int(again.ReadBytes), diskDataBytes/2)
 }
 

@@ -1,6 +1,13 @@
 # N37: A disk's bitmap was applied to its clone's backup
 
-Partly fixed. Outside the manual's recipe, a clone that is copied over the disk's file in place is still taken for the disk. [I3](I3-disk-no-longer-in-use.md) and [I3a](I3a-clone-behind-a-forwarder.md) closed other ways.
+Fixed in 0.8.0. A bitmap is used only if its name contains the parent's ID, or with `--trust-bitmap`, wherever the server runs. The command line's contract was changed to say so.
+The comparison of the server's files stays, since it catches most clones whose bitmap was vouched for by mistake, and it keeps backups from building on images of 0.6.0.
+
+**Test.** `TestN37_ACloneThatIsCopiedInPlaceGetsItsOwnBytes`. The older tests, the recorded check and the benchmark keep one bitmap with a fixed name, so they now give `--trust-bitmap`, and still reach the code that they were written for.
+
+## As of 0.7.0
+
+Outside the manual's recipe, a clone that was copied over the disk's file in place was still taken for the disk. [I3](I3-disk-no-longer-in-use.md) and [I3a](I3a-clone-behind-a-forwarder.md) closed other ways.
 
 A tester (a model) also attached a raw clone in the disk's place, in the same process. Raw files now have an identity too, and one file of the disk's size must be known (`TestAnExportIsKnownByTheFilesThatStoreItsBitmaps`).
 If the disk or an old scratch file stays open beside such a clone, nothing tells the clone from a new scratch file, so that is open too.
@@ -16,7 +23,7 @@ A file's identity now has its generation, its volume's or subvolume's ID, and th
 | Compare the device, inode, birth time and generation | Built, and kept for the clones above. `cp` over a file changes none of them. |
 | Take more samples | Not built. One byte eludes any share short of all. |
 
-So the contract and the fix exclude each other, as the last section proves. `TestKnownBug_N37ACloneThatIsCopiedInPlaceGetsTheOtherDisksBytes` shows the bug.
+So the old contract and the fix excluded each other, as the last section proves.
 
 ## As of 0.6.0
 

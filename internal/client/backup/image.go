@@ -124,7 +124,7 @@ func (r *run) mayUseBitmap(old *tree.Entry, origin disk.Origin) bool {
 		doubt = "its size has changed"
 	case !origin.Matches(r.parent.image.Origin):
 		doubt = "the last backup was read from another file or server, and may be of a clone, or by release 0.6.0"
-	case !origin.IsSeen() && !image.TrustBitmap && !strings.Contains(strings.ToLower(image.Bitmap), strings.ToLower(r.parent.id)):
+	case !image.TrustBitmap && !strings.Contains(strings.ToLower(image.Bitmap), strings.ToLower(r.parent.id)):
 		doubt = "nothing shows that its dirty bitmap belongs to the last backup's disk: put that backup's ID in the bitmap's name, or give --trust-bitmap"
 	default:
 		switch flagged, err := image.IsFlagged(r.ctx, r.parent.image.Chain); {

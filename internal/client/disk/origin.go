@@ -17,7 +17,8 @@ const maxServerImages = 1024
 // Release 0.6.0 believed an export's reports of zeros, and its images may lack data.
 const readingRules = 2
 
-// Origin says where an export's disk and bitmap come from, so that a clone's backup is not taken for the disk's own.
+// Origin says where an export's disk and bitmap come from. It catches most clones whose bitmap was vouched for by mistake.
+// A match proves nothing, since a clone may have been copied over the disk's file.
 //
 // NBD gives a disk no identity. But a bitmap that has outlived its server is stored in a qcow2 file, and a server on
 // this machine shows which files it has open. Where it shows none, only its process and its address are known.
@@ -54,12 +55,6 @@ func (o Origin) Matches(earlier []uint64) bool {
 		return len(o.keepers) > 0 && allKnown(o.images...)
 	}
 	return allKnown(o.address)
-}
-
-// IsSeen reports whether the server has the disk open in sight, and at most one of its files can store the bitmap.
-// Otherwise another disk could be offered in this one's place, and would match too.
-func (o Origin) IsSeen() bool {
-	return len(o.disks) > 0 && len(slices.Compact(slices.Sorted(slices.Values(o.keepers)))) <= 1
 }
 
 // serverImage is a file or device that a server has open.

@@ -207,7 +207,7 @@ func (r *run) window(ctx context.Context, figures *Figures) error {
 			return err
 		}
 		defer c.Close()
-		result, err := c.Backup(ctx, inputs[i], client.BackupOptions{Source: m.name})
+		result, err := c.Backup(ctx, inputs[i], client.BackupOptions{Source: m.name, TrustBitmap: true})
 		if err != nil {
 			return fmt.Errorf("back up %s: %w", m.name, err)
 		}
