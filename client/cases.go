@@ -6,7 +6,6 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/client/snapshot"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -147,6 +147,17 @@ func todayIn(reply *api.CasesReply) int64 {
 	return min(max(time.Now().UnixMilli(), min(reply.Today, reply.TwinToday)), max(reply.Today, reply.TwinToday))
 }
 
+// withDrives turns a typed C:\Users into /C:/Users. It leaves C:/Users, which may be an object's key, to the servers.
+func withDrives(typed []string) []string {
+	paths := slices.Clone(typed)
+	for i, path := range paths {
+		if path = strings.TrimPrefix(path, `\\?\`); api.StartsWithDrive(path) && strings.Contains(path, `\`) {
+			paths[i] = api.Slashed([]byte(path))
+		}
+	}
+	return paths
+}
+
 func cleanPaths(paths []string) (clean [][]byte) {
 	for _, path := range paths {
 		root := ""
@@ -177,8 +188,8 @@ func (c *Client) checkSources(ctx context.Context, sources []string) error {
 // it would match nothing, and the case would close with the files still there.
 func (c *Client) survey(ctx context.Context, paths, sources []string, absent Absent) ([]*api.Link, error) {
 	for _, path := range paths {
-		if filepath.VolumeName(path) != "" {
-			return nil, vault.Errorf(Invalid, "write %q as %q", path, "/"+filepath.ToSlash(path))
+		if strings.HasPrefix(path, `\`) {
+			return nil, vault.Errorf(Invalid, `%s names no drive: give a path such as C:\Data, or one below the backup's top as lockvault find prints it`, human.Line(path))
 		}
 	}
 	request := &api.SearchRequest{Paths: cleanPaths(paths), Sources: sources, Survey: true}
@@ -208,7 +219,7 @@ func (c *Client) survey(ctx context.Context, paths, sources []string, absent Abs
 		case absent == AnyMayBeAbsent || unreadable || held[string(request.Paths[i])]:
 		case strings.Contains(path, "*"):
 			return nil, vault.Errorf(Invalid, "no backup holds %q: paths are literal, and a folder stands for all that is in it", path)
-		case strings.HasPrefix(path, "/") || absent == NoneMayBeAbsent:
+		case strings.HasPrefix(path, "/") || api.StartsWithDrive(path) || absent == NoneMayBeAbsent:
 			return nil, vault.Errorf(Invalid, "no backup holds %q (parked ones are not searched): give the path as it was on its source, or as lockvault find prints it; or give --allow-absent", path)
 		}
 	}
@@ -258,6 +269,7 @@ func (c *Client) OpenCaseAllowing(ctx context.Context, absent Absent, reference 
 	if err := c.checkSources(ctx, sources); err != nil {
 		return nil, err
 	}
+	paths = withDrives(paths)
 	links, err := c.survey(ctx, paths, sources, absent)
 	if err != nil {
 		return nil, err
@@ -332,6 +344,7 @@ func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) e
 
 // AddPathsToCase gives an open case more paths, or a reopened one its paths again. It checks them as OpenCaseAllowing does.
 func (c *Client) AddPathsToCase(ctx context.Context, absent Absent, open *Case, paths []string) error {
+	paths = withDrives(paths)
 	if _, err := c.survey(ctx, paths, open.Sources, absent); err != nil {
 		return err
 	}
@@ -406,7 +419,7 @@ func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) 
 // Search yields the backups of the sources that hold any of the paths, cell by cell.
 // The servers read the backups' lists of files, so it needs no right to restore.
 func (c *Client) Search(ctx context.Context, paths, sources []string) iter.Seq2[*Finding, error] {
-	return c.SearchCase(ctx, &Case{Paths: paths, Sources: sources})
+	return c.SearchCase(ctx, &Case{Paths: withDrives(paths), Sources: sources})
 }
 
 // SearchCase is Search for an open case's paths and other names.
@@ -465,7 +478,7 @@ func (c *Client) search(ctx context.Context, request *api.SearchRequest) iter.Se
 // retention. It fails as Locked under a lock or a hold, and as NotFound if the backup holds
 // none of the paths. Of a symlink it takes the link alone. The replacement is nil if it has gone already.
 func (c *Client) Redact(ctx context.Context, id BackupID, paths []string) (replacement *Listing, erased *Receipt, err error) {
-	return c.RedactCase(ctx, id, &Case{Paths: paths})
+	return c.RedactCase(ctx, id, &Case{Paths: withDrives(paths)})
 }
 
 // RedactCase is Redact for an open case's paths and other names.

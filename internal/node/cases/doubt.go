@@ -41,18 +41,23 @@ func (s *service) doubt(
 func (in scope) heldElsewhere(l api.Layout, source string, held holding) (string, error) {
 	for _, path := range in.paths {
 		// Where an earlier backup has shown the path to lie below this very top, it has no other reading.
-		if strings.HasPrefix(path, "/") || slices.Contains(held.paths, path) || slices.Contains(in.led[source], l.Name(path)) {
+		if strings.HasPrefix(l.Native(path), "/") || slices.Contains(held.paths, path) || slices.Contains(in.led[source], l.Name(path)) {
 			continue
 		}
-		for absolute := range l.Readings(path) {
-			place, possible := l.Place(absolute)
-			if !possible || slices.ContainsFunc(held.places, func(given string) bool { return tree.Within(place, given) }) {
-				continue
-			}
-			if entry, err := l.Entry(place); err != nil {
+		for absolute := range l.Readings(l.Native(path)) {
+			places, err := l.PlacesOf(absolute)
+			if err != nil {
 				return "", err
-			} else if entry != nil {
-				return absolute, nil
+			}
+			for _, place := range places {
+				if slices.ContainsFunc(held.places, func(given string) bool { return tree.Within(place, given) }) {
+					continue
+				}
+				if entry, err := l.Entry(place); err != nil {
+					return "", err
+				} else if entry != nil {
+					return absolute, nil
+				}
 			}
 		}
 	}
@@ -64,7 +69,7 @@ func (in scope) behindSymlink(manifest *api.Manifest, l api.Layout, source strin
 	if record := manifest.GetCoverage().GetSymlinks(); record != nil {
 		folder := api.Slashed(record.MoreUnder)
 		if record.More && slices.ContainsFunc(slices.Concat(in.paths, in.led[source]), func(path string) bool {
-			return strings.HasPrefix(path, "/") && overlaps(l.Real(path), []string{folder})
+			return strings.HasPrefix(path, "/") && overlaps(l.Fold(l.Real(path)), []string{l.Fold(folder)})
 		}) {
 			return &api.Finding{Unreadable: fmt.Sprintf("it was named through more symlinks into %q than it had room to record", folder+"/")}, nil
 		}

@@ -32,6 +32,9 @@ const namelessTop = "\x00"
 // lookalikes returns a finding for a backup with lookalikes that are not ruled out, or nil.
 func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.Layout, b *catalog.Backup) (*api.Finding, error) {
 	wanted, search := in.namesakesOf(b.Source), in.newLookalikeSearch(l, b)
+	for i, name := range wanted {
+		wanted[i] = l.Fold(l.Native(name))
+	}
 	search.aboveRoots(wanted)
 	if err := search.inTree(ctx, searcher, wanted); err != nil {
 		return nil, err
@@ -85,7 +88,7 @@ func (in scope) newLookalikeSearch(l api.Layout, b *catalog.Backup) *lookalikeSe
 	return search
 }
 
-// lookalikeSearch is the search of one backup.
+// lookalikeSearch is the search of one backup. The paths that it is asked about are folded.
 type lookalikeSearch struct {
 	api.Layout
 	ruled    map[string]bool
@@ -101,7 +104,7 @@ func (s *lookalikeSearch) surest(wanted []string) []string {
 	both := closest{}
 	for name := range s.same {
 		for _, of := range wanted {
-			both.add(of, name)
+			both.add(s.Origin, of, name)
 		}
 	}
 	switch {
@@ -123,13 +126,13 @@ func (s *lookalikeSearch) counts(name string) bool {
 // does not take /snap/scan with it.
 type closest map[string][]string
 
-func (c closest) add(of, name string) {
-	shared, best := sharedEnd(of, name), c[of]
+func (c closest) add(o api.Origin, of, name string) {
+	shared, best := sharedEnd(of, o.Fold(name)), c[of]
 	switch {
 	case shared == 0:
-	case len(best) == 0 || shared > sharedEnd(of, best[0]):
+	case len(best) == 0 || shared > sharedEnd(of, o.Fold(best[0])):
 		c[of] = []string{name}
-	case shared == sharedEnd(of, best[0]):
+	case shared == sharedEnd(of, o.Fold(best[0])):
 		c[of] = append(best, name)
 	}
 }
@@ -141,7 +144,7 @@ func (s *lookalikeSearch) aboveRoots(wanted []string) {
 	for _, root := range s.Named {
 		for folder := root; folder != ""; folder, _ = tree.Split(folder) {
 			for _, name := range wanted {
-				if path.Base(folder) == path.Base(name) && !overlaps(name, []string{"/" + root}) {
+				if s.Fold(path.Base(folder)) == path.Base(name) && !overlaps(name, []string{"/" + s.Fold(root)}) {
 					s.note(name, "/"+folder)
 				}
 			}
@@ -157,10 +160,10 @@ func (s *lookalikeSearch) inTree(ctx context.Context, searcher *tree.Searcher, w
 	}
 	resembled := func(e *tree.Entry) []string {
 		_, last := tree.Split(e.Path)
-		return slices.DeleteFunc(slices.Clone(byLastName[last]), func(of string) bool { return s.isNeighbour(e, of) })
+		return slices.DeleteFunc(slices.Clone(byLastName[s.Fold(last)]), func(of string) bool { return s.isNeighbour(e, of) })
 	}
 	query := tree.Query{
-		ID:      sha256.Sum256(fmt.Appendf(nil, "%q %q %q", s.Name(""), s.Named, wanted)),
+		ID:      sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", s.Name(""), s.Named, wanted, s.Windows)),
 		Matches: func(e *tree.Entry) bool { return len(resembled(e)) > 0 },
 	}
 	count := 0
@@ -186,13 +189,13 @@ func (s *lookalikeSearch) isNeighbour(e *tree.Entry, of string) bool {
 	l := s.Layout
 	if !path.IsAbs(of) {
 		if l.Named == nil { // a source's streams and objects lie in one root, which has no name
-			l.Origin = api.Origin{Named: []string{namelessTop}, Top: namelessTop}
+			l.Named, l.Top = []string{namelessTop}, namelessTop
 		}
-		of = l.Name(of)
+		of = l.Fold(l.Name(of))
 	}
-	name := l.Name(e.Path)
+	name := l.Fold(l.Name(e.Path))
 	above, abovePath := path.Dir(path.Dir(name)), path.Dir(path.Dir(of))
-	inRoot := slices.ContainsFunc(l.Named, func(root string) bool { return tree.Within(above[1:], root) })
+	inRoot := slices.ContainsFunc(l.Named, func(root string) bool { return l.Within(above[1:], root) })
 	switch {
 	case !inRoot || sharedEnd(of, name) > 1:
 		return false
@@ -204,8 +207,8 @@ func (s *lookalikeSearch) isNeighbour(e *tree.Entry, of string) bool {
 
 // note passes over a folder that the path itself lies in, since all its other files would go with it.
 func (s *lookalikeSearch) note(of, name string) {
-	if s.counts(name) && !tree.Within(of, name) {
-		s.best.add(of, name)
+	if s.counts(name) && !s.Within(of, name) {
+		s.best.add(s.Origin, of, name)
 	}
 }
 

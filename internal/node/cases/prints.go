@@ -83,7 +83,8 @@ func (in scope) eachPrint(l api.Layout, source string, held holding, from *Print
 	for _, place := range held.telling {
 		name := l.Name(place)
 		liesIn := func(folder string) bool {
-			return tree.Within(place, folder) || tree.Within(name, folder) || tree.Within(l.Real(name), folder)
+			folder = l.Native(folder)
+			return l.Within(place, folder) || l.Within(name, folder) || l.Within(l.Real(name), folder)
 		}
 		direct := slices.ContainsFunc(in.paths, liesIn)
 		if !direct && !slices.ContainsFunc(led, liesIn) || tree.Compare(place, string(from.GetPlace())) < 0 {

@@ -95,13 +95,13 @@ type Way struct {
 
 // Follow takes a path through the backup's symlinks. None is followed to a folder that it lies in.
 func (l Layout) Follow(name string) (way Way, err error) {
-	end, err := (&walker{l, maxSymlinks}).follow(name, &way)
+	end, err := (&walker{l, maxSymlinks}).follow(l.Native(name), &way)
 	if !slices.ContainsFunc(way.Places, func(place string) bool { return l.Name(place) == end }) {
 		way.Beyond = append(way.Beyond, end)
 	}
 	way.Beyond = slices.DeleteFunc(way.Beyond, func(path string) bool {
 		below := strings.TrimPrefix(path, "/")
-		return path == name || below == "" || !tree.ValidPath(below)
+		return path == l.Native(name) || below == "" || !tree.ValidPath(below)
 	})
 	return way, err
 }
@@ -154,25 +154,27 @@ func (w *walker) look(name string, way *Way) (link *symlink, _ error) {
 	aliases := slices.DeleteFunc(w.aliases(plain), func(alias string) bool { return alias == name })
 	way.Aliases = append(way.Aliases, aliases...)
 	for i, one := range append(names, aliases...) {
-		place, possible := w.Place(one)
-		if !possible {
-			continue
-		}
-		at, entry, err := w.nearest(place)
+		places, err := w.PlacesOf(one)
 		if err != nil {
 			return nil, err
 		}
-		if at == place {
-			if way.Places = append(way.Places, place); i > 0 {
-				way.Beyond = append(way.Beyond, plain)
-			} else if place != "" {
-				way.Led = append(way.Led, w.Name(place))
+		for _, place := range places {
+			at, entry, err := w.nearest(place)
+			if err != nil {
+				return nil, err
 			}
-		}
-		if entry.Kind == tree.Symlink && link == nil {
-			// An alias is never learnt as a name of the files: its symlink may lead elsewhere in another backup.
-			if link = (&symlink{w.Name(at), entry.Target, place[len(at):]}); i > 0 {
-				link.path = w.Real(link.path)
+			if at == place {
+				if way.Places = append(way.Places, place); i > 0 {
+					way.Beyond = append(way.Beyond, plain)
+				} else if place != "" {
+					way.Led = append(way.Led, w.Name(place))
+				}
+			}
+			if entry.Kind == tree.Symlink && link == nil {
+				// An alias is never learnt as a name of the files: its symlink may lead elsewhere in another backup.
+				if link = (&symlink{w.Name(at), entry.Target, place[len(at):]}); i > 0 {
+					link.path = w.Real(link.path)
+				}
 			}
 		}
 	}

@@ -12,10 +12,13 @@ import (
 type Origin struct {
 	Named []string
 	Top   string
+	// Windows marks a backup whose paths are those of Windows: see windows_paths.go.
+	Windows bool
 }
 
 // Origin returns where the backup's files lay.
 func (m *Manifest) Origin() (o Origin) {
+	o.Windows = slices.ContainsFunc(m.GetPaths(), isWindowsPath)
 	for _, raw := range m.GetPaths() {
 		named, absolute := strings.CutPrefix(Slashed(raw), "/")
 		if !absolute {
@@ -68,10 +71,12 @@ func (o Origin) Place(path string) (inTree string, possible bool) {
 		return path, true
 	case o.Named == nil:
 		return "", false
-	case tree.Within(o.Top, path):
+	case o.Within(o.Top, path):
 		return "", true
+	case !o.Within(path, o.Top):
+		return path, false
 	}
-	return strings.TrimPrefix(strings.TrimPrefix(path, o.Top), "/"), tree.Within(path, o.Top)
+	return strings.TrimPrefix(restBelow(path, o.Top), "/"), true
 }
 
 // Places returns the places of those paths that the backup may hold, in the order of a tree.

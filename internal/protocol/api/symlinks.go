@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -12,8 +13,9 @@ const MaxSymlinks = 1024
 // Detours are the symlinks that led to a backup's named paths. Its tree has folders and files in their place.
 // All paths here are absolute, and the root's is "".
 type Detours struct {
-	leadsTo  map[string]string
+	leadsTo  map[string]string // by the folded path
 	followed []detour
+	windows  bool
 }
 
 type detour struct{ path, target string }
@@ -21,6 +23,7 @@ type detour struct{ path, target string }
 // Detours leaves out what is malformed.
 func (m *Manifest) Detours() (d Detours) {
 	wellFormed := func(path string) bool { return path == "" || path != "/" && path[0] == '/' && tree.ValidPath(path[1:]) }
+	d.windows = slices.ContainsFunc(m.GetPaths(), isWindowsPath)
 	links := m.GetCoverage().GetSymlinks().GetLinks()
 	for _, link := range links[:min(len(links), MaxSymlinks)] {
 		path, target := Slashed(link.GetPath()), Slashed(link.GetTarget())
@@ -30,7 +33,7 @@ func (m *Manifest) Detours() (d Detours) {
 		if d.leadsTo == nil {
 			d.leadsTo = map[string]string{}
 		}
-		if d.leadsTo[path] = target; link.Followed {
+		if d.leadsTo[foldIf(d.windows, path)] = target; link.Followed {
 			d.followed = append(d.followed, detour{path, target})
 		}
 	}
@@ -59,7 +62,7 @@ func (d Detours) Real(path string) string {
 
 // through returns where a path led if it was one of the symlinks, and otherwise the path.
 func (d Detours) through(path string) string {
-	if target, isLink := d.leadsTo[path]; isLink {
+	if target, isLink := d.leadsTo[foldIf(d.windows, path)]; isLink {
 		return target
 	}
 	return path
@@ -68,11 +71,12 @@ func (d Detours) through(path string) string {
 // aliases returns the names under which the backup would have saved a real path, or parts of it.
 func (d Detours) aliases(plain string) (names []string) {
 	for _, link := range d.followed {
+		wanted, target := foldIf(d.windows, plain), foldIf(d.windows, link.target)
 		switch {
 		case !strings.HasPrefix(plain, "/"):
-		case tree.Within(plain, link.target):
-			names = append(names, link.path+plain[len(link.target):])
-		case tree.Within(link.target, plain):
+		case tree.Within(wanted, target):
+			names = append(names, link.path+restBelow(plain, link.target))
+		case tree.Within(target, wanted):
 			names = append(names, link.path)
 		}
 	}
