@@ -61,6 +61,8 @@ type Listing struct {
 	omits policy.Omissions
 	// Independent means that no backup of another name takes its place: it was saved once, or is an S3 object.
 	Independent bool
+	// JobUnknown means that some job may have made it, although Job is empty. Records say so only after "upgrade finish".
+	JobUnknown bool
 	// DeleteMarker means that it only records the deletion of an S3 object.
 	DeleteMarker bool
 	// line and place are nil where its record lacks them. See Lines.
@@ -120,6 +122,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 		Job: b.Job, Doubtful: b.Doubtful, DeleteMarker: b.DeleteMarker, line: b.Line, place: b.Place,
 	}
+	l.JobUnknown = l.Job == "" && !l.Independent && len(b.Line.GetSeriesRest()) == 0
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))
 	}
