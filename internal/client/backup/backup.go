@@ -169,7 +169,7 @@ type run struct {
 	parent     *parent
 	sender     sender
 	last       lastPut
-	lastRead   *streamRead
+	steady     *steadyReader
 	telling    sync.Mutex // held during Progress and Note
 	told       uint64     // to Progress
 	began      time.Time
@@ -202,7 +202,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	r := &run{Job: job, tactics: how, began: time.Now()}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer func() { r.fail(nil) }()
-	defer func() { r.lastRead.end() }() // after the upload has ended, which need not wait for it
+	defer func() { r.steady.end() }() // after the upload has ended, which need not wait for it
 	average := int(job.Cluster.Map().GetSettings().GetChunkSize())
 	if r.cutter, err = job.Codec.NewCutter(average); err != nil {
 		return nil, false, err

@@ -17,6 +17,10 @@ func (p *pipeline) stream() error {
 	if err != nil {
 		return vault.Errorf(vault.Failed, "no backup was made: %v", err)
 	}
+	p.steady = newSteadyReader(reader)
+	if p.Object == nil { // an endpoint has many objects under way, and budgets their memory itself
+		go p.steady.keepReading()
+	}
 	for _, folder := range foldersTo(p.StreamName) {
 		p.add(step{node: &folder})
 	}
@@ -29,7 +33,8 @@ func (p *pipeline) stream() error {
 	defer before.close()
 	for offset := int64(0); ; offset += int64(p.blockBytes) {
 		p.reserve(p.blockBytes, 1)
-		length, err := p.readStream(reader)
+		block, err := p.readStream()
+		length := len(block)
 		last := err == io.EOF //nolint:errorlint // only the bare EOF is a clean end
 		if err != nil && !last {
 			return err
@@ -43,7 +48,7 @@ func (p *pipeline) stream() error {
 			return api.ErrTurnedEmpty(n.Path, "did its producer fail?")
 		}
 		if p.StreamRead != nil {
-			p.StreamRead(p.lastRead.into[:length], last)
+			p.StreamRead(block, last)
 		}
 		p.add(step{node: n, file: f, offset: offset, length: length, unfinished: !last, last: last, before: before.at(offset)})
 		if last {
@@ -63,25 +68,27 @@ func (r *run) streamNode() *source.Node {
 const streamPause = 900 * time.Millisecond
 
 // readStream fills the open batch, or returns early with the stream's error or the run's.
-func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
-	b, o := p.open, &streamRead{reader: reader, done: make(chan struct{})}
-	p.lastRead = o
+func (p *pipeline) readStream() ([]byte, error) {
+	b, done := p.open, make(chan struct{})
 	into := b.bytes()[b.start:][:p.blockBytes]
-	o.into = into
 	pause := time.NewTimer(streamPause)
 	defer pause.Stop()
+	// These are the goroutine's own until done is closed.
+	var length int
+	var err error
 	go func() {
-		defer close(o.done)
+		defer close(done)
 		// Not io.ReadFull, which could not tell the reader's own "unexpected EOF" from the end.
-		for o.length < len(into) && o.err == nil && p.ctx.Err() == nil {
+		for length < len(into) && err == nil && p.ctx.Err() == nil {
 			pause.Reset(streamPause)
-			n, err := reader.Read(into[o.length:])
-			o.length, o.err = o.length+n, err
+			var n int
+			n, err = p.steady.Read(into[length:])
+			length += n
 		}
 	}()
 	for waiting := true; waiting; {
 		select {
-		case <-o.done:
+		case <-done:
 			waiting = false
 		case <-p.ctx.Done():
 			waiting = false
@@ -91,44 +98,9 @@ func (p *pipeline) readStream(reader io.Reader) (length int, err error) {
 	}
 	switch {
 	case p.ctx.Err() != nil:
-		return 0, context.Cause(p.ctx)
-	case o.err != nil && o.err != io.EOF: //nolint:errorlint // as above
-		return 0, vault.Errorf(vault.Failed, "no backup was made: %v", o.err)
+		return nil, context.Cause(p.ctx)
+	case err != nil && err != io.EOF: //nolint:errorlint // as above
+		return nil, vault.Errorf(vault.Failed, "no backup was made: %v", err)
 	}
-	return o.length, o.err
-}
-
-// A Read that outlived its backup would take the first bytes of a stream that the caller rewinds for another try.
-// So no backup returns while its Read runs (R17).
-
-// streamRead is a goroutine that reads one block of a stream.
-type streamRead struct {
-	reader io.Reader
-	done   chan struct{}
-	// These are the goroutine's own until done is closed.
-	into   []byte
-	length int
-	err    error
-}
-
-// end waits for the goroutine, and interrupts its Read if the reader has a way to do that. s may be nil.
-func (s *streamRead) end() {
-	if s == nil {
-		return
-	}
-	select {
-	case <-s.done:
-		return
-	default:
-	}
-	switch reader := s.reader.(type) {
-	case *source.Command:
-		reader.Close()
-	case *io.PipeReader:
-		_ = reader.Close() // it never fails
-	case interface{ SetReadDeadline(time.Time) error }:
-		_ = reader.SetReadDeadline(time.Now()) // a plain file takes none, and is waited for
-		defer func() { _ = reader.SetReadDeadline(time.Time{}) }()
-	}
-	<-s.done
+	return into[:length], err
 }
