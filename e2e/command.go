@@ -64,9 +64,11 @@ func runSuite(m *testing.M) (err error) {
 var (
 	build   = sync.OnceValues(func() (string, error) { return buildProgram("lockvault") })
 	buildS3 = sync.OnceValues(func() (string, error) { return buildProgram("lockvault-s3") })
+
+	buildForWindows = sync.OnceValues(func() (string, error) { return buildProgram("lockvault.exe", "GOOS=windows", "GOARCH=amd64") })
 )
 
-func buildProgram(name string) (string, error) {
+func buildProgram(name string, env ...string) (string, error) {
 	// The test cache sees only the files that this process looks at.
 	for _, dir := range []string{"../../cmd", "../../client", "../../internal"} {
 		if err := filepath.Walk(dir, func(_ string, _ fs.FileInfo, err error) error { return err }); err != nil {
@@ -74,7 +76,9 @@ func buildProgram(name string) (string, error) {
 		}
 	}
 	path := filepath.Join(scratch, name)
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "../../cmd/"+name).CombinedOutput(); err != nil {
+	compile := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "../../cmd/"+strings.TrimSuffix(name, ".exe"))
+	compile.Env = append(os.Environ(), env...)
+	if output, err := compile.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build: %w\n%s", err, output)
 	}
 	return path, nil

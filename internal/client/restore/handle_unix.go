@@ -172,6 +172,9 @@ func (h handle) openPresent(name string) (handle, error) {
 	return h.open(name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_NOCTTY)
 }
 
+// openToSync opens a file of the destination whose flags or ACL are to be set and synced.
+func (h handle) openToSync(name string) (handle, error) { return h.openPresent(name) }
+
 func (h handle) readLink(name string) string {
 	target, n := make([]byte, tree.MaxPathBytes), 0
 	if h.at(func(fd int) (err error) { n, err = unix.Readlinkat(fd, name, target); return err }) != nil {

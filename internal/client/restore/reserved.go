@@ -104,7 +104,7 @@ func (o *owed) open(in handle, name string) (handle, error) {
 	if found.kind != tree.File || found.size != o.size || found.modified.Sub(time.Unix(o.modified, 0)).Abs() > 2*time.Second {
 		return handle{}, errors.New("it differs from the backup's file")
 	}
-	return in.openPresent(name)
+	return in.openToSync(name)
 }
 
 // isSettled reports whether a folder with flags needs no change. If it is immutable, it would refuse even a needless one.
