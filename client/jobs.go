@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -46,9 +48,46 @@ func (c *Client) RemoveJob(ctx context.Context, name string) error {
 	return c.changeJob(ctx, &api.JobChange{Remove: name})
 }
 
-// RunJobs has a source's agent run all its jobs once, when it next calls. It does not wait for that.
-func (c *Client) RunJobs(ctx context.Context, source string) error {
-	return c.changeJob(ctx, &api.JobChange{Run: source})
+// RunJobs is RequestRun without its result.
+func (c *Client) RunJobs(ctx context.Context, sources string) error {
+	_, err := c.RequestRun(ctx, sources)
+	return err
+}
+
+// RunRequest is a request for a run. Below format level 4 it has no ID, and does not expire.
+type RunRequest struct {
+	Sources string    `json:"source"`
+	ID      string    `json:"id,omitempty"`
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+// RequestRun has the agents of a source, or of all that match a pattern, run their jobs once when they next call. It does not
+// wait for that, and passes over machines that enrol later. With a site away, it returns the request and an error of kind OneSite.
+func (c *Client) RequestRun(ctx context.Context, sources string) (*RunRequest, error) {
+	if err := c.checkNotGlobs(ctx, sources); err != nil {
+		return nil, err
+	}
+	var request *RunRequest
+	ask := func(route remote.Route, judge remote.Judge, alone bool) error {
+		change := &api.JobChange{Run: sources, Alone: alone}
+		reply, err := judged(ctx, route, judge, api.ChangeJob, change, &change.Ticket)
+		if err == nil {
+			request = &RunRequest{Sources: sources, ID: hex.EncodeToString(reply.Run.GetId()), Expires: dateOf(reply.Run.GetExpires())}
+		}
+		return err
+	}
+	atBoth := func() error { return ask(c.anywhere(0), mapJudge, false) }
+	err := c.orAlone(ctx, c.anywhere(0), 0, atBoth, func(at vault.Site) error {
+		if c.cluster.Map().Level() < vault.LineLevel {
+			return atBoth()
+		}
+		if err := ask(c.anywhere(0).At(at), remote.Judge{Site: at}, true); err != nil {
+			return err
+		}
+		sites := c.cluster.Map().Sites
+		return vault.Errorf(OneSite, "the request is in force at %s, and %s gets it when it is back", sites[at].Name, sites[at.Other()].Name)
+	})
+	return request, err
 }
 
 func (c *Client) changeJob(ctx context.Context, change *api.JobChange) error {
@@ -58,8 +97,18 @@ func (c *Client) changeJob(ctx context.Context, change *api.JobChange) error {
 
 // Jobs returns all jobs, in order of name.
 func (c *Client) Jobs(ctx context.Context) ([]*Job, error) {
-	list, err := api.ListJobs.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
+	list, err := c.listJobs(ctx)
 	return append([]*Job{}, list.GetJobs()...), err
+}
+
+// RemovedJobs returns the names of the jobs that have been removed, in order.
+func (c *Client) RemovedJobs(ctx context.Context) ([]string, error) {
+	list, err := c.listJobs(ctx)
+	return list.GetRemoved(), err
+}
+
+func (c *Client) listJobs(ctx context.Context) (*api.JobList, error) {
+	return api.ListJobs.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
 }
 
 // CheckIn is an agent's call. It tells the cluster how the machine's jobs stand, and returns what they now are.
@@ -103,6 +152,15 @@ type JobState struct {
 	// Failed and Failure are the end and the cause of the last run before that which failed, if a node has heard of one.
 	Failed  time.Time `json:"failed,omitzero"`
 	Failure string    `json:"failure,omitempty"`
+	// Spells are the last few times in which its runs had a cause, oldest first. Nodes keep them from format level 4.
+	Spells []FailureSpell `json:"spells,omitempty"`
+}
+
+// FailureSpell is one or more runs in a row that had one cause. First and Last are when they ended, by the machine's clock.
+type FailureSpell struct {
+	Cause string    `json:"cause"`
+	First time.Time `json:"first"`
+	Last  time.Time `json:"last"`
 }
 
 // Cause says in a word why a machine's source may lack a backup. A nil Machine is one that no node has heard of.
@@ -146,11 +204,9 @@ func machineFrom(m *api.Machine) *Machine {
 	for _, j := range m.Jobs {
 		state := JobState{Job: j.Job, Running: j.Running, DoneBytes: j.DoneBytes, Cause: j.Cause, Error: j.Error}
 		state.Failed, state.Failure = dateOf(j.Failed), j.Failure
-		if j.Ended != 0 {
-			state.Ended = time.UnixMilli(j.Ended)
-		}
-		if j.Given != 0 {
-			state.Given = time.UnixMilli(j.Given)
+		state.Ended, state.Given = dateOf(j.Ended), dateOf(j.Given)
+		for _, spell := range j.Spells {
+			state.Spells = append(state.Spells, FailureSpell{spell.Cause, dateOf(spell.First), dateOf(spell.Last)})
 		}
 		out.Jobs = append(out.Jobs, state)
 	}

@@ -11,7 +11,10 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
+	"github.com/lockvault/lockvault/internal/protocol/jobfile"
 )
 
 func (a *app) jobCommand() *cobra.Command {
@@ -20,11 +23,7 @@ func (a *app) jobCommand() *cobra.Command {
 	var file, sources string
 	set := add("set NAME --file FILE", "Add or replace a job", "set laptops --file laptops.yaml", 1,
 		func(ctx context.Context, c *client.Client, args []string) error {
-			job, err := client.ReadJob(args[0], file)
-			if err == nil {
-				err = c.SetJob(ctx, job)
-			}
-			return a.jobsAfter(ctx, c, err)
+			return a.setJob(ctx, c, args[0], file)
 		})
 	set.Flags().StringVar(&file, "file", "", "the YAML `FILE` that describes the job")
 	_ = set.MarkFlagRequired("file") // it exists
@@ -33,11 +32,41 @@ func (a *app) jobCommand() *cobra.Command {
 			return a.jobsAfter(ctx, c, c.RemoveJob(ctx, args[0]))
 		})
 	add("list", "List the jobs", "list", 0, a.listJobs)
-	add("run SOURCE", "Have a machine run its jobs now", "run laptop-0042", 1, a.runJobs)
+	add("run SOURCE", "Have a machine, or all that match a pattern, run their jobs now", "run 'db-*'", 1, a.runJobs)
 	add("status", "Show what each machine's agent last said", "status --source 'laptop-*'", 0,
 		func(ctx context.Context, c *client.Client, _ []string) error { return a.listMachines(ctx, c, sources) },
 	).Flags().StringVar(&sources, "source", "*", "only this `NAME`, or the start of several followed by *")
 	return command
+}
+
+func (a *app) setJob(ctx context.Context, c *client.Client, name, file string) error {
+	job, err := client.ReadJob(name, file)
+	if err != nil {
+		return err
+	}
+	before, _ := c.Jobs(ctx) // it serves only for advice
+	if err := c.SetJob(ctx, job); err != nil {
+		return err
+	}
+	if job.File != "" && !slices.ContainsFunc(before, func(old *client.Job) bool { return old.Name == name && old.File == job.File }) {
+		a.note("job %s starts a new series for %s. If it replaces a job of another name or file, the old backups stay: "+
+			"its own are never compared with those, and do not expire them", human.Name(name), human.Name(job.File))
+	}
+	if job.NeedsNewAgent() {
+		a.noteOldAgents(ctx, c, job)
+	}
+	return a.jobsAfter(ctx, c, nil)
+}
+
+func (a *app) noteOldAgents(ctx context.Context, c *client.Client, job *client.Job) {
+	machines, _ := c.Machines(ctx) // "job status" and the report name them too
+	machines = slices.DeleteFunc(machines, func(m *client.Machine) bool {
+		return !api.IsOldAgent(m.Release) || !policy.Matches(job.Sources, m.Source)
+	})
+	if len(machines) > 0 {
+		a.note(`job %s does not run on %s, such as %s, until you upgrade: "every" and "days" need an agent of 0.8.0`,
+			human.Name(job.Name), human.Count(len(machines), "machine"), human.Name(machines[0].Source))
+	}
 }
 
 // jobsAfter lists the jobs, unless a change to them has failed.
@@ -53,24 +82,38 @@ func (a *app) listJobs(ctx context.Context, c *client.Client, _ []string) error 
 	if err != nil {
 		return err
 	}
+	for _, j := range jobs {
+		if j.Lock != "" && j.Officer == "" {
+			a.note("job %s locks its backups for %s, and no compliance officer is on record for that: have one set it again, or remove it",
+				human.Name(j.Name), j.Lock)
+		}
+	}
 	return a.print(jobs, func(w io.Writer) {
 		var rows [][]string
 		for _, j := range jobs {
 			saves := cmp.Or(strings.Join(j.Paths, " "), j.Image, "the output of "+j.Command)
-			rows = append(rows, []string{j.Name, strings.Join(j.Sources, " "), j.Window, cmp.Or(j.Keep, "-"), cmp.Or(j.Lock, "-"), saves})
+			parks := "no"
+			if j.Park {
+				parks = "yes"
+			}
+			rows = append(rows, []string{j.Name, strings.Join(j.Sources, " "), jobfile.ScheduleOf(j).String(), cmp.Or(j.Keep, "-"), cmp.Or(j.Lock, "-"), parks, saves})
 		}
-		human.Table(w, []string{"JOB", "SOURCES", "WINDOW", "KEEP", "LOCK", "SAVES"}, rows)
+		human.Table(w, []string{"JOB", "SOURCES", "WINDOW", "KEEP", "LOCK", "PARKS", "SAVES"}, rows)
 	})
 }
 
 func (a *app) runJobs(ctx context.Context, c *client.Client, args []string) error {
-	if err := c.RunJobs(ctx, args[0]); err != nil {
+	request, err := c.RequestRun(ctx, args[0])
+	if request == nil {
 		return err
 	}
-	a.printDone(map[string]string{"source": args[0]}, func(w io.Writer) {
-		human.Printf(w, "%s runs its jobs when its agent next calls. \"lockvault job status\" shows how they go.\n", human.Name(args[0]))
+	a.printDone(request, func(w io.Writer) {
+		human.Printf(w, "Each agent of %s runs its jobs when it next calls. \"lockvault job status\" shows how they go.\n", human.Name(args[0]))
+		if request.ID != "" {
+			human.Printf(w, "Request %s expires at %s, and passes over machines that enrol from now on.\n", request.ID, human.Time(request.Expires))
+		}
 	})
-	return nil
+	return err
 }
 
 func (a *app) listMachines(ctx context.Context, c *client.Client, sources string) error {
@@ -97,6 +140,8 @@ func standing(j client.JobState) string {
 	switch {
 	case j.Running:
 		return "running, at " + human.Bytes(j.DoneBytes)
+	case j.Cause == api.CauseOldAgent:
+		return j.Cause + `: "every" and "days" need release 0.8.0`
 	case j.Ended.IsZero():
 		return "not run yet"
 	case j.Error != "":

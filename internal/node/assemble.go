@@ -416,7 +416,7 @@ func (n *node) openGateway() error {
 	n.start(n.objects.Run)
 	n.start(jobs.Register(jobs.Config{
 		Peers: n.peers, Server: twinChecked{n}, Store: n.records, Log: n.cell, Guard: n.guard, CheckLock: n.twin.CheckLockOf,
-		FS: n.host.FS, Dir: n.dir("agents"), Logger: n.logger,
+		FS: n.host.FS, Dir: n.dir("agents"), Logger: n.logger, Clock: n.twin, Compared: n.rebuild.Compared,
 	}))
 	buckets.Register(buckets.Config{
 		Server: twinChecked{n}, Store: n.records, Peers: n.gated, Log: n.cell, Date: n.twin.OwnDate, CheckLock: n.twin.CheckLockOf,

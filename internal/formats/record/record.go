@@ -41,7 +41,10 @@ const (
 	// Job has a job's name as its key, and an api.Job as its value.
 	Job Kind = 50
 	// JobRun has a source as its key, and the ID of the last request that its jobs run as its value.
+	// It counts only below level 4.
 	JobRun Kind = 51
+	// RunRequest has a pattern of sources, the byte 0 and a number (1) as its key, and an api.RunRequest as its value.
+	RunRequest Kind = 110
 	// Officer has a name that has had the compliance role as its key, and the byte 1 as its value. It is never removed.
 	Officer Kind = 60
 )
@@ -50,7 +53,7 @@ const (
 func (k Kind) OnNodes() bool { return k == Quota || k == Revocation || k == Suspension || k == Officer }
 
 // Addable reports whether one site alone may add to a kind (R26).
-func (k Kind) Addable() bool { return k.OnNodes() || k == FlaggedAlone }
+func (k Kind) Addable() bool { return k.OnNodes() || k == FlaggedAlone || k == RunRequest }
 
 // Marked reports whether the high-water marks name the changes to a kind (R16). A node's own copy outlasts old disks without them.
 // Officers have both, since the marks also guard their credentials' records, and an operator can overrule the marks.

@@ -120,6 +120,16 @@ func List(r rsm.Reader, kind record.Kind, after []byte) iter.Seq[*record.Record]
 	}
 }
 
+// Removed returns the keys of a kind's records that have been removed, in order.
+func Removed(r rsm.Reader, kind record.Kind) (keys []string) {
+	for _, raw := range rsm.ScanPrefix(r, recordKey(kind, nil)) {
+		if found := decode[record.Record](raw); !found.Exists() {
+			keys = append(keys, string(found.Key))
+		}
+	}
+	return keys
+}
+
 // VectorOf returns the writes that a copy is sure to have. It may have some records that are further on.
 func VectorOf(r rsm.Reader) *record.Vector { return decode[record.Vector](r.Get(keyIn(vectorTable))) }
 

@@ -1,6 +1,6 @@
 // Package jobs keeps the jobs, tells each machine's agent its own, and remembers what the agents say.
 //
-// Jobs and requests for a run are two-site records. An agent's word goes to one node of cell 0, and the others copy it
+// Jobs are two-site records, and requests for a run are records that one site may add. An agent's word goes to one node of cell 0, and the others copy it
 // from there. Each keeps it in a file too. The agent repeats all of it at each call.
 package jobs
 
@@ -10,15 +10,12 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/records"
@@ -43,6 +40,17 @@ type Config struct {
 	Logger *slog.Logger
 	// CheckLock refuses a lock that is too long for a credential.
 	CheckLock func(*vault.Identity, *api.Span) error
+	Clock     Clock
+	// Compared reports whether the cell has compared itself with its twin since it started (R16).
+	Compared func() bool
+}
+
+// Clock gives dates in Unix milliseconds.
+type Clock interface {
+	// OwnDate is this node's.
+	OwnDate() int64
+	// OwnClocks gives the date of most of this cell's nodes, at the cost of a log entry.
+	OwnClocks(context.Context) (date, reached int64, err error)
 }
 
 type service struct {
@@ -71,126 +79,136 @@ func Register(config Config) (keepRoster func(context.Context)) {
 	}
 }
 
-// jobsIn decodes records. Of several values, a job counts before a removal.
+// ServedAlone reports whether a cell that has yet to compare itself with its twin may take a request (R16).
+// It cannot vouch for its jobs, but it can pass a request for a run to agents that know to keep their own.
+func ServedAlone(request wire.Message) bool {
+	switch request := request.(type) {
+	case *api.JobChange:
+		return request.Alone
+	case *api.Machine:
+		return !api.IsOldAgent(request.Release)
+	}
+	return false
+}
+
+func (s *service) atLineLevel() bool { return s.Peers.Map().Level() >= vault.LineLevel }
+
+// jobIn returns nil for a job that does not exist. Of several values, a job counts before a removal.
+func jobIn(r *record.Record) *api.Job {
+	if !r.Exists() {
+		return nil
+	}
+	values, job := r.Values(), new(api.Job)
+	_ = job.UnmarshalVT(values[len(values)-1]) // only set writes them
+	return job
+}
+
 func jobsIn(all iter.Seq[*record.Record]) (jobs []*api.Job) {
 	for r := range all {
-		if r.Exists() {
-			values, job := r.Values(), new(api.Job)
-			_ = job.UnmarshalVT(values[len(values)-1]) // only set writes them
+		if job := jobIn(r); job != nil {
 			jobs = append(jobs, job)
 		}
 	}
 	return jobs
 }
 
-func jobsOf(source string, all []*api.Job) []*api.Job {
-	return slices.DeleteFunc(slices.Clone(all), func(j *api.Job) bool { return !policy.Matches(j.Sources, source) })
+// jobsInForce has every job park unless it opts out, those of earlier releases too: none can be changed once a site is away.
+func (s *service) jobsInForce(state rsm.Reader) []*api.Job {
+	jobs := jobsIn(records.List(state, record.Job, nil))
+	if s.atLineLevel() {
+		for _, job := range jobs {
+			job.Park = !job.NoPark
+		}
+	}
+	return jobs
 }
 
 func (s *service) list(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.JobList, error) {
 	list := new(api.JobList)
 	err := s.Store.Read(ctx, func(state rsm.Reader) error {
-		list.Jobs = jobsIn(records.List(state, record.Job, nil))
+		list.Jobs, list.Removed = s.jobsInForce(state), records.Removed(state, record.Job)
 		return nil
 	})
 	return list, err
 }
 
-func (s *service) change(ctx context.Context, from *vault.Identity, change *api.JobChange) (*api.Empty, error) {
+func (s *service) change(ctx context.Context, from *vault.Identity, change *api.JobChange) (*api.JobChanged, error) {
 	request, err := requests.For(from, change)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case change.Set == nil && change.Remove == "":
+		return s.askToRun(ctx, from, request, change)
+	case change.Alone:
+		return nil, vault.Errorf(vault.Invalid, "a change to a job needs both sites")
 	}
-	return new(api.Empty), s.Store.Change(ctx, request, func(tx *records.Tx) (err error) {
-		event := &catalog.Event{Action: "job", By: from.Name}
-		request.Events = []*catalog.Event{event}
-		switch {
-		case change.Set != nil:
-			if err = s.allow(ctx, from, request, tx, change.Set); err == nil {
-				event.Detail, err = set(tx, change.Set)
-			}
-		case change.Remove != "":
-			event.Detail, err = fmt.Sprintf("%q: removed", change.Remove), remove(tx, change.Remove)
-		default:
-			event.Source, event.Detail, err = change.Run, "asked to run now", askToRun(tx, change.Run, change.Ticket)
+	name, job := change.Remove, change.Set.CloneVT()
+	if job != nil {
+		name, job.Periods, job.Officer = job.Name, nil, ""
+	}
+	return new(api.JobChanged), s.Store.Change(ctx, request, func(tx *records.Tx) (err error) {
+		old := jobIn(tx.Get(record.Job, []byte(name)))
+		if job != nil {
+			err = s.check(tx, job)
+		} else if old == nil {
+			err = vault.Errorf(vault.NotFound, "there is no job %.64q", name)
 		}
+		if err != nil {
+			return err
+		}
+		if err := s.authorise(ctx, from, request, old, job); err != nil {
+			return err
+		}
+		event := &catalog.Event{Action: "job", By: from.Name, Detail: fmt.Sprintf("%q: removed", name)}
+		request.Events = []*catalog.Event{event}
+		if job == nil {
+			tx.Put(record.Job, []byte(name), nil)
+			return nil
+		}
+		event.Detail, err = s.set(ctx, from, tx, job)
 		return err
 	})
 }
 
-// allow judges a job that is to be set. Its keep overrides any policy, so a new one needs a second person as a policy would (R29).
-func (s *service) allow(ctx context.Context, from *vault.Identity, request *requests.Request, tx *records.Tx, job *api.Job) error {
+// set returns what the audit trail says of the job. The trail holds no paths, so a sum stands for the rest.
+func (s *service) set(ctx context.Context, from *vault.Identity, tx *records.Tx, job *api.Job) (detail string, _ error) {
+	value, err := job.MarshalVT()
+	if err != nil {
+		return "", err
+	}
+	detail = fmt.Sprintf("%q: sources %.200s, window %q, keep %q, lock %q, sum %.8x",
+		job.Name, fmt.Sprintf("%q", job.Sources), jobfile.ScheduleOf(job), job.Keep, job.Lock, sha256.Sum256(value))
+	if s.atLineLevel() {
+		date, _, err := s.Clock.OwnClocks(ctx)
+		if err != nil {
+			return "", vault.NoEffect(err)
+		}
+		job = job.CloneVT()
+		job.Periods = jobfile.Periods(jobIn(tx.Get(record.Job, []byte(job.Name))), job, date)
+		if job.Lock != "" {
+			job.Officer = from.Name
+		}
+		if value, err = job.MarshalVT(); err != nil {
+			return "", err
+		}
+	}
+	tx.Put(record.Job, []byte(job.Name), value)
+	return detail, nil
+}
+
+// check refuses a job that is wrong whoever sets it.
+func (s *service) check(tx *records.Tx, job *api.Job) error {
 	terms, err := jobfile.Check(job)
 	if err == nil && job.Lock != "" {
 		err = s.CheckLock(&vault.Identity{Roles: vault.RoleSource}, terms.Lock.API())
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return vault.Rekind(vault.Invalid, err)
-	}
-	all := jobsIn(tx.List(record.Job))
-	at := slices.IndexFunc(all, func(old *api.Job) bool { return old.Name == job.Name })
-	switch {
-	case at < 0 && len(all) >= api.MaxJobs:
+	case !s.atLineLevel() && (job.NeedsNewAgent() || job.NoPark):
+		return vault.Errorf(vault.Unavailable, `"every", "days" and "park: false" need "lockvault upgrade finish": until then a job parks only if it says so`)
+	case !tx.Get(record.Job, []byte(job.Name)).Exists() && len(jobsIn(tx.List(record.Job))) >= api.MaxJobs:
 		return vault.Errorf(vault.Failed, "there are already %d jobs, which is the limit: use patterns", api.MaxJobs)
-	case job.Keep == "", at >= 0 && describeKeep(all[at]) == describeKeep(job):
-		return nil
 	}
-	return s.Guard.Check(ctx, &api.GuardedAct{
-		By: api.CallerOf(from), FromOfficers: 2, Ticket: request.Ticket, Digest: request.Digest,
-		Text: describeKeep(job),
-	})
-}
-
-// describeKeep is what an officer approves. It names all that the job saves, or a short keep for scratch files would serve for any.
-func describeKeep(job *api.Job) string {
-	saved := fmt.Sprintf("the paths %q", job.Paths)
-	switch {
-	case job.Image != "":
-		saved = fmt.Sprintf("the disk %q", job.Image)
-	case job.Command != "":
-		saved = fmt.Sprintf("the output of %q", job.Command)
-	}
-	if len(job.Exclude) > 0 {
-		saved += fmt.Sprintf(" without %q", job.Exclude)
-	}
-	if job.ExcludeCaches {
-		saved += " without caches"
-	}
-	if job.Lock != "" {
-		saved += " locked for " + job.Lock
-	}
-	if job.OneFileSystem {
-		saved += " within one file system"
-	}
-	return fmt.Sprintf("have the job %q keep new backups of %q for %s, whatever their policies say\n%s", job.Name, job.Sources, job.Keep, saved)
-}
-
-// set returns what the audit trail says of the job. The trail holds no paths, so a sum stands for the rest.
-func set(tx *records.Tx, job *api.Job) (detail string, _ error) {
-	value, err := job.MarshalVT()
-	tx.Put(record.Job, []byte(job.Name), value)
-	return fmt.Sprintf("%q: sources %.200s, window %q, keep %q, lock %q, sum %.8x",
-		job.Name, fmt.Sprintf("%q", job.Sources), job.Window, job.Keep, job.Lock, sha256.Sum256(value)), err
-}
-
-func remove(tx *records.Tx, name string) error {
-	if !tx.Get(record.Job, []byte(name)).Exists() {
-		return vault.Errorf(vault.NotFound, "there is no job %.64q", name)
-	}
-	tx.Put(record.Job, []byte(name), nil)
-	return nil
-}
-
-func askToRun(tx *records.Tx, source string, ticket *api.Ticket) error {
-	if err := catalog.CheckName("source", source); err != nil {
-		return err
-	}
-	if strings.HasSuffix(source, "*") {
-		return vault.Errorf(vault.Invalid, "a run is for one source, and %q is a pattern", source)
-	}
-	if len(jobsOf(source, jobsIn(tx.List(record.Job)))) == 0 {
-		return vault.Errorf(vault.NotFound, "no job covers source %q", source)
-	}
-	tx.Put(record.JobRun, []byte(source), ticket.GetRequest())
 	return nil
 }

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/stores/recordstore"
 )
 
 // ordersLast is how long a node answers agents from what it has read, so that a fleet costs its log one read a second.
@@ -19,56 +19,93 @@ const ordersLast = time.Second
 
 // orders is a node's copy of the records.
 type orders struct {
-	mu     sync.Mutex
-	read   time.Time
-	digest uint64
-	jobs   []*api.Job
-	runs   map[string][]byte // by source
+	mu      sync.Mutex
+	read    time.Time
+	current *standingOrders
 }
 
-func (s *service) checkIn(ctx context.Context, from *vault.Identity, machine *api.Machine) (*api.Orders, error) {
-	if err := checkMachine(machine); err != nil {
+// standingOrders never change once they are made.
+type standingOrders struct {
+	digest uint64
+	level  vault.Level
+	jobs   []*api.Job
+	runs   runs
+	// undated are the IDs of the requests below level 4, by source. They end with that level.
+	undated map[string][]byte
+}
+
+func (s *service) checkIn(ctx context.Context, from *vault.Identity, said *api.Machine) (*api.Orders, error) {
+	if err := checkMachine(said); err != nil {
 		return nil, err
 	}
-	if !from.Owns(machine.Source) {
-		return nil, vault.Errorf(vault.Denied, "this credential may not act for source %q", machine.Source)
+	if !from.Owns(said.Source) {
+		return nil, vault.Errorf(vault.Denied, "this credential may not act for source %q", said.Source)
 	}
-	o := &s.orders
-	if err := o.refresh(ctx, s.Store); err != nil {
+	compared := s.Compared()
+	standing, err := s.standingOrders(ctx)
+	if err != nil {
 		return nil, err
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	reply := &api.Orders{Jobs: jobsOf(machine.Source, o.jobs), Run: o.runs[machine.Source]}
-	reply.Pause = int64(s.roster.note(machine, reply.Jobs))
+	c := call{said: said, level: standing.level, date: s.Clock.OwnDate(), run: s.standingRun(from, standing.runs.newestFor(said.Source))}
+	for _, job := range standing.jobs {
+		if policy.Matches(job.Sources, said.Source) {
+			c.jobs = append(c.jobs, job)
+		}
+	}
+	if len(said.Jobs) == 0 && len(c.jobs) > 0 && c.level >= vault.LineLevel { // another node may have heard it a moment ago, with its state
+		asked := time.Now()
+		for _, m := range s.gather(ctx, &api.MachinesRequest{Sources: said.Source}).Machines {
+			s.roster.takeCopy(m, asked)
+		}
+	}
+	reply := s.roster.answer(c)
+	switch {
+	case !compared:
+		reply.Jobs, reply.KeepJobs = nil, true
+	case c.level < vault.LineLevel:
+		reply.Run = standing.undated[said.Source]
+	}
 	return reply, nil
 }
 
-func (o *orders) refresh(ctx context.Context, store *recordstore.Store) error {
+func (s *service) standingOrders(ctx context.Context) (*standingOrders, error) {
+	o := &s.orders
 	o.mu.Lock()
-	asked, fresh := time.Now(), time.Since(o.read) < ordersLast
+	asked, fresh, current := time.Now(), time.Since(o.read) < ordersLast, o.current
 	o.mu.Unlock()
 	if fresh {
-		return nil
+		return current, nil
 	}
-	return store.Read(ctx, func(state rsm.Reader) error {
+	err := s.Store.Read(ctx, func(state rsm.Reader) error {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		if !asked.Before(o.read) {
-			o.read = asked
-			o.load(state)
+			o.read, o.current = asked, s.load(state, o.current)
 		}
+		current = o.current
 		return nil
 	})
+	return current, err
 }
 
-func (o *orders) load(state rsm.Reader) {
-	digest := records.VectorOf(state).Only(func(k record.Kind) bool { return k == record.Job || k == record.JobRun }).Digest()
-	if digest == o.digest {
-		return
+// load returns last, which may be nil, if nothing has changed.
+func (s *service) load(state rsm.Reader, last *standingOrders) *standingOrders {
+	isOfJobs := func(k record.Kind) bool { return k == record.Job || k == record.JobRun || k == record.RunRequest }
+	next := &standingOrders{digest: records.VectorOf(state).Only(isOfJobs).Digest(), level: s.Peers.Map().Level()}
+	if last != nil && last.digest == next.digest && last.level == next.level {
+		return last
 	}
-	o.digest, o.jobs, o.runs = digest, jobsIn(records.List(state, record.Job, nil)), map[string][]byte{}
+	next.jobs = s.jobsInForce(state)
+	for _, job := range next.jobs {
+		job.NoPark, job.Periods, job.Officer = false, nil, "" // agents need none, and one of 0.7.0 would see a change at each start
+	}
+	if next.level >= vault.LineLevel {
+		next.runs = runsIn(state)
+		return next
+	}
+	next.undated = map[string][]byte{}
 	for r := range records.List(state, record.JobRun, nil) {
-		o.runs[string(r.Key)] = slices.Concat(r.Values()...)
+		next.undated[string(r.Key)] = slices.Concat(r.Values()...)
 	}
+	return next
 }

@@ -59,29 +59,6 @@ func checkMachine(m *api.Machine) error {
 	return catalog.CheckName("source", m.Source)
 }
 
-// note keeps what a machine says of the jobs that it has, and returns how long it is to pause.
-func (r *roster) note(said *api.Machine, jobs []*api.Job) time.Duration {
-	kept := &api.Machine{Source: strings.Clone(said.Source), Release: strings.Clone(said.Release)}
-	for _, job := range jobs {
-		state := &api.JobState{Job: job.Name}
-		if at := slices.IndexFunc(said.Jobs, func(j *api.JobState) bool { return j.GetJob() == job.Name }); at >= 0 {
-			state = said.Jobs[at].CloneVT()
-		}
-		if state.Cause != "" && !slices.Contains(api.Causes, state.Cause) {
-			state.Cause = api.CauseOther
-		}
-		state.Given, state.Failed, state.Failure = 0, 0, ""
-		if state.Ended == 0 {
-			state.Given = time.Now().UnixMilli()
-		}
-		kept.Jobs = append(kept.Jobs, state)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.keep(heard{kept, time.Now(), true})
-	return pauseAmong(r.callers)
-}
-
 // keep takes a machine's word unless it has a later one. The caller holds mu.
 func (r *roster) keep(h heard) {
 	r.makeRoom()
@@ -92,7 +69,7 @@ func (r *roster) keep(h heard) {
 	inherit(h.machine, last.machine)
 	r.bySource.Set(h.machine.Source, h)
 	r.callers += h.calls() - last.calls()
-	if !known || !slices.EqualFunc(last.machine.Jobs, h.machine.Jobs, sameOutcome) || time.Since(r.copied) > api.LongestAgentPause {
+	if !known || isNews(h.machine, last.machine) || time.Since(r.copied) > api.LongestAgentPause {
 		r.changed.Ring()
 	}
 }
@@ -103,34 +80,6 @@ func (h heard) calls() int {
 	}
 	return 0
 }
-
-// inherit gives a machine's word what only an earlier one has of the same jobs. That may be nil.
-func inherit(later, earlier *api.Machine) {
-	for _, job := range later.Jobs {
-		for _, old := range earlier.GetJobs() {
-			inheritFailure(job, old)
-		}
-		if at := slices.IndexFunc(earlier.GetJobs(), func(old *api.JobState) bool { return sameOutcome(old, job) }); at >= 0 {
-			old := earlier.Jobs[at]
-			job.Error = cmp.Or(job.Error, old.Error)
-			if old.Given != 0 && (job.Given == 0 || old.Given < job.Given) {
-				job.Given = old.Given
-			}
-		}
-	}
-}
-
-func inheritFailure(job, old *api.JobState) {
-	failed, failure := old.Failed, old.Failure
-	if old.Cause != "" && old.Ended != job.Ended {
-		failed, failure = old.Ended, old.Cause
-	}
-	if old.Job == job.Job && failed > job.Failed {
-		job.Failed, job.Failure = failed, failure
-	}
-}
-
-func sameOutcome(a, b *api.JobState) bool { return a.Job == b.Job && a.Ended == b.Ended }
 
 func pauseAmong(machines int) time.Duration {
 	return min(max(time.Duration(machines)*time.Second/callsPerSecond, leastPause), api.LongestAgentPause)
@@ -166,9 +115,13 @@ func (r *roster) page(request *api.MachinesRequest) *api.Machines {
 	defer r.mu.Unlock()
 	page, size := new(api.Machines), 0
 	since := time.Now().Add(-time.Duration(request.HeardWithin))
-	r.bySource.Ascend(request.After+"\x00", func(source string, h heard) bool {
-		isNews := h.firstHand && h.at.After(since)
-		if request.HeardWithin != 0 && !isNews || !vault.SourceMatches(request.Sources, source) {
+	start := strings.TrimSuffix(request.Sources, "*")
+	r.bySource.Ascend(max(start, request.After+"\x00"), func(source string, h heard) bool {
+		if !strings.HasPrefix(source, start) {
+			return false
+		}
+		isRecent := h.firstHand && h.at.After(since)
+		if request.HeardWithin != 0 && !isRecent || !vault.SourceMatches(request.Sources, source) {
 			return true
 		}
 		if page.More = size >= pageBytes; page.More {
@@ -187,13 +140,10 @@ func (s *service) keepers() []*site.Node {
 	return slices.Concat(s.Peers.Map().Members(0, 0), s.Peers.Map().Members(1, 0))
 }
 
-// listMachines asks all of cell 0, at both sites. The agents of a node that does not answer turn to another.
-func (s *service) listMachines(ctx context.Context, from *vault.Identity, request *api.MachinesRequest) (*api.Machines, error) {
+// gather asks all of cell 0, at both sites. The agents of a node that does not answer turn to another.
+func (s *service) gather(ctx context.Context, request *api.MachinesRequest) *api.Machines {
 	ctx, cancel := context.WithTimeout(ctx, rosterPatience)
 	defer cancel()
-	if request.Sources = vault.AnySource; !from.Has(vault.RoleAuditor|vault.RoleAdmin) && !from.MayRead(vault.AnySource) {
-		request.Sources = from.Source
-	}
 	nodes := s.keepers()
 	pages := make([]*api.Machines, len(nodes))
 	var all sync.WaitGroup
@@ -201,8 +151,16 @@ func (s *service) listMachines(ctx context.Context, from *vault.Identity, reques
 		all.Go(func() { pages[i], _ = rosterCall.Call(ctx, s.Peers.Node(n.NodeID()), request) })
 	}
 	all.Wait()
-	merged := merge(pages)
+	return merge(pages)
+}
+
+func (s *service) listMachines(ctx context.Context, from *vault.Identity, request *api.MachinesRequest) (*api.Machines, error) {
+	if request.Sources = vault.AnySource; !from.Has(vault.RoleAuditor|vault.RoleAdmin) && !from.MayRead(vault.AnySource) {
+		request.Sources = from.Source
+	}
+	merged := s.gather(ctx, request)
 	for _, m := range merged.Machines {
+		m.Delivery = nil
 		for _, j := range m.Jobs {
 			if !from.MayRead(m.Source) {
 				j.Error = ""

@@ -19,7 +19,7 @@ func TestAListingHasEachMachinesLatestWordOnce(t *testing.T) {
 			time.Sleep(time.Second)
 			for i := range machines {
 				at := map[string]int{"old": i % 3, "new": i % 7 % 2}[release]
-				nodes[at].roster.note(&api.Machine{Source: fmt.Sprintf("laptop-%05d", i), Release: release}, nil)
+				nodes[at].roster.answer(call{said: &api.Machine{Source: fmt.Sprintf("laptop-%05d", i), Release: release}})
 			}
 		}
 		listed, request := 0, &api.MachinesRequest{Sources: "*"}
@@ -43,7 +43,7 @@ func TestAListingHasEachMachinesLatestWordOnce(t *testing.T) {
 func TestV12_AJobsLastFailureOutlastsItsNextRuns(t *testing.T) {
 	var r roster
 	for ended, cause := range []string{"", "quota-full", "command-failed", "", ""} {
-		r.note(&api.Machine{Source: "db", Jobs: []*api.JobState{{Job: "dump", Ended: int64(ended), Cause: cause}}}, []*api.Job{{Name: "dump"}})
+		r.answer(callOf(&api.JobState{Job: "dump", Ended: int64(ended), Cause: cause}))
 	}
 	job := r.page(&api.MachinesRequest{Sources: "*"}).Machines[0].Jobs[0]
 	require.Equal(t, []any{"", "command-failed", int64(2)}, []any{job.Cause, job.Failure, job.Failed})

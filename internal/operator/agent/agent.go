@@ -1,7 +1,7 @@
 // Package agent runs the jobs of one machine. It only calls out, and runs no program that the machine does not already have.
 //
 // Each job is idle, owed or running. A window's opening makes it owed from this machine's place in that window, and
-// "job run" at once. It stays owed, through sleep, restarts and failures, until a run has saved a backup. Jobs run one at a time.
+// "job run" at once. It stays owed, through sleep, restarts and failures, until a run has saved a backup. Jobs take turns, one at a time.
 // For example, a laptop's place in 22:00-06:00 is 23:40. It sleeps until 08:00, starts at 08:07, fails, and saves at 08:12.
 package agent
 
@@ -20,7 +20,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/jobfile"
 )
 
 const (
@@ -52,18 +51,21 @@ type Config struct {
 
 type agent struct {
 	Config
-	ordered, ran  pace.Bell
+	// ordered wakes the loop that runs jobs, and news the one that calls the cluster.
+	ordered, news pace.Bell
 	renewalFailed time.Time // only checkIn uses it
 
 	mu sync.Mutex // guards the rest
 	*state
 	// known has every task since the start by its job's name, those of removed jobs too.
 	known map[string]*task
+	// level is the cluster's, as it last said. Nodes of 0.7.0 refuse a report with a later field.
+	level vault.Level
 }
 
 // Run runs the machine's jobs until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	a := &agent{Config: config, ordered: pace.NewBell(), ran: pace.NewBell(), known: map[string]*task{}}
+	a := &agent{Config: config, ordered: pace.NewBell(), news: pace.NewBell(), known: map[string]*task{}}
 	unlock, err := a.open()
 	if err != nil {
 		return err
@@ -71,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	defer unlock()
 	var calling sync.WaitGroup
 	calling.Go(func() {
-		for pause := time.Duration(0); pace.Await(ctx, a.ran, pause); {
+		for pause := time.Duration(0); pace.Await(ctx, a.news, pause); {
 			pause = a.checkIn(ctx)
 			pause -= rand.N(pause / 4) // so that machines which started together drift apart
 			a.mu.Lock()
@@ -93,18 +95,14 @@ func Run(ctx context.Context, config Config) error {
 // wallClock has no monotonic reading, which would stand still while the machine sleeps.
 func wallClock() time.Time { return time.Now().Round(0).In(machineZone()) }
 
-func (a *agent) nextDue() (due *task) {
+func (a *agent) nextDue() *task {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := wallClock()
 	for _, t := range a.Tasks {
-		terms, _ := jobfile.Check(t.Job) // a job that fails this fails its run, and is reported
-		t.plan(terms.Schedule.Window, placeOf(a.Source), now)
-		if t.isDue(now) && (due == nil || t.notBefore.Before(due.notBefore)) {
-			due = t
-		}
+		t.plan(placeOf(a.Source), now)
 	}
-	return due
+	return nextOf(a.Tasks, now)
 }
 
 // checkIn returns how long to pause before the next.
@@ -140,6 +138,10 @@ func (a *agent) report() *api.Machine {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	m := &api.Machine{Source: a.Source, Release: vault.Release}
+	if a.level >= vault.LineLevel {
+		_, offset := wallClock().Zone()
+		m.UtcOffset = new(int32(offset))
+	}
 	for _, t := range a.Tasks {
 		m.Jobs = append(m.Jobs, t.Last.CloneVT())
 	}
@@ -151,38 +153,54 @@ func (a *agent) report() *api.Machine {
 func (a *agent) obey(orders *api.Orders) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	taken := slices.ContainsFunc(a.Requests, func(request []byte) bool { return bytes.Equal(request, orders.Run) })
-	// A request waits for the run under way, which may have begun too soon for whoever asks.
-	asked := len(orders.Run) > 0 && !taken && !slices.ContainsFunc(a.Tasks, func(t *task) bool { return t.Last.Running })
-	if !asked && slices.EqualFunc(a.Tasks, orders.Jobs, func(t *task, job *api.Job) bool { return proto.Equal(t.Job, job) }) {
+	a.level = vault.Level(orders.FormatLevel)
+	changed := !orders.KeepJobs && a.takeJobs(orders)
+	spent := a.takeRequest(orders.Spent)
+	asked := a.takeRequest(orders.Run)
+	if !changed && !spent && !asked {
 		return
+	}
+	if asked {
+		for _, t := range a.Tasks {
+			t.ask()
+		}
+	}
+	a.Logger.Info("took new orders", "jobs", len(a.Tasks), "run_now", asked)
+	a.save()
+	a.ordered.Ring()
+	a.news.Ring() // the nodes can tell that an agent has lost its state only once it has shown them some
+}
+
+// takeJobs reports whether they have changed.
+func (a *agent) takeJobs(orders *api.Orders) bool {
+	if slices.EqualFunc(a.Tasks, orders.Jobs, func(t *task, job *api.Job) bool { return proto.Equal(t.Job, job) }) {
+		return false
 	}
 	for _, t := range a.Tasks {
 		a.known[t.Job.Name] = t
 	}
-	tasks := make([]*task, len(orders.Jobs))
+	now := wallClock()
+	a.Tasks = make([]*task, len(orders.Jobs))
 	for i, job := range orders.Jobs {
-		t := a.taskOf(job)
-		if !proto.Equal(t.Job, job) {
-			t.Saved = nil
+		t := a.known[job.Name]
+		if t == nil {
+			t = newTask(job, now)
+			if at := slices.IndexFunc(orders.Forgotten, func(last *api.JobState) bool { return last.Job == job.Name }); at >= 0 {
+				t.recall(orders.Forgotten[at])
+			}
+		} else if !proto.Equal(t.Job, job) {
+			t.change(job, now)
 		}
-		if asked || !proto.Equal(t.Job, job) { // a mended job need not wait out its failures
-			t.Job, t.Asked, t.Failures, t.notBefore = job, t.Asked || asked || t.Failures > 0, 0, time.Time{}
-		}
-		tasks[i] = t
+		a.Tasks[i] = t
 	}
-	if a.Tasks = tasks; asked {
-		a.Requests = append(a.Requests[max(len(a.Requests)+1-keptRequests, 0):], orders.Run)
-	}
-	a.Logger.Info("took new orders", "jobs", len(tasks), "run_now", asked)
-	a.save()
-	a.ordered.Ring()
+	return true
 }
 
-func (a *agent) taskOf(job *api.Job) *task {
-	if t := a.known[job.Name]; t != nil {
-		return t
+// takeRequest remembers the ID of a request for a run, and reports whether it is new.
+func (a *agent) takeRequest(id []byte) bool {
+	if len(id) == 0 || slices.ContainsFunc(a.Requests, func(taken []byte) bool { return bytes.Equal(taken, id) }) {
+		return false
 	}
-	terms, _ := jobfile.Check(job)
-	return newTask(job, terms.Schedule.Window, wallClock())
+	a.Requests = append(a.Requests[max(len(a.Requests)+1-keptRequests, 0):], id)
+	return true
 }

@@ -33,9 +33,11 @@ func (a *agent) run(ctx context.Context, t *task) {
 	watchdog := time.AfterFunc(longestStall, func() { stop(errStalled) })
 	defer watchdog.Stop()
 	a.mu.Lock()
-	job, began := t.Job, wallClock()
-	t.Last.Running, t.Last.DoneBytes = true, 0
+	job := t.Job
+	t.begin(wallClock())
+	a.save() // so that the next start knows, if the agent is killed
 	a.mu.Unlock()
+	a.news.Ring()
 
 	shown := evidenceFor(job, a.TimerPaths)
 	result, err := a.backUp(running, job, shown, func(done uint64) {
@@ -44,28 +46,30 @@ func (a *agent) run(ctx context.Context, t *task) {
 		defer a.mu.Unlock()
 		t.Last.DoneBytes = done
 	})
-	if result == nil && ctx.Err() != nil {
-		return // it stays owed
+	if result == nil && ctx.Err() != nil { // it stays owed, and is no failure
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		t.Last.Running = false
+		a.save()
+		return
 	}
 	if err != nil {
 		err = errors.Join(context.Cause(running), err)
-		a.Logger.Warn("the job did not save everything", "job", job.Name, "cause", causeOf(job, err), "error", err)
+		a.Logger.Warn("the job did not save everything", "job", job.Name, "cause", causeOf(job, result, err), "error", err)
 	} else {
 		a.Logger.Info("saved", "job", job.Name, "backup", result.ID)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	t.end(began, wallClock(), result != nil)
-	if result == nil && !proto.Equal(t.Job, job) { // the failure says nothing of the job as it is now
-		t.Asked, t.Failures, t.notBefore = true, 0, time.Time{}
-	}
-	t.Saved = nil
-	if result != nil && !result.Parked && proto.Equal(t.Job, job) {
+	t.end(wallClock(), causeOf(job, result, err), shortened(err))
+	switch edited := !proto.Equal(t.Job, job); {
+	case result == nil && edited: // the failure says nothing of the job as it is now
+		t.ask()
+	case result != nil && !result.Parked && !edited:
 		t.Saved = shown.saved()
 	}
-	t.Last = &api.JobState{Job: job.Name, DoneBytes: t.Last.DoneBytes, Ended: time.Now().UnixMilli(), Cause: causeOf(job, err), Error: shortened(err)}
 	a.save()
-	a.ran.Ring()
+	a.news.Ring()
 }
 
 func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progress func(uint64)) (*client.BackupResult, error) {
@@ -82,7 +86,7 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progr
 	}
 	options := client.BackupOptions{
 		Source: a.Source, Keep: terms.Keep, Lock: terms.Lock, Park: job.Park, BytesPerSecond: int64(terms.Rate),
-		Labels: map[string]string{"job": job.Name}, Progress: progress, FileSaved: shown.fileSaved, TrustRestarts: a.TrustRestarts,
+		Job: job.Name, Progress: progress, FileSaved: shown.fileSaved, TrustRestarts: a.TrustRestarts,
 		Note: func(n client.Note) {
 			shown.note(n)
 			a.Logger.Warn("a note on a file", "kind", n.Kind, "path", n.Path, "reason", n.Reason)
@@ -123,18 +127,19 @@ func (a *agent) inputOf(job *api.Job) (client.Input, error) {
 	return client.Command(job.File, command), nil
 }
 
-func causeOf(job *api.Job, err error) string {
+// causeOf returns one of those that mean a backup was made just if there is a result.
+func causeOf(job *api.Job, result *client.BackupResult, err error) string {
 	switch kind := vault.KindOf(err); {
 	case err == nil:
 		return ""
+	case result != nil && result.Parked:
+		return api.CauseParked
+	case result != nil:
+		return api.CauseIncomplete
 	case errors.Is(err, errStalled):
 		return api.CauseStalled
 	case errors.Is(err, errCommand):
 		return api.CauseCommand
-	case kind == vault.OneSite:
-		return api.CauseParked
-	case kind == vault.Incomplete:
-		return api.CauseIncomplete
 	case kind == vault.NotFound:
 		return api.CauseMissingPath
 	case kind == vault.Denied:

@@ -9,15 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // machine plays one task against a clock in London.
 type machine struct {
 	*task
-	window human.Hours
-	place  float64
-	now    time.Time
+	place float64
+	now   time.Time
 }
 
 func newMachine(t *testing.T, window string, place float64, at string) *machine {
@@ -25,17 +23,20 @@ func newMachine(t *testing.T, window string, place float64, at string) *machine 
 	require.NoError(t, err)
 	now, err := time.ParseInLocation("2006-01-02 15:04", at, london)
 	require.NoError(t, err)
-	hours, ok := human.ParseHours(window)
-	require.True(t, ok)
-	return &machine{newTask(new(api.Job), hours, now), hours, place, now}
+	return &machine{newTask(&api.Job{Window: window}, now), place, now}
+}
+
+func (t *task) runAt(now time.Time, saves bool) {
+	t.begin(now)
+	t.end(now, map[bool]string{false: api.CauseOther}[saves], "")
 }
 
 // awake returns when runs start. The first so many fail.
 func (m *machine) awake(length time.Duration, failures int) (starts []string) {
 	for end := m.now.Add(length); m.now.Before(end); m.now = m.now.Add(longestSleep) {
-		if m.plan(m.window, m.place, m.now); m.isDue(m.now) {
+		if m.plan(m.place, m.now); m.isDue(m.now) {
 			starts = append(starts, m.now.Format("02 15:04"))
-			m.end(m.now, m.now, len(starts) > failures)
+			m.runAt(m.now, len(starts) > failures)
 		}
 	}
 	return starts
@@ -99,6 +100,74 @@ func TestAClockThatIsSetBackPutsOffNoNight(t *testing.T) {
 	require.Len(t, m.awake(day, 0), 1)
 	m.now = m.now.AddDate(-1, 0, 0)
 	require.Equal(t, []string{"05 22:00"}, m.awake(day, 0))
+}
+
+func TestAJobRunsEveryFewHoursOrOnItsDays(t *testing.T) {
+	m := newMachine(t, "08:00-18:00", 0.5, "2027-01-08 07:00") // a Friday
+	m.Job.Every, m.Job.Days = "4h", []string{"mon", "fri"}
+	require.Equal(t, []string{"08 09:30", "08 13:30", "08 16:45", "11 09:30", "11 13:30", "11 16:45"}, m.awake(7*day, 0))
+	m.now = m.now.Add(day) // it sleeps through all three of Friday's
+	require.Equal(t, []string{"16 07:05"}, m.awake(2*day, 0))
+}
+
+func TestZ14_MovingAWindowStartsNoRunOutsideIt(t *testing.T) {
+	m := newMachine(t, "22:00-06:00", 0.5, "2027-01-04 10:00")
+	require.Equal(t, []string{"05 01:00"}, m.awake(day, 0))
+	m.change(&api.Job{Window: "03:00-05:00"}, m.now)
+	require.Equal(t, []string{"06 03:45"}, m.awake(day, 0))
+
+	m = newMachine(t, "09:00-12:00", 0.2, "2027-01-04 10:00") // set by mistake, and mended while the machine waits to catch up
+	require.Empty(t, m.awake(time.Minute, 0))
+	m.change(&api.Job{Window: "03:00-05:00"}, m.now)
+	require.Equal(t, []string{"05 03:18"}, m.awake(day, 0))
+
+	m = newMachine(t, "22:00-06:00", 0, "2027-01-04 22:00") // moved during a long run
+	m.begin(m.now)
+	m.now = m.now.Add(12 * time.Hour)
+	m.change(&api.Job{Window: "03:00-05:00"}, m.now)
+	m.end(m.now, "", "")
+	require.Equal(t, []string{"06 03:00"}, m.awake(day, 0))
+}
+
+func TestMovingAWindowForgivesNoMissedNight(t *testing.T) {
+	m := newMachine(t, "22:00-06:00", 0.8, "2027-01-04 10:00")
+	m.now = m.now.Add(day)
+	m.change(&api.Job{Window: "03:00-05:00"}, m.now)
+	require.Equal(t, []string{"05 10:09", "06 04:12"}, m.awake(day, 0))
+}
+
+func TestZ14_AnInterruptedJobLetsTheOthersCatchUpFirst(t *testing.T) {
+	archive, documents := newMachine(t, "22:00-06:00", 0.5, "2027-01-04 09:00"), newMachine(t, "22:00-06:00", 0.5, "2027-01-04 09:00")
+	archive.ask() // so it is due at once, while the other waits for its place
+	archive.begin(archive.now)
+	tasks, now := []*task{archive.task, documents.task}, archive.now.Add(day)
+	for _, want := range []*task{documents.task, archive.task} {
+		var next *task
+		for ; next == nil; now = now.Add(longestSleep) {
+			archive.plan(0.5, now)
+			documents.plan(0.5, now)
+			next = nextOf(tasks, now)
+		}
+		require.Same(t, want, next)
+		next.runAt(now, true)
+	}
+}
+
+func TestZ8_WhatTheNodesRecallStartsNoRunOutsideTheWindow(t *testing.T) {
+	for at, want := range map[string]map[string]string{
+		"2027-01-05 12:00": {"": "06 01:00", api.CauseCommand: "06 01:00"},
+		"2027-01-05 02:00": {"": "06 01:00", api.CauseCommand: "05 02:10"},
+	} {
+		for cause, start := range want {
+			m := newMachine(t, "22:00-06:00", 0.5, at)
+			last := &api.JobState{Cause: cause, Ended: time.Date(2027, 1, 5, 1, 50, 0, 0, time.UTC).UnixMilli()}
+			if cause != "" {
+				last.Failures = 3
+			}
+			m.recall(last)
+			require.Equal(t, start, m.awake(day, 0)[0], "%s after %q", at, cause)
+		}
+	}
 }
 
 func TestStartsAreSpreadEvenly(t *testing.T) {

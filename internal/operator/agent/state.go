@@ -12,10 +12,14 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 )
 
-const stateVersion = 1
+// An agent of 0.7.0 reads only version 1, so it starts afresh where it would misread a schedule.
+const stateVersion = 2
+
+var errKilled = errors.New("the agent was killed during the run, or its machine went down")
 
 // state is what an agent keeps across restarts. Losing it costs at most the catching up of one night.
 type state struct {
@@ -48,6 +52,12 @@ func (a *agent) open() (unlock func(), _ error) {
 		}
 		a.state = &state{Version: stateVersion}
 	}
+	for _, t := range a.Tasks {
+		if t.Last.Running {
+			a.Logger.Warn("the job did not save everything", "job", t.Job.Name, "cause", api.CauseKilled, "error", errKilled)
+			t.end(wallClock(), api.CauseKilled, errKilled.Error())
+		}
+	}
 	a.save()
 	return func() { _ = errors.Join(a.setCovered(false), lock.Unlock()) }, nil
 }
@@ -61,12 +71,13 @@ func readState(file string) (*state, error) {
 	if err := json.Unmarshal(raw, s); err != nil {
 		return nil, err
 	}
-	if s.Version != stateVersion || slices.ContainsFunc(s.Tasks, func(t *task) bool { return t == nil || t.Job == nil || t.Last == nil }) {
+	if s.Version < 1 || s.Version > stateVersion || slices.ContainsFunc(s.Tasks, func(t *task) bool { return t == nil || t.Job == nil || t.Last == nil }) {
 		return nil, errors.New("the file is of another version")
 	}
 	for _, t := range s.Tasks {
-		t.Last.Running = false
+		t.Last.Running = t.Last.Running && s.Version > 1 // version 1 kept that by chance, also over a clean stop
 	}
+	s.Version = stateVersion
 	return s, nil
 }
 

@@ -56,7 +56,9 @@ type Credential struct {
 	// For one that was made from the secrets file: when the cluster first met it, in Unix milliseconds.
 	Met int64 `protobuf:"varint,701,opt,name=met,proto3" json:"met,omitempty"`
 	// See vault.Identity. In nanoseconds.
-	MaxLock       int64 `protobuf:"varint,702,opt,name=max_lock,json=maxLock,proto3" json:"max_lock,omitempty"`
+	MaxLock int64 `protobuf:"varint,702,opt,name=max_lock,json=maxLock,proto3" json:"max_lock,omitempty"`
+	// Level 4: when its token was spent, in Unix milliseconds by the node that took it.
+	Enrolled      int64 `protobuf:"varint,1400,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Credential) GetMet() int64 {
 func (x *Credential) GetMaxLock() int64 {
 	if x != nil {
 		return x.MaxLock
+	}
+	return 0
+}
+
+func (x *Credential) GetEnrolled() int64 {
+	if x != nil {
+		return x.Enrolled
 	}
 	return 0
 }
@@ -848,7 +857,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\x82\x04\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\x9f\x04\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -870,7 +879,9 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\tsuspended\x18\xcc\x03 \x01(\bR\tsuspended\x12\x17\n" +
 	"\x06makers\x18\xbc\x05 \x03(\tR\x06makers\x12\x11\n" +
 	"\x03met\x18\xbd\x05 \x01(\x03R\x03met\x12\x1a\n" +
-	"\bmax_lock\x18\xbe\x05 \x01(\x03R\amaxLock\"F\n" +
+	"\bmax_lock\x18\xbe\x05 \x01(\x03R\amaxLock\x12\x1b\n" +
+	"\benrolled\x18\xf8\n" +
+	" \x01(\x03R\benrolled\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +

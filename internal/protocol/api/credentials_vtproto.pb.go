@@ -41,6 +41,7 @@ func (m *Credential) CloneVT() *Credential {
 	r.Suspended = m.Suspended
 	r.Met = m.Met
 	r.MaxLock = m.MaxLock
+	r.Enrolled = m.Enrolled
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -330,6 +331,13 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Enrolled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Enrolled))
+		i--
+		dAtA[i] = 0x57
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MaxLock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLock))
@@ -1169,6 +1177,9 @@ func (m *Credential) SizeVT() (n int) {
 	if m.MaxLock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxLock))
 	}
+	if m.Enrolled != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Enrolled))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1936,6 +1947,25 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxLock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Enrolled", wireType)
+			}
+			m.Enrolled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Enrolled |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3819,6 +3849,25 @@ func (m *Credential) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxLock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Enrolled", wireType)
+			}
+			m.Enrolled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Enrolled |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

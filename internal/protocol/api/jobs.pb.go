@@ -310,9 +310,11 @@ type RunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A name, or the start of several followed by *.
-	Sources       string `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`
-	Made          int64  `protobuf:"varint,3,opt,name=made,proto3" json:"made,omitempty"`
-	Expires       int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	Sources string `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`
+	Made    int64  `protobuf:"varint,3,opt,name=made,proto3" json:"made,omitempty"`
+	Expires int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	// It is greater than that of every request which the site knew of, whatever the clocks say.
+	Order         uint64 `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *RunRequest) GetMade() int64 {
 func (x *RunRequest) GetExpires() int64 {
 	if x != nil {
 		return x.Expires
+	}
+	return 0
+}
+
+func (x *RunRequest) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
 	}
 	return 0
 }
@@ -501,8 +510,10 @@ func (x *JobChanged) GetRun() *RunRequest {
 }
 
 type JobList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The names of the jobs that have been removed.
+	Removed       []string `protobuf:"bytes,1400,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +555,13 @@ func (x *JobList) GetJobs() []*Job {
 	return nil
 }
 
+func (x *JobList) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 // JobState is what an agent says of one job. Dates are in Unix milliseconds, by its own clock.
 type JobState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +579,9 @@ type JobState struct {
 	Failed  int64  `protobuf:"varint,840,opt,name=failed,proto3" json:"failed,omitempty"`
 	Failure string `protobuf:"bytes,841,opt,name=failure,proto3" json:"failure,omitempty"`
 	// How many runs in a row have saved nothing. Only nodes set it. Level 4.
-	Failures      uint32 `protobuf:"varint,1400,opt,name=failures,proto3" json:"failures,omitempty"`
+	Failures uint32 `protobuf:"varint,1400,opt,name=failures,proto3" json:"failures,omitempty"`
+	// The last few spells in which runs had a cause, oldest first. Only nodes set them. Level 4.
+	Spells        []*FailureSpell `protobuf:"bytes,1401,rep,name=spells,proto3" json:"spells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +686,74 @@ func (x *JobState) GetFailures() uint32 {
 	return 0
 }
 
+func (x *JobState) GetSpells() []*FailureSpell {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
+}
+
+// FailureSpell is one or more runs in a row that had one cause. Its dates are the ends of the first and the last.
+type FailureSpell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cause         string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	First         int64                  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int64                  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailureSpell) Reset() {
+	*x = FailureSpell{}
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureSpell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureSpell) ProtoMessage() {}
+
+func (x *FailureSpell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureSpell.ProtoReflect.Descriptor instead.
+func (*FailureSpell) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FailureSpell) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *FailureSpell) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *FailureSpell) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Machine is all that an agent has to say. It repeats it at each call.
 type Machine struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -684,7 +772,7 @@ type Machine struct {
 
 func (x *Machine) Reset() {
 	*x = Machine{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +784,7 @@ func (x *Machine) String() string {
 func (*Machine) ProtoMessage() {}
 
 func (x *Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +797,7 @@ func (x *Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machine.ProtoReflect.Descriptor instead.
 func (*Machine) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Machine) GetSource() string {
@@ -754,13 +842,13 @@ func (x *Machine) GetDelivery() *Delivery {
 	return nil
 }
 
-// Delivery is what nodes remember of a machine, so that it gets no request for a run twice. Dates are a RunRequest's.
+// Delivery is what nodes remember of a machine, so that it gets no request for a run twice.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The date of the newest request that it was given.
-	Given int64 `protobuf:"varint,1,opt,name=given,proto3" json:"given,omitempty"`
-	// It is given no request of this date or an earlier one.
-	Cutoff int64 `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// The ID of the last request that it was given.
+	Given []byte `protobuf:"bytes,1,opt,name=given,proto3" json:"given,omitempty"`
+	// The ID of one that was meant for the agent before it lost its state.
+	Spent []byte `protobuf:"bytes,2,opt,name=spent,proto3" json:"spent,omitempty"`
 	// At its last call the agent knew of its jobs. If it knows of none at the next, it has lost its state.
 	HasState      bool `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -769,7 +857,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +869,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,21 +882,21 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Delivery) GetGiven() int64 {
+func (x *Delivery) GetGiven() []byte {
 	if x != nil {
 		return x.Given
 	}
-	return 0
+	return nil
 }
 
-func (x *Delivery) GetCutoff() int64 {
+func (x *Delivery) GetSpent() []byte {
 	if x != nil {
-		return x.Cutoff
+		return x.Spent
 	}
-	return 0
+	return nil
 }
 
 func (x *Delivery) GetHasState() bool {
@@ -829,14 +917,18 @@ type Orders struct {
 	// Level 4: the last runs of those jobs of which the agent has said nothing.
 	Forgotten []*JobState `protobuf:"bytes,1400,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The cluster's format level, from level 4. Until an agent has heard it, it sends no field of that level.
-	FormatLevel   uint32 `protobuf:"varint,1401,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
+	FormatLevel uint32 `protobuf:"varint,1401,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
+	// Level 4: the ID of a request that the agent is to count as carried out.
+	Spent []byte `protobuf:"bytes,1402,opt,name=spent,proto3" json:"spent,omitempty"`
+	// The site cannot tell whether its jobs are current, so it sends none, and the agent's own stand.
+	KeepJobs      bool `protobuf:"varint,1403,opt,name=keep_jobs,json=keepJobs,proto3" json:"keep_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +940,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +953,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Orders) GetJobs() []*Job {
@@ -899,6 +991,20 @@ func (x *Orders) GetFormatLevel() uint32 {
 	return 0
 }
 
+func (x *Orders) GetSpent() []byte {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
+}
+
+func (x *Orders) GetKeepJobs() bool {
+	if x != nil {
+		return x.KeepJobs
+	}
+	return false
+}
+
 type MachinesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The page starts after this source.
@@ -913,7 +1019,7 @@ type MachinesRequest struct {
 
 func (x *MachinesRequest) Reset() {
 	*x = MachinesRequest{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1031,7 @@ func (x *MachinesRequest) String() string {
 func (*MachinesRequest) ProtoMessage() {}
 
 func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1044,7 @@ func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
 func (*MachinesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MachinesRequest) GetAfter() string {
@@ -973,7 +1079,7 @@ type Machines struct {
 
 func (x *Machines) Reset() {
 	*x = Machines{}
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1091,7 @@ func (x *Machines) String() string {
 func (*Machines) ProtoMessage() {}
 
 func (x *Machines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_jobs_proto_msgTypes[11]
+	mi := &file_internal_protocol_api_jobs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1104,7 @@ func (x *Machines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machines.ProtoReflect.Descriptor instead.
 func (*Machines) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Machines) GetMachines() []*Machine {
@@ -1052,13 +1158,14 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\tR\x06window\x12\x14\n" +
 	"\x05every\x18\x04 \x01(\tR\x05every\x12\x12\n" +
-	"\x04days\x18\x05 \x03(\tR\x04days\"d\n" +
+	"\x04days\x18\x05 \x03(\tR\x04days\"z\n" +
 	"\n" +
 	"RunRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\asources\x18\x02 \x01(\tR\asources\x12\x12\n" +
 	"\x04made\x18\x03 \x01(\x03R\x04made\x12\x18\n" +
-	"\aexpires\x18\x04 \x01(\x03R\aexpires\"\xa2\x01\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x14\n" +
+	"\x05order\x18\x05 \x01(\x04R\x05order\"\xa2\x01\n" +
 	"\tJobChange\x12$\n" +
 	"\x03set\x18\x01 \x01(\v2\x12.lockvault.api.JobR\x03set\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x10\n" +
@@ -1069,9 +1176,11 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\n" +
 	"JobChanged\x12,\n" +
 	"\x03run\x18\xf8\n" +
-	" \x01(\v2\x19.lockvault.api.RunRequestR\x03run\"1\n" +
+	" \x01(\v2\x19.lockvault.api.RunRequestR\x03run\"L\n" +
 	"\aJobList\x12&\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\"\xff\x01\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12\x19\n" +
+	"\aremoved\x18\xf8\n" +
+	" \x03(\tR\aremoved\"\xb5\x02\n" +
 	"\bJobState\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\bR\arunning\x12\x1d\n" +
@@ -1084,7 +1193,13 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x06failed\x18\xc8\x06 \x01(\x03R\x06failed\x12\x19\n" +
 	"\afailure\x18\xc9\x06 \x01(\tR\afailure\x12\x1b\n" +
 	"\bfailures\x18\xf8\n" +
-	" \x01(\rR\bfailures\"\xf1\x01\n" +
+	" \x01(\rR\bfailures\x124\n" +
+	"\x06spells\x18\xf9\n" +
+	" \x03(\v2\x1b.lockvault.api.FailureSpellR\x06spells\"N\n" +
+	"\fFailureSpell\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x03R\x04last\"\xf1\x01\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12+\n" +
@@ -1096,11 +1211,11 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	" \x01(\x11H\x00R\tutcOffset\x88\x01\x01\x124\n" +
 	"\bdelivery\x18\xf9\n" +
 	" \x01(\v2\x17.lockvault.api.DeliveryR\bdeliveryB\r\n" +
-	"\v_utc_offset\"U\n" +
+	"\v_utc_offset\"S\n" +
 	"\bDelivery\x12\x14\n" +
-	"\x05given\x18\x01 \x01(\x03R\x05given\x12\x16\n" +
-	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12\x1b\n" +
-	"\thas_state\x18\x03 \x01(\bR\bhasState\"\xb4\x01\n" +
+	"\x05given\x18\x01 \x01(\fR\x05given\x12\x14\n" +
+	"\x05spent\x18\x02 \x01(\fR\x05spent\x12\x1b\n" +
+	"\thas_state\x18\x03 \x01(\bR\bhasState\"\xe9\x01\n" +
 	"\x06Orders\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12\x14\n" +
@@ -1108,7 +1223,11 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\tforgotten\x18\xf8\n" +
 	" \x03(\v2\x17.lockvault.api.JobStateR\tforgotten\x12\"\n" +
 	"\fformat_level\x18\xf9\n" +
-	" \x01(\rR\vformatLevel\"e\n" +
+	" \x01(\rR\vformatLevel\x12\x15\n" +
+	"\x05spent\x18\xfa\n" +
+	" \x01(\fR\x05spent\x12\x1c\n" +
+	"\tkeep_jobs\x18\xfb\n" +
+	" \x01(\bR\bkeepJobs\"e\n" +
 	"\x0fMachinesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
 	"\asources\x18\x02 \x01(\tR\asources\x12\"\n" +
@@ -1129,7 +1248,7 @@ func file_internal_protocol_api_jobs_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_jobs_proto_rawDescData
 }
 
-var file_internal_protocol_api_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_api_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_api_jobs_proto_goTypes = []any{
 	(*Job)(nil),             // 0: lockvault.api.Job
 	(*JobPeriod)(nil),       // 1: lockvault.api.JobPeriod
@@ -1138,29 +1257,31 @@ var file_internal_protocol_api_jobs_proto_goTypes = []any{
 	(*JobChanged)(nil),      // 4: lockvault.api.JobChanged
 	(*JobList)(nil),         // 5: lockvault.api.JobList
 	(*JobState)(nil),        // 6: lockvault.api.JobState
-	(*Machine)(nil),         // 7: lockvault.api.Machine
-	(*Delivery)(nil),        // 8: lockvault.api.Delivery
-	(*Orders)(nil),          // 9: lockvault.api.Orders
-	(*MachinesRequest)(nil), // 10: lockvault.api.MachinesRequest
-	(*Machines)(nil),        // 11: lockvault.api.Machines
-	(*Ticket)(nil),          // 12: lockvault.api.Ticket
+	(*FailureSpell)(nil),    // 7: lockvault.api.FailureSpell
+	(*Machine)(nil),         // 8: lockvault.api.Machine
+	(*Delivery)(nil),        // 9: lockvault.api.Delivery
+	(*Orders)(nil),          // 10: lockvault.api.Orders
+	(*MachinesRequest)(nil), // 11: lockvault.api.MachinesRequest
+	(*Machines)(nil),        // 12: lockvault.api.Machines
+	(*Ticket)(nil),          // 13: lockvault.api.Ticket
 }
 var file_internal_protocol_api_jobs_proto_depIdxs = []int32{
 	1,  // 0: lockvault.api.Job.periods:type_name -> lockvault.api.JobPeriod
 	0,  // 1: lockvault.api.JobChange.set:type_name -> lockvault.api.Job
-	12, // 2: lockvault.api.JobChange.ticket:type_name -> lockvault.api.Ticket
+	13, // 2: lockvault.api.JobChange.ticket:type_name -> lockvault.api.Ticket
 	2,  // 3: lockvault.api.JobChanged.run:type_name -> lockvault.api.RunRequest
 	0,  // 4: lockvault.api.JobList.jobs:type_name -> lockvault.api.Job
-	6,  // 5: lockvault.api.Machine.jobs:type_name -> lockvault.api.JobState
-	8,  // 6: lockvault.api.Machine.delivery:type_name -> lockvault.api.Delivery
-	0,  // 7: lockvault.api.Orders.jobs:type_name -> lockvault.api.Job
-	6,  // 8: lockvault.api.Orders.forgotten:type_name -> lockvault.api.JobState
-	7,  // 9: lockvault.api.Machines.machines:type_name -> lockvault.api.Machine
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 5: lockvault.api.JobState.spells:type_name -> lockvault.api.FailureSpell
+	6,  // 6: lockvault.api.Machine.jobs:type_name -> lockvault.api.JobState
+	9,  // 7: lockvault.api.Machine.delivery:type_name -> lockvault.api.Delivery
+	0,  // 8: lockvault.api.Orders.jobs:type_name -> lockvault.api.Job
+	6,  // 9: lockvault.api.Orders.forgotten:type_name -> lockvault.api.JobState
+	8,  // 10: lockvault.api.Machines.machines:type_name -> lockvault.api.Machine
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_jobs_proto_init() }
@@ -1169,14 +1290,14 @@ func file_internal_protocol_api_jobs_proto_init() {
 		return
 	}
 	file_internal_protocol_api_ticket_proto_init()
-	file_internal_protocol_api_jobs_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_protocol_api_jobs_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_jobs_proto_rawDesc), len(file_internal_protocol_api_jobs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,9 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/planfile"
 )
 
+// allDay is the window of a job that says only how often it runs.
+const allDay = "00:00-24:00"
+
 // Read returns the job in a file, under a name.
 func Read(name, file string) (*api.Job, error) {
 	return planfile.Read(file, func(raw []byte) (*api.Job, error) { return parse(name, raw) })
@@ -33,38 +36,29 @@ func parse(name string, raw []byte) (*api.Job, error) {
 		return planfile.Text(func(value string) error { *into = value; return check(value) })
 	}
 	var terms Terms
+	var days []string
 	err = planfile.Fields(top, map[string]func(*yaml.Node) error{
-		"sources": list(&j.Sources, severalSources, func(pattern string) error { return policy.CheckPatterns([]string{pattern}) }),
-		"paths":   list(&j.Paths, severalPaths, checkPath), "image": text(&j.Image, checkPath),
+		"sources": list(&j.Sources, severalSources, checkTypedSource),
+		"paths":   list(&j.Paths, severalPaths, checkTypedPath), "image": text(&j.Image, checkTypedPath),
 		"command": text(&j.Command, checkName), "file": text(&j.File, checkName),
 		"exclude":        list(&j.Exclude, severalPatterns, func(string) error { return nil }),
 		"exclude-caches": planfile.Switch(&j.ExcludeCaches), "one-file-system": planfile.Switch(&j.OneFileSystem),
 		"window": text(&j.Window, terms.setWindow), "rate": text(&j.Rate, terms.Rate.Set),
 		"keep": text(&j.Keep, terms.Keep.Set), "lock": text(&j.Lock, terms.Lock.Set),
-		"snapshot": planfile.Switch(&j.Snapshot), "park": planfile.Switch(&j.Park),
+		"snapshot": planfile.Switch(&j.Snapshot), "park": func(n *yaml.Node) error {
+			err := planfile.Switch(&j.Park)(n)
+			j.NoPark = !j.Park
+			return err
+		},
+		"every": text(&j.Every, terms.setEvery), "days": planfile.List(&days, terms.addDayList),
 	})
+	if j.Days = terms.dayList(); j.Every != "" && j.Window == "" {
+		j.Window = allDay
+	}
 	if err == nil {
 		_, err = Check(j)
 	}
 	return j, err
-}
-
-// These match an item that was most likely meant as several.
-var (
-	severalSources  = regexp.MustCompile(`[\s,;]`)
-	severalPaths    = regexp.MustCompile(`[\s,;](/|[A-Za-z]:[\\/])`)
-	severalPatterns = regexp.MustCompile(`[,;]\s|\s[/*]`)
-)
-
-// list is planfile.List, but takes such an item only in quotes within a list.
-func list(into *[]string, several *regexp.Regexp, check func(string) error) func(*yaml.Node) error {
-	return func(n *yaml.Node) error {
-		isMistyped := func(item *yaml.Node) bool { return item.Style == 0 && several.MatchString(item.Value) }
-		if several.MatchString(n.Value) || slices.ContainsFunc(n.Content, isMistyped) {
-			return errors.New("several go in brackets with commas, as in [a, b]; if it is one, write ['a b']")
-		}
-		return planfile.List(into, check)(n)
-	}
 }
 
 // Terms are those parts of a job that it holds as text.

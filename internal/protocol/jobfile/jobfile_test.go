@@ -22,7 +22,40 @@ func TestAFileFromWindowsReadsLikeAPlainOne(t *testing.T) {
 	require.True(t, job.Park)
 }
 
+func TestAJobThatSaysOnlyHowOftenItRunsHasAllDay(t *testing.T) {
+	for _, days := range []string{"Mon-Fri", "[mon, tue, wednesday, thurs, fri]", "mon, tue, wed - fri"} {
+		job, err := parse("job", []byte("sources: a\npaths: /a\nevery: 4h\npark: no\ndays: "+days))
+		require.NoError(t, err)
+		require.Equal(t, []string{"mon", "tue", "wed", "thu", "fri"}, job.Days)
+		require.Equal(t, "00:00-00:00 every 4h on mon,tue,wed,thu,fri", ScheduleOf(job).String())
+		require.True(t, job.NoPark)
+	}
+}
+
+func TestZ20_ADoubtfulItemIsTakenInQuotesWithinAList(t *testing.T) {
+	job, err := parse("job", []byte(head+"paths: /a\nexclude:\n- '-x'\n- 'a,b'\n- a.{o,so}\n- x[,;]y\n"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"-x", "a,b", "a.{o,so}", "x[,;]y"}, job.Exclude)
+}
+
+func TestANameHasUpTo64Letters(t *testing.T) {
+	require.NoError(t, checkName(strings.Repeat("é", 64)))
+	require.Error(t, checkName(strings.Repeat("a", 65)))
+}
+
 var mistakes = map[string]string{
+	head + "paths: /a\nexclude:\n  - a\n  - *tmp\n":      "line 6: a value that starts with * needs quotes",
+	head + "paths: /a\nexclude: [a.{o,so}]\nkeep: 1d\n":  "line 4: a value with { or [ needs quotes",
+	head + "paths: /a\nexclude:\n- a\n- [0-9]*.log\n":    "line 6: a value with { or [ needs quotes",
+	head + "paths: /a\nexclude: {a,b}.o\n":               "line 4: a value with { or [ needs quotes",
+	head + "paths: /a\nexclude: [*.{o,so}]\n":            "line 4: a value that starts with * needs quotes",
+	head + "paths: /a\nexclude: tmp,cache\n":             `line 4: "tmp,cache": several go in brackets`,
+	head + "paths: [/home/*/Documents]\n":                "line 3: \"/home/*/Documents\": a path is no pattern",
+	"window: 1:00-2:00\npaths: /a\nsources:\n  -web1\n":  `line 4: "-web1": a list's dash needs a space`,
+	head + "paths: /a\nevery: 1d\n":                      `give only a "window" and "days"`,
+	head + "paths: /a\nevery: 4\n":                       "line 4",
+	head + "paths: /a\ndays: [1, 5]\n":                   "line 4: \"1\": days read like",
+	"sources: a\npaths: /a\ndays: sun\n":                 `needs a "window"`,
 	head:                                                 `exactly one of "paths"`,
 	head + "paths: /a\nimage: /b\n":                      `exactly one of "paths"`,
 	head + "path: /a\n":                                  `line 3: unknown key "path"`,

@@ -70,6 +70,14 @@ func (s *Schedule) setEvery(text string) error {
 	return nil
 }
 
+// addDayList reads what addDays does, several times over with commas between.
+func (s *Schedule) addDayList(text string) (err error) {
+	for days := range strings.SplitSeq(text, ",") {
+		err = cmp.Or(err, s.addDays(days))
+	}
+	return err
+}
+
 // addDays reads a day, or a range such as mon-fri.
 func (s *Schedule) addDays(text string) error {
 	from, to, isRange := strings.Cut(strings.ReplaceAll(text, "–", "-"), "-")
@@ -116,4 +124,18 @@ func (s Schedule) String() string {
 		text += " on " + strings.Join(s.dayList(), ",")
 	}
 	return text
+}
+
+// IsRarerThan reports whether a schedule leaves out one of another's days, or has fewer runs on a day.
+func (s Schedule) IsRarerThan(other Schedule) bool {
+	const allDays = 1<<daysPerWeek - 1
+	return cmp.Or(other.Days, allDays)&^cmp.Or(s.Days, allDays) != 0 || s.runsPerWindow() < other.runsPerWindow()
+}
+
+func (s Schedule) runsPerWindow() int64 {
+	if s.Every == 0 {
+		return 1
+	}
+	opens, closes := s.Window.LastOpened(time.Unix(0, 0).UTC())
+	return int64((closes.Sub(opens) + s.Every - 1) / s.Every)
 }

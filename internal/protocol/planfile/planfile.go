@@ -49,7 +49,12 @@ func Parse(raw []byte) (*yaml.Node, error) {
 	return document.Content[0], nil
 }
 
-var bareStar = regexp.MustCompile(`[ \[]\*(\W|$)`)
+var (
+	bareStar      = regexp.MustCompile(`[ \[]\*(\W|$)`)
+	unknownAnchor = regexp.MustCompile(`unknown anchor '(.*)' referenced`)
+	// bareBracket matches a bracket that opens within a value of a list in brackets, or that opens a value and closes before its end.
+	bareBracket = regexp.MustCompile(`(?m)[:-] +(\[[^'"#\n]*[^\s,\['"#][\[{]|[\[{][^'"#\n]*[\]}][^\s,\]}])`)
+)
 
 // locate mends some of the YAML library's messages: it leaves out the line if that is the
 // first, names no character, and blames a later line for a space that was pasted from a web page.
@@ -62,6 +67,14 @@ func locate(err error, raw []byte) error {
 	}
 	if at := bareStar.FindIndex(raw); at != nil && strings.Contains(err.Error(), "alphabetic or numeric") {
 		return fmt.Errorf("line %d: a value that starts with * needs quotes", config.LineAt(raw, at[0]))
+	}
+	if anchor := unknownAnchor.FindStringSubmatch(err.Error()); anchor != nil {
+		if at := regexp.MustCompile(`(?m)^[^#\n]*[ \[,]\*` + regexp.QuoteMeta(anchor[1])).FindIndex(raw); at != nil {
+			return fmt.Errorf("line %d: a value that starts with * needs quotes", config.LineAt(raw, at[0]))
+		}
+	}
+	if at := bareBracket.FindIndex(raw); at != nil && strings.Contains(err.Error(), "did not find expected") {
+		return fmt.Errorf("line %d: a value with { or [ needs quotes", config.LineAt(raw, at[0]))
 	}
 	if bytes.HasPrefix(raw, []byte("```")) {
 		return errors.New("line 1: leave out the lines with ```")

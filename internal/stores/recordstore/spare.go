@@ -16,7 +16,8 @@ var pullSpareCall = wire.NewMethod[PullRequest, PullReply]("records.pull-spare",
 // OpenSpare opens that copy. It follows the node's own log, and takes nothing below level 3.
 func OpenSpare(config ReplicaConfig, level func() vault.Level) (*Replica, error) {
 	kinds := func(kind record.Kind) bool {
-		return level() >= vault.GuardLevel && !kind.OnNodes() && kind != record.JobRun // those are many, and protect nothing
+		asksForRun := kind == record.JobRun || kind == record.RunRequest // those are many, and protect nothing
+		return level() >= vault.GuardLevel && !kind.OnNodes() && !asksForRun
 	}
 	return open(config, scope{kinds, "spare-records", pullSpareCall})
 }

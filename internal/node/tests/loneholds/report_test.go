@@ -44,7 +44,7 @@ func TestV12_TheReportHasWhatEitherSiteTookAloneOrSaysThatItIsPartial(t *testing
 		c.StopSite(nodetest.East)
 		requireReport("", 2, 1, 1)
 		require.Contains(t, c.Status().Advice.Works, "leaves out any which east has parked")
-		require.ErrorContains(t, c.Client("west").RunJobs(c.Ctx, "web"), "needs both sites")
+		require.ErrorContains(t, c.Client("west").RemoveJob(c.Ctx, "web"), "needs both sites")
 		c.Boot(c.At(nodetest.East))
 		c.Heal()
 		time.Sleep(nodetest.SettleTime) // until every node has called its twin again
