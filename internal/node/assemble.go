@@ -23,6 +23,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/details"
 	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/node/gateway"
+	"github.com/lockvault/lockvault/internal/node/identify"
 	"github.com/lockvault/lockvault/internal/node/images"
 	"github.com/lockvault/lockvault/internal/node/jobs"
 	"github.com/lockvault/lockvault/internal/node/objects"
@@ -344,6 +345,7 @@ func (n *node) openCatalog() (err error) {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, ConfirmMap: n.settings.ConfirmForRemoval, UpdateMap: n.settings.Update,
 		Guard: n.guard,
 	})
+	identify.Register(identify.Config{Peers: n.gated, Log: n.rebuild.Settled(), Keys: n.keys, Logger: n.logger})
 	cleaner, err := cleanup.New(cleanup.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Retention: keeper, Packs: n.repair,
 		SpaceIsLow: n.packs.SpaceIsLow, NoteUnkept: n.rebuild.NoteUnkept, Closings: cases.Closings,

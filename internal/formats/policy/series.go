@@ -3,75 +3,74 @@ package policy
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
-	"regexp"
+	"maps"
 	"slices"
-	"time"
 )
 
-// A series is the backups of one source that name the same paths or stream. One machine may save /etc by a timer
-// and two dumps from cron, and none of the three can stand in for another (R17).
+// A series is the backups of one source that name the same paths, or the same stream and job.
+// One machine may save /etc by a timer and two dumps from cron, and none of the three can stand in for another (R17).
 
-// dateSlack is how far from its commit a date in a backup's path may be, and still be that run's own.
-const dateSlack = 3 * day
-
-// startSlack is how long before a run's start a shell may have read the clock to make its name.
-const startSlack = 10 * time.Second
-
-// timeOfDay matches what may be a time, such as _23:30 or T233059. Its groups are that, and the byte after it.
-const timeOfDay = `([-_.T ]?(?:[01]\d|2[0-3])[-:.]?[0-5]\d(?:[-:.]?[0-5]\d)?)(\D|$)`
-
-// dateInName matches 2027-01-08 or 20270108, with any time of day that follows.
-var dateInName = regexp.MustCompile(`(2\d{3})[-_.]?(\d\d)[-_.]?(\d\d)(?:` + timeOfDay + `)?`)
-
-var notDigits = regexp.MustCompile(`\D`)
-
-// isStart reports whether the digits after a date name the run's own start. They are then most likely a time of day,
-// though a ward's number or a port may be equal to it.
-func isStart(date time.Time, written string, started time.Time) bool {
-	named := date.Format("20060102") + notDigits.ReplaceAllString(written, "")
-	for _, clock := range []time.Time{started, started.UTC()} {
-		earliest, latest := clock.Add(-startSlack).Format("20060102150405"), clock.Format("20060102150405")
-		if earliest[:len(named)] <= named && named <= latest[:len(named)] {
-			return true
+// withSeriesApart returns the backups with a new number for each series that shares its own with another.
+// Those whose records lack the rest of the tag may be of either, so they keep the old number for themselves.
+func withSeriesApart(backups []Backup) []Backup {
+	rests, shared, taken := map[uint32][]byte{}, map[uint32]bool{}, map[uint32]bool{0: true}
+	for _, b := range backups {
+		taken[b.Series] = true
+		if len(b.SeriesRest) == 0 {
+			continue
 		}
+		if rest, known := rests[b.Series]; known && !bytes.Equal(rest, b.SeriesRest) {
+			shared[b.Series] = true
+		}
+		rests[b.Series] = b.SeriesRest
 	}
-	return false
-}
-
-// SeriesName returns bytes that are equal for the backups of one series.
-// It leaves out the run's own date, so that "db-2027-01-08.sql" continues "db-2027-01-07.sql".
-// now is the servers' time. started is when the run began, by the client's clock and in its zone.
-func SeriesName(paths [][]byte, now, started time.Time) []byte {
-	return undatedName(paths, now, func(date time.Time, digits string) bool { return isStart(date, digits, started) })
-}
-
-// StrandName is SeriesName without its guess: it leaves out only a time of day that is written with a T or a colon.
-func StrandName(paths [][]byte, now time.Time) []byte {
-	return undatedName(paths, now, func(time.Time, string) bool { return false })
-}
-
-func undatedName(paths [][]byte, now time.Time, isTime func(date time.Time, digits string) bool) (name []byte) {
-	undated := make([][]byte, len(paths))
-	for i, path := range paths {
-		undated[i] = dateInName.ReplaceAllFunc(path, func(found []byte) []byte {
-			groups := dateInName.FindSubmatch(found)
-			date, err := time.Parse("20060102", string(bytes.Join(groups[1:4], nil)))
-			if err != nil || now.Sub(date).Abs() > dateSlack {
-				return found
+	if len(shared) == 0 {
+		return backups
+	}
+	apart, numbers, spare := slices.Clone(backups), map[string]uint32{}, uint32(0)
+	for i, b := range backups {
+		if !shared[b.Series] || len(b.SeriesRest) == 0 {
+			continue
+		}
+		if numbers[string(b.SeriesRest)] == 0 {
+			for taken[spare] {
+				spare++
 			}
-			digits, after := groups[4], groups[5]
-			if bytes.ContainsAny(digits, "T:") || isTime(date, string(digits)) {
-				digits = nil
-			}
-			return slices.Concat([]byte{0}, digits, after) // no path has a zero
-		})
+			numbers[string(b.SeriesRest)], taken[spare] = spare, true
+		}
+		apart[i].Series = numbers[string(b.SeriesRest)]
 	}
-	slices.SortFunc(undated, bytes.Compare)
-	for _, path := range undated {
-		name = append(binary.AppendUvarint(name, uint64(len(path))), path...)
+	return apart
+}
+
+// spareUnidentified expires nothing in a series that may mix several jobs, while a record of it does not name its job.
+// Two databases may have been dumped under one name, or one job's alarm may have been hidden by another job.
+func spareUnidentified(backups []Backup, fates []Fate) {
+	mixed := mayMixJobs(backups)
+	for i, b := range backups {
+		fates[i].Expire = fates[i].Expire && !mixed[b.Series]
 	}
-	return name
+}
+
+// mayMixJobs finds the series of streams, and those with several sets of filters, that have an unidentified backup.
+func mayMixJobs(backups []Backup) map[uint32]bool {
+	unidentified, mixed, lastOf := map[uint32]bool{}, map[uint32]bool{}, map[uint32]Line{}
+	for _, b := range backups {
+		if !b.counts() {
+			continue
+		}
+		unidentified[b.Series] = unidentified[b.Series] || b.Unidentified
+		mixed[b.Series] = mixed[b.Series] || b.Stream
+		if b.OmitsUnknown {
+			continue
+		}
+		if last, known := lastOf[b.Series]; known && !last.Same(b.line()) {
+			mixed[b.Series] = true
+		}
+		lastOf[b.Series] = b.line()
+	}
+	maps.DeleteFunc(mixed, func(series uint32, _ bool) bool { return !unidentified[series] })
+	return mixed
 }
 
 // spareSeries keeps, besides what fates keep of the whole source, what the rules would keep of each series alone,

@@ -26,8 +26,7 @@ func spareNormal(backups []Backup, fates []Fate) {
 		if alarm, raised := b.alarmSince(lastSeen); raised {
 			window := AlarmWindow - max(b.Created.Sub(alarm), 0)
 			for _, at := range slices.Concat(last, b.replaced(backups[:i]), []int{i}) {
-				earlier := backups[at]
-				fates[at].Age = max(fates[at].Age, window+max(b.Created.Sub(earlier.Created), earlier.Counted-b.Counted, 0))
+				fates[at].Age = max(fates[at].Age, window+b.since(backups[at]))
 			}
 		}
 		if b.counts() {

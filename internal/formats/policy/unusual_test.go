@@ -40,7 +40,8 @@ func keepsLastNormal(t *testing.T, unusualIsErased bool) {
 		}
 		kept = left
 		if night >= attack {
-			require.Equal(t, night < attack+30, kept[0].Created.Equal(start.AddDate(0, 0, lastNormal)), "night %d", night)
+			// It has the place of each day until the thirtieth, and the policy keeps two days.
+			require.Equal(t, night < attack+30+2, kept[0].Created.Equal(start.AddDate(0, 0, lastNormal)), "night %d", night)
 			require.LessOrEqual(t, len(kept), 4)
 		}
 	}

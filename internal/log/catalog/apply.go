@@ -201,6 +201,8 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, m.adoptPart(id, op.AdoptPart)
 	case *Command_Revise:
 		return nil, m.revise(id, op.Revise)
+	case *Command_Identify:
+		return nil, m.identify(id, op.Identify)
 	}
 	if id.Home() == m.at.Site {
 		return m.runAtHome(id, c)

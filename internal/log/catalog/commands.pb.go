@@ -82,6 +82,7 @@ type Command struct {
 	//	*Command_HoldAlone
 	//	*Command_MergeHolds
 	//	*Command_Release
+	//	*Command_Identify
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -546,6 +547,15 @@ func (x *Command) GetRelease() *Release {
 	return nil
 }
 
+func (x *Command) GetIdentify() *Identity {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Identify); ok {
+			return x.Identify
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -737,6 +747,11 @@ type Command_Release struct {
 	Release *Release `protobuf:"bytes,70,opt,name=release,proto3,oneof"`
 }
 
+type Command_Identify struct {
+	// Level 4, at either, for a backup that was recorded below that level.
+	Identify *Identity `protobuf:"bytes,1000,opt,name=identify,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Op() {}
 
 func (*Command_Begin) isCommand_Op() {}
@@ -822,6 +837,8 @@ func (*Command_HoldAlone) isCommand_Op() {}
 func (*Command_MergeHolds) isCommand_Op() {}
 
 func (*Command_Release) isCommand_Op() {}
+
+func (*Command_Identify) isCommand_Op() {}
 
 // Batch runs commands one after another. Its result is a Results.
 type Batch struct {
@@ -3419,7 +3436,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xc9\x13\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\x85\x14\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12\x1a\n" +
@@ -3478,7 +3495,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"hold_alone\x18\xd2\x03 \x01(\v2\x1b.lockvault.catalog.LoneHoldH\x00R\tholdAlone\x12@\n" +
 	"\vmerge_holds\x18\xd3\x03 \x01(\v2\x1c.lockvault.catalog.LoneHoldsH\x00R\n" +
 	"mergeHolds\x126\n" +
-	"\arelease\x18F \x01(\v2\x1a.lockvault.catalog.ReleaseH\x00R\areleaseB\x04\n" +
+	"\arelease\x18F \x01(\v2\x1a.lockvault.catalog.ReleaseH\x00R\arelease\x12:\n" +
+	"\bidentify\x18\xe8\a \x01(\v2\x1b.lockvault.catalog.IdentityH\x00R\bidentifyB\x04\n" +
 	"\x02opB\b\n" +
 	"\x06_fenceB\b\n" +
 	"\x06_heard\"?\n" +
@@ -3723,12 +3741,13 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*audit.Event)(nil),   // 46: lockvault.audit.Event
 	(*LoneHold)(nil),      // 47: lockvault.catalog.LoneHold
 	(*LoneHolds)(nil),     // 48: lockvault.catalog.LoneHolds
-	(*Backup)(nil),        // 49: lockvault.catalog.Backup
-	(*Size)(nil),          // 50: lockvault.catalog.Size
-	(*Refusal)(nil),       // 51: lockvault.catalog.Refusal
-	(*History)(nil),       // 52: lockvault.catalog.History
-	(*Wrap)(nil),          // 53: lockvault.catalog.Wrap
-	(*audit.Seal)(nil),    // 54: lockvault.audit.Seal
+	(*Identity)(nil),      // 49: lockvault.catalog.Identity
+	(*Backup)(nil),        // 50: lockvault.catalog.Backup
+	(*Size)(nil),          // 51: lockvault.catalog.Size
+	(*Refusal)(nil),       // 52: lockvault.catalog.Refusal
+	(*History)(nil),       // 53: lockvault.catalog.History
+	(*Wrap)(nil),          // 54: lockvault.catalog.Wrap
+	(*audit.Seal)(nil),    // 55: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	41, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
@@ -3770,51 +3789,52 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	47, // 36: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
 	48, // 37: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
 	35, // 38: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	0,  // 39: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 40: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	43, // 41: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 42: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	49, // 43: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 44: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	41, // 45: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	14, // 46: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
-	13, // 47: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
-	50, // 48: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
-	17, // 49: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	19, // 50: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 51: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	51, // 52: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	42, // 53: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	51, // 54: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	42, // 55: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	49, // 56: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 57: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	23, // 58: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	49, // 59: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	49, // 60: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	51, // 61: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	52, // 62: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	49, // 63: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	53, // 64: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	46, // 65: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	30, // 66: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	54, // 67: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	49, // 68: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 69: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	46, // 70: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	42, // 71: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	46, // 72: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	34, // 73: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	7,  // 74: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
-	53, // 75: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
-	14, // 76: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
-	39, // 77: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
-	46, // 78: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	49, // 39: lockvault.catalog.Command.identify:type_name -> lockvault.catalog.Identity
+	0,  // 40: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 41: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	43, // 42: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	7,  // 43: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	50, // 44: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 45: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	41, // 46: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	14, // 47: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	13, // 48: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
+	51, // 49: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	17, // 50: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	19, // 51: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	10, // 52: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	52, // 53: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	42, // 54: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	52, // 55: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	42, // 56: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	50, // 57: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 58: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	23, // 59: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	50, // 60: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	50, // 61: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	52, // 62: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	53, // 63: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	50, // 64: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	54, // 65: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	46, // 66: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	30, // 67: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	55, // 68: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	50, // 69: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 70: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	46, // 71: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	42, // 72: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	46, // 73: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	34, // 74: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	7,  // 75: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
+	54, // 76: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
+	14, // 77: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
+	39, // 78: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
+	46, // 79: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -3867,6 +3887,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_HoldAlone)(nil),
 		(*Command_MergeHolds)(nil),
 		(*Command_Release)(nil),
+		(*Command_Identify)(nil),
 	}
 	file_internal_log_catalog_commands_proto_msgTypes[10].OneofWrappers = []any{}
 	file_internal_log_catalog_commands_proto_msgTypes[27].OneofWrappers = []any{

@@ -42,9 +42,9 @@ type Candidate struct {
 	Stored   *Stored
 	Unstored *Unstored
 
-	series, strand uint32
-	filters        policy.Omissions
-	compared       catalog.Comparison
+	identity *catalog.Identity
+	filters  policy.Omissions
+	compared catalog.Comparison
 }
 
 // Stored describes a candidate whose chunks and key its own upload has made durable.
@@ -70,13 +70,13 @@ type Unstored struct {
 // Compare finds the candidate's line, and holds its tree against the earlier backups there (R17, R30). It comes before Commit.
 func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Surveyed) (err error) {
 	source, now := b.Upload.Source, c.Clock.Now()
-	b.series, b.strand = c.Keys.Series(source, b.Manifest, now)
+	b.identity = c.Keys.Identify(source, b.Manifest, now)
 	b.filters = c.Keys.Filters(source, b.Manifest, now)
 	if b.Once || b.Manifest.Object != nil {
 		return nil
 	}
 	b.compared, err = c.Comparer.Compare(ctx, compare.Newcomer{
-		Surveyed: sound, Source: source, Series: b.series, Manifest: b.Manifest, Filters: b.filters,
+		Surveyed: sound, Source: source, Series: b.identity.Series, Manifest: b.Manifest, Filters: b.filters,
 		Deserted: b.Deserted, Incomplete: b.Incomplete,
 	})
 	return err
@@ -95,7 +95,7 @@ func (c *Committer) describe(b *Candidate, key *vault.BackupKey) (twin.Commit, e
 	manifest.Root = b.Root.Append(nil)
 	plain, err := manifest.MarshalVT()
 	return twin.Commit{
-		Series: b.series, Strand: b.strand, Filters: b.filters, HasMounts: compare.HasMounts(manifest), Compared: b.compared,
+		Identity: b.identity, Filters: b.filters, HasMounts: compare.HasMounts(manifest), Compared: b.compared,
 		LogicalBytes: b.Summary.LogicalBytes, Files: b.Summary.Files,
 		SealedManifest: keys.Seal(key, b.Upload.ID(), plain), NameHash: c.Keys.StreamHash(b.Upload.Source, manifest),
 		Incomplete: b.Incomplete, AllowEmpty: b.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),

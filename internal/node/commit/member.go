@@ -91,8 +91,8 @@ func (m *member) Commit(ctx context.Context, root vault.Ref, refs refset.Set, ke
 	if err != nil {
 		return nil, err
 	}
-	b.series, b.strand = c.Keys.Series(b.Upload.Source, b.Manifest, time.UnixMilli(date))
-	if b.compared.Last.GetSeries() != b.series { // this node's clock is wrong by days
+	b.identity = c.Keys.Identify(b.Upload.Source, b.Manifest, time.UnixMilli(date))
+	if b.compared.Last.GetSeries() != b.identity.Series { // this node's clock is wrong by days
 		b.compared = catalog.Comparison{}
 	}
 	record, err := c.describe(b, key)

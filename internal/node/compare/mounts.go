@@ -41,7 +41,7 @@ func (s *Service) sourceMounts(ctx context.Context, source string) *api.Manifest
 // It fails while they are only out of reach, unless the backup is to be parked: it then names the backup that has them,
 // and each later one does so until that can be opened. A key that is lost must not stop the source's backups.
 func (s *Service) seriesMounts(ctx context.Context, request *api.BeginRequest, reply *api.BeginReply) (*api.Coverage, error) {
-	series, _ := s.Keys.Series(request.Source, request.Outline, s.Clock.Now())
+	series := s.Keys.Identify(request.Source, request.Outline, s.Clock.Now()).Series
 	for last := range s.latest(request.Source, series) {
 		if parent := reply.ParentManifest; parent != nil && bytes.Equal(last.Id, reply.Parent) && parent.Coverage.GetMountsOf() == nil {
 			break

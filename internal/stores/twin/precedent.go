@@ -21,7 +21,7 @@ var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.pre
 // It calls other cells only for a source's first backup in this one, if the source may have had another cell or the backup is empty.
 // The first of a series in this cell looks for that series in the source's other cells.
 func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error {
-	stream, allowEmpty, series := c.Stream, c.AllowEmpty, c.Series
+	stream, allowEmpty, series := c.Stream, c.AllowEmpty, b.Series
 	if b.Independent { // it is compared with nothing, and only learns its source's age
 		allowEmpty, series = true, 0
 	}
