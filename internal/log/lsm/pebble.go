@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -23,8 +22,6 @@ const (
 	// A store of hashes reads all its files alike, so it keeps more.
 	openFiles     = 64
 	openHashFiles = 1000
-	// compactionPause follows a failure, which Pebble would repeat at once for as long as the disk is full.
-	compactionPause = time.Second
 )
 
 func (s *Store) pebbleOptions() *pebble.Options {
@@ -33,12 +30,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{s},
 		MemTableStopWritesThreshold: 16, L0CompactionThreshold: 16, L0StopWritesThreshold: 64,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if vault.KindOf(s.report(err)) != vault.Damaged && s.Err() == nil {
-					time.Sleep(compactionPause)
-				}
-			},
-			DataCorruption: func(pebble.DataCorruptionInfo) {}, // the failed read reports it
+			BackgroundError: func(err error) { _ = s.report(err) },
+			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // the failed read reports it
 		},
 	}
 	// Records are mostly IDs and ciphertext.
@@ -48,11 +41,12 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		options.MaxOpenFiles = openHashFiles
 	} else {
 		options.MaxOpenFiles = openFiles
-		options.Levels[0].BlockSize, options.LBaseMaxBytes, options.DisableTableStats = blockBytes, 1<<30, true
+		options.Levels[0].BlockSize, options.LBaseMaxBytes = blockBytes, 1<<30
 	}
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on the WAL
 	// The default one wakes ten times a second to notice a change in a limit that is fixed here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	backOff(s.life, options)
 	options.EnsureDefaults()
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1
