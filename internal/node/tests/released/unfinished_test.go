@@ -20,11 +20,17 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// testdata/make-unfinished-store wrote this archive.
-func TestWorkThatRelease060BeganIsFinished(t *testing.T) {
+func TestWorkThatAnEarlierReleaseBeganIsFinished(t *testing.T) {
+	for _, release := range scriptedReleases {
+		t.Run(release, func(t *testing.T) { requireWorkFinishes(t, "store-"+release+"-unfinished.tar.gz") })
+	}
+}
+
+// requireWorkFinishes checks what testdata/make-unfinished-store wrote.
+func requireWorkFinishes(t *testing.T, archive string) {
 	for name, finish := range map[string]bool{"before the upgrade is finished": false, "after it": true} {
 		t.Run(name, func(t *testing.T) {
-			dir := unpack(t, "store-0.6.0-unfinished.tar.gz")
+			dir := unpack(t, archive)
 			synctest.Test(t, func(t *testing.T) {
 				sleepUntilWritten(t, dir) // approvals last a week
 				s := startStore(t, dir)

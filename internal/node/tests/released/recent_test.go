@@ -22,9 +22,17 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// testdata/make-store wrote this archive. Only the east has its parked backup, its hold and one of its revocations.
-func TestTheStoreOfRelease060OpensWhole(t *testing.T) {
-	dir := unpack(t, "store-0.6.0.tar.gz")
+// scriptedReleases are those whose stores the scripts in testdata wrote.
+var scriptedReleases = []string{"0.6.0", "0.7.0"}
+
+func TestTheStoresOfRecentReleasesOpenWhole(t *testing.T) {
+	for _, release := range scriptedReleases {
+		t.Run(release, func(t *testing.T) { requireWholeStore(t, unpack(t, "store-"+release+".tar.gz")) })
+	}
+}
+
+// requireWholeStore checks what testdata/make-store wrote. Only the east has its parked backup, its hold and one of its revocations.
+func requireWholeStore(t *testing.T, dir string) {
 	var facts struct {
 		Erased          client.BackupID
 		Redacted, Noise string
