@@ -1,6 +1,6 @@
 # C48: A lost terminal committed a cut-off dump
 
-Partly fixed. No cut-off dump is committed, but a hang-up still fails one that could have gone on.
+Fixed, but for a known limit. No cut-off dump is committed, and a hang-up fails one that could have gone on.
 
 [I13](I13-bad-jobs-and-nohup.md) tells of a further attempt, which committed a cut-off dump and was undone.
 
@@ -25,3 +25,5 @@ A further attempt was narrower. Under `nohup`, and with no pipe inherited, the c
 With the real programs, a plain dump then kept all of its 40 rows, and `cat <(dump)` still failed. But `dump >fifo & nohup lockvault backup -- cat fifo` committed 19 rows with exit 0. It was not kept.
 
 **Tests.** `TestR17_AHangUpNeverCutsADumpShort`, `TestAJobInASessionOfItsOwnOutlivesHangUps` and `TestKnownBug_C48AHangUpFailsADumpThatCouldHaveGoneOn`.
+
+**Checked again for 0.8.0.** The proof holds for a pipe. For a command it holds as long as the backup does not trace what the command opens: `cat fifo` gives the same bytes, signal and exit code whether its feeder finished or was hung up.

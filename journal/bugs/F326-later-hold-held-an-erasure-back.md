@@ -1,6 +1,6 @@
 # F326: A hold that old machines take alone holds an earlier erasure back
 
-Open. No fix is safe.
+A known limit. No fix is safe.
 
 **Found by** a tester (a model), under random faults and then with a script.
 
@@ -14,3 +14,5 @@ Open. No fix is safe.
 Passing over holds that a cell takes before it has met its twin was not built. It would pass over the hold in both orders.
 
 **Tests.** `TestKnownBug_F326_ALoneHoldOnOldMachinesHoldsBackAnEarlierErasure`. `TestF326_ALoneHoldHoldsBackTheErasureOfAHistoryThatHadLostIt` has the other order.
+
+**Checked again for 0.8.0.** The argument needs only that a site cannot tell an image from its own disks, and that clocks may be wrong by more than the two lives lie apart. A third place would not help: a hold that is taken alone must not wait for one. The erased backup is served to nobody meanwhile, so promise 3 stands, and only the key's destruction waits for an officer.

@@ -1,6 +1,6 @@
 # J8: Erased bytes outstayed the receipt's date, and some key shards stay
 
-Partly fixed. A parked backup no longer keeps its erased parent's chunks. Shards of an upload that no log remembers still stay.
+Fixed, but for a known limit. A parked backup no longer keeps its erased parent's chunks. Shards of an upload that no log remembers still stay.
 
 **Found by** a tester of parking (a model), with `erased-bytes-stay-beside-a-waiting-parked-backup`. The shards were seen by the simulation (`forward` 19818) and the recorded check (13004, 13104).
 
@@ -32,3 +32,5 @@ Such shards open nothing by themselves: they are random, and only unwrap a key t
 | A new command for that word | It does what wiping the lost disks does, and can destroy a key by mistake. |
 
 Seed 19818 was run six times on the code of 0.6.0 and passed each time, so it has not been traced. By reading, each step that closes a group's secrets also writes the group's tombstone, by which a restarted node destroys its shards. So only a log that lacks the group can leave them.
+
+**Checked again for 0.8.0.** Steps 1 to 4 hold. Step 2 would fail if a commit waited until every holder of a shard had noted it, but a commit must go on with two nodes of a cell down, and a node that has not heard is then the rule.

@@ -1,6 +1,6 @@
 # L36: Closing a case fails a slow small backup of its sources
 
-Partly fixed. A closing waits for a slow small backup, unless that cannot open an upload within the closing's 2 seconds.
+Fixed, but for a known limit. A closing waits for a slow small backup, unless that cannot open an upload within the closing's 2 seconds.
 
 **Who found it.** A developer who attacked fixes that others had written.
 
@@ -22,9 +22,11 @@ A small backup whose source hangs now holds a closing up, as a large one does, a
 2. A closed case promises that no backup which was running holds its paths. So such a backup must be searched, or refused.
 3. A closed case has forgotten its paths, so it cannot be searched.
 
-To commit it and reopen the case, as for a parked backup that returns, would break step 2 to save one retry. A parked backup may be the only copy, and this one's source is still there. To read the source again by itself would hide that the command began before the closing, and a stream cannot be read twice. For folders that is a choice and no proof, so the bug stays listed.
+To commit it and reopen the case, as for a parked backup that returns, would break step 2 to save one retry. A parked backup may be the only copy, and this one's source is still there. To read the source again by itself would hide that the command began before the closing, and a stream cannot be read twice.
 
 **Built, and dropped.** The client was made to start again after such a closing. The known test then passed, and `TestASmallBackupThatReadBeforeACaseClosedIsNotMade` failed: a command that was running at the closing was committed unsearched. The client cannot tell a harmless backup from that one, by step 3.
 
 **Rejected.** Refusing stand-ins only as they arrive: their connections alone made a saturated night take half as long again (17 and 19 s, against 10 and 13).
 Keeping the paths, or hashes of them, for a while after the closing, to search the late backup. Its success or failure would let any machine of those sources test a guess at the paths.
+
+**Checked again for 0.8.0.** The three steps hold for folders too. A closed case promises something of every command that was running at the closing, and a second reading by that command cannot be searched any more than the first. Only a new command falls outside the promise, and exit 5 asks for just that.

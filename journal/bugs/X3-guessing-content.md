@@ -1,6 +1,6 @@
 # X3: A machine can find another's short, predictable content by guessing
 
-Partly fixed. A machine can no longer test guesses at an open case's paths; guessing content is still open. No fix is known, but none has been proved impossible either.
+Partly fixed. A machine can no longer test guesses at an open case's paths; guessing content is a known limit.
 
 **Who found it.** The review of 0.4.0.
 
@@ -29,3 +29,11 @@ A chunk is kept once, so a backup that holds one which was stored earlier must p
 | Forget an erased backup's chunks at once | Only cleanup knows which of them no other backup shares. `gc --wait` does that now. |
 
 **Test.** `TestKnownBug_X3_AMachineGuessesAnothersShortFile`, expected to fail.
+
+## Why no fix exists
+
+1. A client does not send a chunk that the cluster has from any source, and `new_bytes` says how much it had to send. Both are promised.
+2. Take two clusters that differ only in whether another source holds some content, and back that content up to each.
+3. By step 1 the two answers differ. So one backup tests one guess.
+
+The proof rests on step 1 alone. A store that had every client send everything, and hid its refs, would leak less. It would also have each of 40,000 laptops send the same system files. Only a source with a dedup secret of its own could opt out, and that is not built.
