@@ -402,7 +402,7 @@ func (n *node) openGateway() error {
 	}
 	quotas, err := quota.New(quota.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Size: n.packs.Size, Limits: n.quotas(), TwinHasParked: n.twin.TwinHasParked,
-		BegunIn: n.twin.BegunIn,
+		BegunIn: n.twin.BegunIn, Space: n.packs.Disk().Space,
 	})
 	if err != nil {
 		return err

@@ -105,5 +105,6 @@ func (c *Committer) describe(b *Candidate, key *vault.BackupKey) (twin.Commit, e
 
 // charged returns the candidate as its source's quota sees it.
 func (b *Candidate) charged() quota.Backup {
-	return quota.Backup{Upload: b.Upload, Refs: b.Summary.Refs, ParentRefs: b.ParentRefs, ManifestBytes: b.Manifest.SizeVT()}
+	locked := b.Upload.Lock != nil || b.Terms != nil && b.Terms.Lock != nil
+	return quota.Backup{Upload: b.Upload, Refs: b.Summary.Refs, ParentRefs: b.ParentRefs, ManifestBytes: b.Manifest.SizeVT(), Locked: locked}
 }

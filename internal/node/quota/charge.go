@@ -36,19 +36,21 @@ type Backup struct {
 	ManifestBytes    int
 	// Completes is the multipart upload whose parts it takes the place of, if any.
 	Completes []byte
+	// Locked means that it is committed with a lock.
+	Locked bool
 }
 
 // Charge returns what to record with a backup, or fails as Full if that is over its quota. It gives nil
 // for a source with none. Sizes come from the packs, since those in a tree are the client's word.
 // The log holds it against any backups that are committed meanwhile.
 func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error) {
-	limit := s.limitOf(b.Upload)
-	if limit == 0 {
-		return nil, nil
-	}
+	return s.chargeWithin(ctx, b, func(limit uint64) (*catalog.Charge, error) { return s.charge(ctx, b, limit) })
+}
+
+func (s *Service) charge(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
 	elsewhere, parked, err := s.usedAtBothSites(ctx, b.Source)
 	if err != nil {
-		return nil, s.note(b.Source, limit, err)
+		return nil, err
 	}
 	charge, err := s.judgeForBothSites(ctx, b, limit, elsewhere)
 	if vault.KindOf(err) == vault.Full && parked > 0 { // one that has been committed meanwhile has counted twice
@@ -56,7 +58,7 @@ func (s *Service) Charge(ctx context.Context, b Backup) (*catalog.Charge, error)
 			return nil, vault.Errorf(vault.Busy, "parked backups of %q are being committed", b.Source)
 		}
 	}
-	return charge, s.note(b.Source, limit, err)
+	return charge, err
 }
 
 func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64, elsewhere *api.Usage) (*catalog.Charge, error) {

@@ -15,10 +15,10 @@ import (
 // again at the commit. So if both sites park backups of one source, each may fill what was left of it.
 // The charge's allowance is the room for all of the source's parked backups.
 func (s *Service) ChargeParked(ctx context.Context, b Backup) (*catalog.Charge, error) {
-	limit := s.limitOf(b.Upload)
-	if limit == 0 {
-		return nil, nil
-	}
+	return s.chargeWithin(ctx, b, func(limit uint64) (*catalog.Charge, error) { return s.chargeParked(ctx, b, limit) })
+}
+
+func (s *Service) chargeParked(ctx context.Context, b Backup, limit uint64) (*catalog.Charge, error) {
 	beside, parked, err := s.usedBesideAccount(ctx, b.Source)
 	if err != nil {
 		return nil, err
@@ -27,7 +27,7 @@ func (s *Service) ChargeParked(ctx context.Context, b Backup) (*catalog.Charge, 
 	if err == nil {
 		charge.Allowance = &catalog.Allowance{Bytes: charge.Allowance.Bytes + parked + charge.RecordBytes() + charge.Added}
 	}
-	return charge, s.note(b.Source, limit, err)
+	return charge, err
 }
 
 // usedBesideAccount returns what a source uses in other cells and in parked backups, and the second by itself.

@@ -1,7 +1,7 @@
 // Package quota keeps one source from filling the cluster.
 //
 // What a source is charged is never less than the chunks that its backups reach,
-// and is worked out by the servers from the packs. A source with no quota costs nothing here.
+// and is worked out by the servers from the packs. A source with no quota costs nothing here, unless it locks a backup.
 package quota
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
 const (
@@ -33,6 +34,8 @@ type Config struct {
 	Log    rsm.Log
 	// Size returns the stored bytes of chunks.
 	Size func(context.Context, refset.Set) (uint64, error)
+	// Space returns the figures of this node's disk.
+	Space func() shard.Space
 	// Limits has the quotas.
 	Limits Limits
 	// TwinHasParked reports whether the twin had any parked backup a moment ago.
@@ -46,17 +49,19 @@ type Service struct {
 	config  Config
 	senders *lru.Cache[string, *sender]
 	refused *lru.Cache[string, refusedSource]
+	space   spaceMeter
 }
 
 // New registers the calls about quotas.
 func New(config Config) (s *Service, err error) {
-	s = &Service{config: config}
+	s = &Service{config: config, space: spaceMeter{peers: config.Peers, own: config.Space}}
 	if s.refused, err = lru.New[string, refusedSource](maxRefused); err != nil {
 		return nil, err
 	}
 	if s.senders, err = lru.New[string, *sender](maxSenders); err != nil {
 		return nil, err
 	}
+	s.space.serve(config.Server)
 	reserveCall.Handle(config.Server, s.serveReserve)
 	parkedCall.Handle(config.Server, s.serveParked)
 	cellUsageCall.Handle(config.Server, s.serveCellUsage)

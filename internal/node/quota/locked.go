@@ -1,0 +1,58 @@
+package quota
+
+import (
+	"context"
+	"math"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+)
+
+// Whatever else fills a cluster can be erased, but locked backups cannot. So a source that has no quota
+// may not lock away the last of the space: near the end, one that is very large can add no locked backup.
+
+const (
+	// A site is nearly full once under one part in nearlyFullPart of its space is free.
+	nearlyFullPart = 5
+	// A source is very large if its shards take over one part in largeSourcePart of a site.
+	largeSourcePart = 10
+	// Chunks take up to codedParts bytes of the disks for each plainParts of their own.
+	plainParts, codedParts = 2, 3
+)
+
+// lockLimit returns how much a source may be charged with a backup that is locked, or 0 for any amount.
+func lockLimit(sites [vault.Sites]*Space) uint64 {
+	limit := uint64(math.MaxUint64)
+	for _, at := range sites {
+		if at.GetFree() < at.total()/nearlyFullPart {
+			limit = min(limit, at.total()/largeSourcePart/codedParts*plainParts)
+		}
+	}
+	if limit == math.MaxUint64 {
+		return 0
+	}
+	return limit
+}
+
+// chargeWithin calls charge with the backup's limit, unless it has none.
+func (s *Service) chargeWithin(ctx context.Context, b Backup, charge func(limit uint64) (*catalog.Charge, error)) (*catalog.Charge, error) {
+	if quota := s.limitOf(b.Upload); quota != 0 {
+		charged, err := charge(quota)
+		return charged, s.note(b.Source, quota, err)
+	}
+	if !b.Locked || s.config.Peers.Map().Level() < vault.LineLevel {
+		return nil, nil
+	}
+	limit := lockLimit(s.space.read(ctx))
+	if limit == 0 {
+		return nil, nil
+	}
+	charged, err := charge(limit)
+	if Refused(s.note(b.Source, 0, err)) { // the new error lets cleanup make room, which can lift this limit
+		err = vault.Errorf(vault.Full, "the cluster is over 80%% full, so source %q may add no locked backup beyond %s: "+
+			"add space, or give it a quota with lockvault quota set", b.Source, humanize.IBytes(limit))
+	}
+	return charged, err
+}
