@@ -61,6 +61,14 @@ func (c *Client) changePolicy(ctx context.Context, seen *Policies, change *api.P
 
 // PreviewPolicies yields what a set of policies would expire and lock, once all its changes took effect.
 func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*PolicyEffect, error] {
+	return c.ExplainPolicies(ctx, set, func(*Unthinned) {})
+}
+
+// Unthinned counts those of a source's backups that stay whatever its policies say.
+type Unthinned = api.Unthinned
+
+// ExplainPolicies is PreviewPolicies, and also tells of each source that has backups which the policies cannot thin.
+func (c *Client) ExplainPolicies(ctx context.Context, set *Policies, tell func(*Unthinned)) iter.Seq2[*PolicyEffect, error] {
 	return func(yield func(*PolicyEffect, error) bool) {
 		for _, p := range set.GetPolicies() {
 			if p.Pending.GetNotBefore() != 0 { // not a draft
@@ -82,6 +90,9 @@ func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*
 				if err != nil {
 					yield(nil, err)
 					return
+				}
+				for _, unthinned := range reply.Unthinned {
+					tell(unthinned)
 				}
 				for _, effect := range reply.Effects {
 					listing, err := listingOf(effect.Backup)

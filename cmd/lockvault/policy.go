@@ -156,10 +156,28 @@ With a name and rules, it shows the same as if "policy set" had been given them.
 				return err
 			}
 		}
-		return printRows(a, c.PreviewPolicies(command.Context(), set), newEffectRow,
+		var unthinned []*client.Unthinned
+		effects := c.ExplainPolicies(command.Context(), set, func(u *client.Unthinned) { unthinned = append(unthinned, u) })
+		err := printRows(a, effects, newEffectRow,
 			fmt.Sprintf(effectColumns, "ID", "CREATED", "WOULD EXPIRE FROM", "WOULD LOCK UNTIL", "SOURCE"), "No backup would be expired or locked.")
+		for _, u := range unthinned {
+			a.noteUnthinned(u)
+		}
+		return err
 	})
 	return command
+}
+
+func (a *app) noteUnthinned(u *client.Unthinned) {
+	if u.Alone > 0 {
+		a.note("%s of %s stay until they are erased, since no other backup has the same name and job. "+
+			"To have such backups thinned, use one name, or write the time in it as in 2027-01-08T23-30-05",
+			human.Count(u.Alone, "backup"), human.Name(u.Source))
+	}
+	if u.Unidentified > 0 {
+		a.note(`%s of %s may be of different jobs, and none expires until just after "lockvault upgrade finish", when their jobs have been read`,
+			human.Count(u.Unidentified, "backup"), human.Name(u.Source))
+	}
 }
 
 const effectColumns = "%-32s  %-19s  %-19s  %-19s  %s"

@@ -255,6 +255,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
 	result.ReadBytes = r.readBytes.Load()
 	if reply != nil {
+		r.noteChangingName(manifest, reply.Backup)
 		result.Versioned = reply.Versioned
 	}
 	// A first backup says nothing of the size of the next.

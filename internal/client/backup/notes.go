@@ -29,7 +29,7 @@ const (
 	Vanished
 	// Skipped is not for a backup, such as a socket or another file system.
 	Skipped
-	// Warning is about a pattern to exclude that does not do what it seems meant to, which is then its Path.
+	// Warning is about a name, or a pattern to exclude, that does not do what it seems meant to. That is then its Path.
 	Warning
 )
 

@@ -31,7 +31,7 @@ func alarmsAmong(backups []Backup) (alarms []alarm) {
 			a.upToCut = countUpToCut(backups[:i], b)
 		case !b.Alarmed.IsZero() && !known[b.Alarmed.UnixMilli()]:
 			a.date, a.before, a.firm = b.Alarmed, countUpTo(backups[:i], b.Alarmed), true
-			a.upToCut = countUpToLastOf(backups[:a.before], b.Series)
+			a.upToCut = countUpToPredecessor(backups[:a.before], b)
 		default:
 			continue
 		}
@@ -49,7 +49,7 @@ func countUpToCut(earlier []Backup, b Backup) int {
 	case !b.Cut.IsZero():
 		return countUpTo(earlier, b.Cut)
 	}
-	return countUpToLastOf(earlier, b.Series)
+	return countUpToPredecessor(earlier, b)
 }
 
 // countUpTo prefers a backup of that very date, since wrong clocks may have given later ones earlier dates.
@@ -59,9 +59,12 @@ func countUpTo(backups []Backup, date time.Time) int {
 		countUpToLast(backups, func(b Backup) bool { return b.Created.Before(date) }))
 }
 
-// countUpToLastOf counts all of the backups if none is of the series.
-func countUpToLastOf(backups []Backup, series uint32) int {
-	return cmp.Or(countUpToLast(backups, func(b Backup) bool { return b.Series == series }), len(backups))
+// countUpToPredecessor counts up to the last backup of next's line, or else of its series, or else all of them.
+func countUpToPredecessor(backups []Backup, next Backup) int {
+	return cmp.Or(
+		countUpToLast(backups, func(b Backup) bool { return b.line().Same(next.line()) }),
+		countUpToLast(backups, func(b Backup) bool { return b.Series == next.Series }),
+		len(backups))
 }
 
 func countUpToLast(backups []Backup, match func(Backup) bool) int {
@@ -133,8 +136,8 @@ func spareCuts(backups []Backup, fates []Fate) {
 	}
 }
 
-// sharePeriods is for the periods whose backups were made while the alarm stood, and so may be bad. The cut gets such a
-// period's place and locks too, and so does the best good backup of that backup's own line.
+// sharePeriods is for the periods whose backups were made after the cut and before the alarm ended, and so may be bad.
+// The cut gets such a period's place and locks too, and so does the best good backup of that backup's own line.
 func (a alarm) sharePeriods(backups []Backup, lines lineage, good []int, ofPeriods, fates []Fate) {
 	best := map[int]int{}
 	for _, at := range good {
@@ -142,7 +145,7 @@ func (a alarm) sharePeriods(backups []Backup, lines lineage, good []int, ofPerio
 			best[lines.line[at]] = at
 		}
 	}
-	for i := a.before; i < len(backups); i++ {
+	for i := a.upToCut; i < len(backups); i++ {
 		holder, period := backups[i], ofPeriods[i]
 		if holder.Created.Sub(a.date) > AlarmWindow || period.place == (place{}) && len(period.Locks) == 0 {
 			continue

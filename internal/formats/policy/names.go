@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -45,16 +47,20 @@ func isStart(date time.Time, written string, started time.Time) bool {
 // It leaves out the run's own date, so that "db-2027-01-08.sql" continues "db-2027-01-07.sql".
 // now is the servers' time. started is when the run began, by the client's clock and in its zone.
 func SeriesName(paths [][]byte, now, started time.Time) []byte {
-	return undatedName(paths, now, func(date time.Time, digits string) bool { return isStart(date, digits, started) })
+	return undatedName(paths, now, func(date time.Time, digits string) bool { return isMarkedAsTime(digits) || isStart(date, digits, started) })
 }
 
-// StrandName is SeriesName without its guess. It leaves out only a time of day that is written with a T or a colon,
-// or that is the run's start in three parts, such as 23-30-05. No port, ward or account is likely to be that.
+// StrandName is SeriesName without its guess: it leaves out only the digits that are surely a time of day.
 func StrandName(paths [][]byte, now, started time.Time) []byte {
-	return undatedName(paths, now, func(date time.Time, digits string) bool {
-		return inThreeParts.MatchString(digits) && isStart(date, digits, started)
-	})
+	return undatedName(paths, now, func(date time.Time, digits string) bool { return isSurelyTime(date, digits, started) })
 }
+
+// isSurelyTime accepts the run's start if that is written in three parts, such as 23-30-05. No port or ward is likely to be that.
+func isSurelyTime(date time.Time, digits string, started time.Time) bool {
+	return isMarkedAsTime(digits) || inThreeParts.MatchString(digits) && isStart(date, digits, started)
+}
+
+func isMarkedAsTime(digits string) bool { return strings.ContainsAny(digits, "T:") }
 
 // NamedDay returns the earliest date that SeriesName leaves out, in days since 1970, or 0 if there is none.
 func NamedDay(paths [][]byte, now time.Time) (earliest uint32) {
@@ -85,7 +91,7 @@ func undatedName(paths [][]byte, now time.Time, isTime func(date time.Time, digi
 				return found
 			}
 			digits, after := groups[4], groups[5]
-			if bytes.ContainsAny(digits, "T:") || isTime(date, string(digits)) {
+			if isTime(date, string(digits)) {
 				digits = nil
 			}
 			return slices.Concat([]byte{0}, digits, after) // no path has a zero
@@ -96,4 +102,32 @@ func undatedName(paths [][]byte, now time.Time, isTime func(date time.Time, digi
 		name = append(binary.AppendUvarint(name, uint64(len(path))), path...)
 	}
 	return name
+}
+
+// generated matches a count of seconds since 1970, as from "date +%s", or a name from mktemp.
+var generated = regexp.MustCompile(`(?:^|\D)(\d{10})(?:\D|$)|(?:^|/)(tmp\.[0-9A-Za-z]{10})$`)
+
+// ChangingPart returns a part of a path that is likely to differ in each run, and that policies do not ignore. It may be nil.
+func ChangingPart(path []byte, started time.Time) []byte {
+	for _, groups := range dateInName.FindAllSubmatch(path, -1) {
+		date, isOwn := ownDate(groups, started)
+		if digits := groups[4]; isOwn && len(notDigits.ReplaceAll(digits, nil)) == len("233005") && !isSurelyTime(date, string(digits), started) {
+			return bytes.TrimLeft(digits, "-_. ")
+		}
+	}
+	for _, groups := range generated.FindAllSubmatch(path, -1) {
+		if seconds, err := strconv.ParseInt(string(groups[1]), 10, 64); err == nil && started.Sub(time.Unix(seconds, 0)).Abs() <= dateSlack {
+			return groups[1]
+		}
+		if groups[2] != nil {
+			return groups[2]
+		}
+	}
+	return nil
+}
+
+// NamesStart reports whether a path has a number that is only guessed to be the time at which its run began.
+func NamesStart(path []byte, started time.Time) bool {
+	paths := [][]byte{path}
+	return !bytes.Equal(SeriesName(paths, started, started), StrandName(paths, started, started))
 }

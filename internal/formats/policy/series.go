@@ -73,11 +73,33 @@ func mayMixJobs(backups []Backup) map[uint32]bool {
 	return mixed
 }
 
+// Unthinned counts those of a source's backups that no rule would expire: the ones that are alone in their series or
+// strand and have always been so, and the ones that wait for their series to be told apart by job.
+func Unthinned(backups []Backup) (alone, unidentified int) {
+	mixed, members := mayMixJobs(backups), map[uint32]int{}
+	apart := withSeriesApart(backups)
+	for _, b := range apart {
+		members[b.strand()]++
+	}
+	for i, b := range apart {
+		switch {
+		case !b.counts() || b.Series == 0:
+		case members[b.strand()] == 1 && (b.Previous.IsZero() || b.Strand != 0):
+			alone++
+		case mixed[backups[i].Series]:
+			unidentified++
+		}
+	}
+	return alone, unidentified
+}
+
+func (b Backup) strand() uint32 { return cmp.Or(b.Strand, b.Series) }
+
 // spareSeries keeps, besides what fates keep of the whole source, what the rules would keep of each series alone,
 // and of each strand.
 func (p *Planner) spareSeries(source string, backups []Backup, fates []Fate) {
 	if slices.ContainsFunc(backups, func(b Backup) bool { return b.Strand != 0 }) {
-		for _, at := range groups(backups, func(b Backup) uint32 { return cmp.Or(b.Strand, b.Series) }) {
+		for _, at := range groups(backups, Backup.strand) {
 			for i, alone := range p.planTogether(source, pick(backups, at)) {
 				fates[at[i]].spare(alone)
 			}

@@ -63,6 +63,12 @@ func Foresee(r rsm.Reader, planner *policy.Planner, source string, wait time.Dur
 	return ordersFor(backups, facts, planner.Foresee(source, facts, wait))
 }
 
+// Unthinned is policy.Unthinned for a source's backups.
+func Unthinned(r rsm.Reader, source string) (alone, unidentified int) {
+	_, facts := factsOf(r, source)
+	return policy.Unthinned(facts)
+}
+
 func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Backup) {
 	if isBucket(r, source) { // no policy applies to an object, and there may be millions
 		return nil, nil

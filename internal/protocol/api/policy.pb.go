@@ -170,7 +170,9 @@ type PreviewReply struct {
 	// Empty on the last page.
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// As in ListReply.
-	Alone         bool `protobuf:"varint,840,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,840,opt,name=alone,proto3" json:"alone,omitempty"`
+	// For the sources that begin on this page, and have backups which the rules cannot thin.
+	Unthinned     []*Unthinned `protobuf:"bytes,1000,rep,name=unthinned,proto3" json:"unthinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,76 @@ func (x *PreviewReply) GetAlone() bool {
 	return false
 }
 
+func (x *PreviewReply) GetUnthinned() []*Unthinned {
+	if x != nil {
+		return x.Unthinned
+	}
+	return nil
+}
+
+// Unthinned counts those of a source's backups that stay whatever its policies say.
+type Unthinned struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// Each has a name of its own, so no later backup takes its place.
+	Alone uint64 `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"`
+	// They may be of several jobs, and stay until their records have been given their jobs at level 4.
+	Unidentified  uint64 `protobuf:"varint,3,opt,name=unidentified,proto3" json:"unidentified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unthinned) Reset() {
+	*x = Unthinned{}
+	mi := &file_internal_protocol_api_policy_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unthinned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unthinned) ProtoMessage() {}
+
+func (x *Unthinned) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_policy_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unthinned.ProtoReflect.Descriptor instead.
+func (*Unthinned) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_policy_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Unthinned) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Unthinned) GetAlone() uint64 {
+	if x != nil {
+		return x.Alone
+	}
+	return 0
+}
+
+func (x *Unthinned) GetUnidentified() uint64 {
+	if x != nil {
+		return x.Unidentified
+	}
+	return 0
+}
+
 type Effect struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Backup *Backup                `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
@@ -239,7 +311,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_protocol_api_policy_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_policy_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +323,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_policy_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_policy_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +336,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_policy_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_policy_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Effect) GetBackup() *Backup {
@@ -302,11 +374,16 @@ const file_internal_protocol_api_policy_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x05\x10\x06\"U\n" +
 	"\x0ePreviewRequest\x12-\n" +
 	"\x05rules\x18\x01 \x03(\v2\x17.lockvault.policy.RulesR\x05rules\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"j\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xa3\x01\n" +
 	"\fPreviewReply\x12/\n" +
 	"\aeffects\x18\x01 \x03(\v2\x15.lockvault.api.EffectR\aeffects\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x15\n" +
-	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\"t\n" +
+	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\x127\n" +
+	"\tunthinned\x18\xe8\a \x03(\v2\x18.lockvault.api.UnthinnedR\tunthinned\"]\n" +
+	"\tUnthinned\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
+	"\x05alone\x18\x02 \x01(\x04R\x05alone\x12\"\n" +
+	"\funidentified\x18\x03 \x01(\x04R\funidentified\"t\n" +
 	"\x06Effect\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12!\n" +
@@ -324,27 +401,29 @@ func file_internal_protocol_api_policy_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_policy_proto_rawDescData
 }
 
-var file_internal_protocol_api_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_protocol_api_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_protocol_api_policy_proto_goTypes = []any{
 	(*PolicyChange)(nil),   // 0: lockvault.api.PolicyChange
 	(*PreviewRequest)(nil), // 1: lockvault.api.PreviewRequest
 	(*PreviewReply)(nil),   // 2: lockvault.api.PreviewReply
-	(*Effect)(nil),         // 3: lockvault.api.Effect
-	(*policy.Rules)(nil),   // 4: lockvault.policy.Rules
-	(*Ticket)(nil),         // 5: lockvault.api.Ticket
-	(*Backup)(nil),         // 6: lockvault.api.Backup
+	(*Unthinned)(nil),      // 3: lockvault.api.Unthinned
+	(*Effect)(nil),         // 4: lockvault.api.Effect
+	(*policy.Rules)(nil),   // 5: lockvault.policy.Rules
+	(*Ticket)(nil),         // 6: lockvault.api.Ticket
+	(*Backup)(nil),         // 7: lockvault.api.Backup
 }
 var file_internal_protocol_api_policy_proto_depIdxs = []int32{
-	4, // 0: lockvault.api.PolicyChange.rules:type_name -> lockvault.policy.Rules
-	5, // 1: lockvault.api.PolicyChange.ticket:type_name -> lockvault.api.Ticket
-	4, // 2: lockvault.api.PreviewRequest.rules:type_name -> lockvault.policy.Rules
-	3, // 3: lockvault.api.PreviewReply.effects:type_name -> lockvault.api.Effect
-	6, // 4: lockvault.api.Effect.backup:type_name -> lockvault.api.Backup
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 0: lockvault.api.PolicyChange.rules:type_name -> lockvault.policy.Rules
+	6, // 1: lockvault.api.PolicyChange.ticket:type_name -> lockvault.api.Ticket
+	5, // 2: lockvault.api.PreviewRequest.rules:type_name -> lockvault.policy.Rules
+	4, // 3: lockvault.api.PreviewReply.effects:type_name -> lockvault.api.Effect
+	3, // 4: lockvault.api.PreviewReply.unthinned:type_name -> lockvault.api.Unthinned
+	7, // 5: lockvault.api.Effect.backup:type_name -> lockvault.api.Backup
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_policy_proto_init() }
@@ -360,7 +439,7 @@ func file_internal_protocol_api_policy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_policy_proto_rawDesc), len(file_internal_protocol_api_policy_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,8 @@ const (
 	previewBytes = 2 << 20
 	// within parts a source's name, which holds no such byte, from the position of the last backup that a page had of it.
 	within = "\x00"
+	// leastAlone is how many backups must each have a name of their own for a preview to say so. Fewer may be new jobs.
+	leastAlone = 3
 )
 
 // waits returns what tells how long it will be until all those rules that cover a source are in force.
@@ -46,6 +48,16 @@ func (s *Service) waits(all []*policy.Rules) func(source string) time.Duration {
 	}
 }
 
+func noteUnthinned(state rsm.Reader, source string, reply *api.PreviewReply) {
+	alone, unidentified := catalog.Unthinned(state, source)
+	if alone < leastAlone {
+		alone = 0
+	}
+	if alone+unidentified > 0 {
+		reply.Unthinned = append(reply.Unthinned, &api.Unthinned{Source: source, Alone: uint64(alone), Unidentified: uint64(unidentified)})
+	}
+}
+
 // previewPage goes on after a source, or within one.
 func previewPage(state rsm.Reader, planner *policy.Planner, wait func(source string) time.Duration, after string) *api.PreviewReply {
 	last, done, unfinished := strings.Cut(after, within)
@@ -61,6 +73,9 @@ func previewPage(state rsm.Reader, planner *policy.Planner, wait func(source str
 	for _, source := range sources {
 		if reply.Next = source; !planner.Covers(source) {
 			continue
+		}
+		if source != last {
+			noteUnthinned(state, source, reply)
 		}
 		orders := catalog.Foresee(state, planner, source, wait(source))
 		slices.SortStableFunc(orders, func(a, b catalog.Order) int { return slices.Compare(a.Backup.Position(), b.Backup.Position()) })
