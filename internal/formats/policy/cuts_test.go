@@ -82,20 +82,19 @@ func TestR30_AnAlarmKeepsTheLastGoodBackupsOfEveryJobForThirtyDays(t *testing.T)
 }
 
 func TestZ4_TheLastGoodBackupsShareThePlaceAndTheLockOfAMonthThatMayBeBad(t *testing.T) {
-	const april = 31
-	for _, attack := range []int{april, april - 20} {
+	const april, july, august = 31, 122, 153
+	// An alarm of the first of April stands on the first of May too. Three months are kept.
+	for attack, until := range map[int]int{april - 20: july, april: august} {
 		for _, marks := range alarmAndDoubt {
 			w := nights(t, locking(rules("UTC", 3), Monthly), april+1, attack, marks, func(*ward, int) {})
 			require.True(t, w.locked[ranAt(attack-1, fullJob)])
 			require.True(t, w.locked[ranAt(attack-1, dumpJob)])
 			require.LessOrEqual(t, len(w.locked), 2*3+3, "each job has one for each month, and one for the alarm")
 
-			nights(t, rules("UTC", 3, 0, 3), 130, attack, marks, func(w *ward, night int) {
-				const july = april + 30 + 31 + 30
-				if night >= attack && attack == april {
-					require.Equal(t, night < july, w.has(ranAt(attack-1, fullJob)), "night %d", night)
-				} else if night >= attack && night < july {
-					require.True(t, w.has(ranAt(attack-1, fullJob)) && w.has(ranAt(attack-1, dumpJob)), "night %d", night)
+			nights(t, rules("UTC", 3, 0, 3), 160, attack, marks, func(w *ward, night int) {
+				if night >= attack {
+					require.Equal(t, night < until, w.has(ranAt(attack-1, fullJob)), "night %d", night)
+					require.Equal(t, night < until, w.has(ranAt(attack-1, dumpJob)), "night %d", night)
 				}
 			})
 		}
