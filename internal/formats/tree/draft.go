@@ -104,3 +104,20 @@ func addRefs(to refset.Set, extents []Extent) {
 		to[pack] = slots
 	}
 }
+
+// NewBeyond counts what the draft has beyond some refs, without reading anything. That is at least what a tree with
+// those refs lacks. Until the draft is complete, all of its new chunks count.
+func (d *Draft) NewBeyond(refs refset.Set) (n Novelty) {
+	for i := range d.entries {
+		var bytes uint64
+		for _, x := range d.entries[i].Content.Extents {
+			if !x.IsHole() && !refs.Has(x.Ref) {
+				bytes += uint64(x.Length)
+			}
+		}
+		if bytes > 0 {
+			n.Bytes, n.Files = n.Bytes+bytes, n.Files+1
+		}
+	}
+	return n
+}

@@ -992,9 +992,11 @@ func (x *Result) GetError() string {
 
 // Begin opens an upload. Its result is the Upload, as is a join's and a checkpoint's.
 type Begin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Upload        *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
-	NoParent      bool                   `protobuf:"varint,2,opt,name=no_parent,json=noParent,proto3" json:"no_parent,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Upload   *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	NoParent bool                   `protobuf:"varint,2,opt,name=no_parent,json=noParent,proto3" json:"no_parent,omitempty"`
+	// Level 4: a backup in whose line the parent is to be the last.
+	LineOf        []byte `protobuf:"bytes,1100,opt,name=line_of,json=lineOf,proto3" json:"line_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1043,13 @@ func (x *Begin) GetNoParent() bool {
 		return x.NoParent
 	}
 	return false
+}
+
+func (x *Begin) GetLineOf() []byte {
+	if x != nil {
+		return x.LineOf
+	}
+	return nil
 }
 
 type Touch struct {
@@ -1670,7 +1679,9 @@ type OpenGroup struct {
 	Node    uint32         `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Members []*GroupMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Only at the home: its members are to be parked (R24).
-	Alone         bool `protobuf:"varint,680,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,680,opt,name=alone,proto3" json:"alone,omitempty"`
+	// Level 4: the home takes each member's parent as the line_of of a Begin.
+	ByLine        bool `protobuf:"varint,1100,opt,name=by_line,json=byLine,proto3" json:"by_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1722,6 +1733,13 @@ func (x *OpenGroup) GetMembers() []*GroupMember {
 func (x *OpenGroup) GetAlone() bool {
 	if x != nil {
 		return x.Alone
+	}
+	return false
+}
+
+func (x *OpenGroup) GetByLine() bool {
+	if x != nil {
+		return x.ByLine
 	}
 	return false
 }
@@ -3507,10 +3525,11 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06Result\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"W\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"q\n" +
 	"\x05Begin\x121\n" +
 	"\x06upload\x18\x01 \x01(\v2\x19.lockvault.catalog.UploadR\x06upload\x12\x1b\n" +
-	"\tno_parent\x18\x02 \x01(\bR\bnoParent\"-\n" +
+	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12\x18\n" +
+	"\aline_of\x18\xcc\b \x01(\fR\x06lineOf\"-\n" +
 	"\x05Touch\x12$\n" +
 	"\rparent_erased\x18\xc8\x01 \x01(\bR\fparentErased\"!\n" +
 	"\x05Abort\x12\x18\n" +
@@ -3553,11 +3572,12 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04Once\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\fR\amembers\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x17\n" +
-	"\x06parked\x18\xa0\x06 \x01(\fR\x06parked\"p\n" +
+	"\x06parked\x18\xa0\x06 \x01(\fR\x06parked\"\x8a\x01\n" +
 	"\tOpenGroup\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
 	"\amembers\x18\x02 \x03(\v2\x1e.lockvault.catalog.GroupMemberR\amembers\x12\x15\n" +
-	"\x05alone\x18\xa8\x05 \x01(\bR\x05alone\"\x1e\n" +
+	"\x05alone\x18\xa8\x05 \x01(\bR\x05alone\x12\x18\n" +
+	"\aby_line\x18\xcc\b \x01(\bR\x06byLine\"\x1e\n" +
 	"\x06CutOff\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"j\n" +
 	"\vGroupMember\x12\x0e\n" +

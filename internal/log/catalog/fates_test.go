@@ -115,7 +115,7 @@ func TestR17_ABackupWithoutASeriesIsNotTheBaselineOfOne(t *testing.T) {
 	var whole vault.BackupID
 	for _, dump := range []struct{ size, from uint64 }{{1000, 1_000_000}, {1001, 0}, {1002, 0}, {2, 1002}, {2, 1002}} {
 		b := &Backup{Series: 1, Created: w.date, Files: 1, LogicalBytes: dump.size, Churn: new(api.Churn)}
-		require.NoError(t, PrecedentIn(w.at(east), "db", 1).Judge(b, true, false))
+		require.NoError(t, PrecedentIn(w.at(east), OfSeries("db", 1)).Judge(b, true, false))
 		require.Equal(t, dump.from, b.ShrunkFrom.GetLogicalBytes())
 		if id := w.stored(b); dump.from == 0 {
 			whole = id
@@ -131,9 +131,9 @@ func TestR17_ASeriesIsFoundHoweverManyBackupsLieBetween(t *testing.T) {
 		for i := range uint32(1100) {
 			w.stored(&Backup{Series: 2 + i, Independent: true, Tracked: tracked[1]})
 		}
-		require.Equal(t, files[:], LastInSeries(w.at(west), "db", 1).GetId(), tracked)
+		require.Equal(t, files[:], LastIn(w.at(west), OfSeries("db", 1)).GetId(), tracked)
 		require.Zero(t, w.erase(files))
-		require.Nil(t, LastInSeries(w.at(west), "db", 1))
+		require.Nil(t, LastIn(w.at(west), OfSeries("db", 1)))
 	}
 }
 

@@ -8,9 +8,9 @@ import (
 )
 
 // Each file is judged against the last backup that could have held it. That is mostly the predecessor. But if that one
-// excluded the file or could not read its folder, it is an earlier backup of the series, which is here called fuller.
+// could not read the file's folder, it is an earlier backup of the line, which is here called fuller.
 
-// A search passes at most so many of a series' backups, and a comparison takes at most so many fuller ones.
+// A search passes at most so many of a line's backups, and a comparison takes at most so many fuller ones.
 const mostPassed, mostFuller = 4096, 3
 
 // Omits returns the tags of all that the backup is known to leave out.
@@ -21,16 +21,21 @@ func (b *Backup) MayHaveGaps() bool { return len(b.Gaps) > 0 || b.Incomplete && 
 
 // FullerThan returns the latest backups before last that may hold files which it lacks, and which a backup with some
 // omissions may have. The newest comes first. pastShrunk says that one which has shrunk may lack files too.
-func FullerThan(r rsm.Reader, last *Backup, omits policy.Omissions, pastShrunk bool) (fuller []*Backup) {
+func FullerThan(r rsm.Reader, last *Backup, omits policy.Omissions, pastShrunk bool) []*Backup {
+	return fullerAlong(r, func(b *Backup) *Backup { return b.forerunner(r) }, last, omits, pastShrunk)
+}
+
+// fullerAlong is FullerThan among the backups that before steps through.
+func fullerAlong(r rsm.Reader, before func(*Backup) *Backup, last *Backup, omits policy.Omissions, pastShrunk bool) (fuller []*Backup) {
 	// Below level 3 no record says what an incomplete backup lacks.
 	holdsAll := func(b *Backup) bool {
 		return b.Omits().Within(omits) && (b.Tracked || !b.Incomplete) && (!pastShrunk || b.ShrunkFrom == nil)
 	}
 	for b, passed := last, 0; !holdsAll(b) && passed < mostPassed; passed++ {
-		if !b.Tracked && Since(r, Now(r), b.Made) > policy.AlarmWindow {
+		if !b.Tracked && !b.isRecent(r) {
 			break
 		}
-		if b = LastBefore(r, b.Source, b.Series, b); b == nil {
+		if b = before(b); b == nil {
 			break
 		}
 		excused := slices.Concat(omits, b.Omits())
@@ -42,9 +47,9 @@ func FullerThan(r rsm.Reader, last *Backup, omits policy.Omissions, pastShrunk b
 	return fuller
 }
 
-// nextAsFull returns the first backup after next that leaves out no more than b, unless next itself is such a one.
-func (b *Backup) nextAsFull(r rsm.Reader, next *Backup) *Backup {
-	for passed := 0; next != nil && passed < mostPassed; passed, next = passed+1, next.nextInSeries(r) {
+// nextAsFull returns the first backup of a scope after next that leaves out no more than b, unless next itself is such a one.
+func (b *Backup) nextAsFull(r rsm.Reader, s Scope, next *Backup) *Backup {
+	for passed := 0; next != nil && passed < mostPassed; passed, next = passed+1, next.nextIn(r, s) {
 		if next.Omits().Within(b.Omits()) {
 			if passed == 0 {
 				break
@@ -55,10 +60,11 @@ func (b *Backup) nextAsFull(r rsm.Reader, next *Backup) *Backup {
 	return nil
 }
 
-// Shrinkage returns the baseline of a fuller backup from which b has shrunk, or nil.
+// Shrinkage returns the baseline from which b has shrunk among the backups that it should hold all of, but for its line's last.
+// It may be nil.
 func (c Comparison) Shrinkage(r rsm.Reader, b *Backup) *Baseline {
-	for _, earlier := range c.Fuller {
-		if base := baselineAfter(r, earlier, b.Series); b.hasShrunkFrom(base) {
+	for _, earlier := range c.Covered {
+		if base := baselineAfter(r, earlier, earlier.Kin()); b.hasShrunkFrom(base) {
 			return base
 		}
 	}

@@ -81,5 +81,7 @@ func (m *machine) reindex(b *Backup, formerSeries uint32) {
 	if formerSeries != b.Series && m.Get(former) != nil {
 		m.Delete(former)
 		m.Set(b.positionAfter(seriesKey(b.Source, b.Series)), present)
+		m.unindexLine(b, formerSeries)
+		m.indexLine(b)
 	}
 }

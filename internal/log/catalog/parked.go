@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -195,19 +194,6 @@ func NewestReadable(r rsm.Reader, source string) *Backup {
 		return parked
 	}
 	return newest
-}
-
-// chooseParkedParent lets an upload that begins alone build on its source's last parked backup (R3).
-func (m *machine) chooseParkedParent(u *Upload, none bool) {
-	b := NewestReadable(m, u.Source)
-	if b.GetParking() == nil {
-		return
-	}
-	u.Parent, u.ParentFiles = nil, b.Files
-	lost := packdir.ListedLosses(m) > 0 && packdir.ReachesLoss(m, b.EncodedRefs(m)...)
-	if !none && !b.Damaged && !lost && GetIntent(m, b.ID()) == nil {
-		u.Parent = b.Id
-	}
 }
 
 func (m *machine) goAlone(id vault.BackupID) ([]byte, error) {

@@ -8,33 +8,40 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// PrecedentIn returns what a source's next backup is compared with, or nil if this cell has none of its backups, parked or not.
-// Its files, bytes and baseline are the series' own, if that has a backup.
-func PrecedentIn(r rsm.Reader, source string, series uint32) *Precedent {
-	newest := LastInSeries(r, source, 0)
+// PrecedentIn returns what a scope's next backup is compared with, or nil if this cell has none of the source's backups, parked or not.
+// A line's first backup has no baseline, and is held to be empty by its series' last or else by its source's.
+func PrecedentIn(r rsm.Reader, s Scope) *Precedent {
+	newest := LastIn(r, OfSource(s.source))
 	if newest == nil {
 		return nil
 	}
 	p := &Precedent{Order: newest.Order}
 	p.SourceSince = min(cmp.Or(newest.Timing.GetSourceSince(), newest.Created), newest.Created)
-	last := newest
-	if !last.standsIn(series) {
-		last = LastInSeries(r, source, series)
-		p.SeriesBefore = last.GetCreated()
+	inSeries := newest
+	if !s.AnyFilters().has(newest) {
+		inSeries = LastIn(r, s.AnyFilters())
+		p.SeriesBefore = inSeries.GetCreated()
 	}
-	if last == nil {
-		last, series = newest, 0
+	own := inSeries
+	if own != nil && !s.has(own) {
+		own = LastIn(r, s)
 	}
+	last := cmp.Or(own, inSeries, newest)
 	p.Files, p.LogicalBytes = last.Files, last.LogicalBytes
 	if last.Files == 0 && !last.Tracked { // its record does not say whether it was another job's, which left everything out
 		p.Files = newest.Files
 	}
-	p.Baseline = baselineAfter(r, last, series)
+	switch {
+	case own != nil:
+		p.Baseline = baselineAfter(r, own, s)
+	case last.Series == 0: // its record does not say what it saved, so policies let any series continue it
+		p.Baseline = baselineAfter(r, last, OfSource(s.source))
+	}
 	return p
 }
 
-// baselineAfter returns what the backup that follows last is compared with. Series 0 stands for the whole source.
-func baselineAfter(r rsm.Reader, last *Backup, series uint32) *Baseline {
+// baselineAfter returns the size that a scope's backup after last is compared with.
+func baselineAfter(r rsm.Reader, last *Backup, s Scope) *Baseline {
 	baseline := last.ShrunkFrom
 	if baseline == nil {
 		return last.asBaseline(r)
@@ -45,22 +52,35 @@ func baselineAfter(r rsm.Reader, last *Backup, series uint32) *Baseline {
 		baseline.Counted += int64(Since(r, Now(r), last.Made))
 		return baseline
 	case base.Gone != nil:
-		return lastUnshrunk(r, last, series)
-	case series != 0 && base.Series != series: // last was the first of its series, and so was compared with another
+		return lastUnshrunk(r, last, s)
+	case s.line.Series != 0 && !last.shouldHoldAllOf(base):
 		return last.asBaseline(r)
 	default:
 		return base.asBaseline(r)
 	}
 }
 
+// shouldHoldAllOf is for a backup that has shrunk from another. Below level 4 that may have been another job's.
+func (b *Backup) shouldHoldAllOf(base *Backup) bool {
+	if b.Place != nil {
+		return base.Series != 0
+	}
+	return base.Series == b.Series && base.LeavesOutAll(b.Filters)
+}
+
+// LeavesOutAll reports whether the backup has all of some filters. A record below level 3 does not say, and is taken to.
+func (b *Backup) LeavesOutAll(filters policy.Omissions) bool {
+	return !b.Tracked || filters.Within(b.Filters)
+}
+
 func (b *Backup) asBaseline(r rsm.Reader) *Baseline {
 	return &Baseline{Id: b.Id, Created: b.Created, LogicalBytes: b.LogicalBytes, Counted: int64(Since(r, Now(r), b.Made))}
 }
 
-// lastUnshrunk falls back on the largest of a series whose backups have all shrunk, as its first may have from another's.
-func lastUnshrunk(r rsm.Reader, last *Backup, series uint32) *Baseline {
+// lastUnshrunk falls back on the largest of a scope whose backups have all shrunk, as its first may have from another's.
+func lastUnshrunk(r rsm.Reader, last *Backup, s Scope) *Baseline {
 	largest := last
-	for b := last; b != nil; b = LastBefore(r, b.Source, series, b) {
+	for b := last; b != nil; b = LastBefore(r, s, b) {
 		if b.ShrunkFrom == nil {
 			return b.asBaseline(r)
 		}

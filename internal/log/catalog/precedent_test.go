@@ -15,7 +15,7 @@ func (w *world) judged(size uint64) (id vault.BackupID, shrunkFrom uint64) {
 	commit := w.commitCommands(u, 1, refsOf(1))[0]
 	b := commit.GetCommit().Backup
 	b.LogicalBytes = size
-	require.NoError(w, PrecedentIn(w.at(east), "db", 0).Judge(b, false, false))
+	require.NoError(w, PrecedentIn(w.at(east), OfSeries("db", 0)).Judge(b, false, false))
 	w.do(east, commit)
 	w.carry(u.ID())
 	return u.ID(), GetBackup(w.at(west), u.ID()).Listing().ShrunkFrom

@@ -8,7 +8,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // A backup is misjudged if its marks do not come from a comparison with its predecessor. That one could not be read, or
@@ -40,7 +39,7 @@ func (m *machine) setMisjudged(b *Backup, misjudged bool) {
 
 // review notes whether a backup is misjudged.
 func (m *machine) review(b *Backup) {
-	last := committedBefore(m, b.Source, b.Series, b)
+	last := committedBefore(m, b.reviewedIn(), b)
 	m.setMisjudged(b, last != nil && b.misses(last))
 }
 
@@ -54,11 +53,25 @@ func (m *machine) reviewAround(b *Backup) {
 	if b.Order > numberIn(headOf(m, b.Source)) {
 		return
 	}
-	if next := b.nextInSeries(m); next != nil {
-		m.setMisjudged(next, next.misses(b))
-		if next.misses(b) {
-			m.setMisjudged(b.nextAsFull(m, next), true)
-		}
+	series := OfSeries(b.Source, b.Series)
+	switch next := b.nextIn(m, series); {
+	case next == nil:
+		return
+	case next.Place == nil:
+		m.reviewNext(b, next, series)
+	case next.Place.Previous == 0 && b.Placing != nil: // a line's first backup may have a better donor now
+		m.setMisjudged(next, true)
+	}
+	if next := b.nextIn(m, b.Kin()); b.HasLine() && next.GetPlace() != nil {
+		m.reviewNext(b, next, b.Kin())
+	}
+}
+
+// reviewNext is for the backup that follows b in a scope.
+func (m *machine) reviewNext(b, next *Backup, s Scope) {
+	m.setMisjudged(next, next.misses(b))
+	if next.misses(b) {
+		m.setMisjudged(b.nextAsFull(m, s, next), true)
 	}
 }
 
@@ -83,33 +96,50 @@ func Misjudged(r rsm.Reader, home vault.Site, after vault.BackupID, limit int) (
 	return ids
 }
 
-// ToCompare returns a misjudged backup and its predecessor. That is nil if there is none, if it is still parked,
-// or if it is too late for an alarm.
-func ToCompare(r rsm.Reader, id vault.BackupID) (b, last *Backup) {
-	b = GetBackup(r, id)
-	if b == nil || !isMisjudged(r, id) || Since(r, Now(r), b.Made) > policy.AlarmWindow {
-		return b, nil
+// ToCompare returns a misjudged backup that can be compared now, or nil. It cannot if it is too late for an alarm,
+// or if its predecessor has gone or is still parked.
+func ToCompare(r rsm.Reader, id vault.BackupID) *Backup {
+	b := GetBackup(r, id)
+	if b == nil || !isMisjudged(r, id) || !b.isRecent(r) {
+		return nil
 	}
-	if last = LastBefore(r, b.Source, b.Series, b); last.GetParking() != nil {
-		return b, nil
+	last, isFirst := LastBefore(r, b.reviewedIn(), b), b.Place != nil && b.Place.Previous == 0
+	if last == nil && !isFirst || last.GetParking() != nil {
+		return nil
 	}
-	return b, last
+	return b
 }
 
 // ToMark returns the intent that gives a misjudged backup the outcome of a new comparison.
 func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
-	marks := &Backup{Churn: c.Churn(b), ComparedWith: c.Last.firstOrder(), Rejudged: b.Rejudged + 1, Suspect: c.suspects(b)}
+	marks := b.shared()
+	c.Mark(marks)
+	marks.Rejudged, marks.ShrunkFrom = b.Rejudged+1, nil
 	marks.Gaps, marks.Lacks = unionOf(b.Gaps, c.Gaps), unionOf(b.Lacks, c.Lacks)
-	// A flawed predecessor alone withdraws no alarm: it may lack the very files that were replaced.
-	if b.Churn.GetUnusual() && len(c.Fuller) == 0 && (c.Last.Incomplete || c.Last.ShrunkFrom != nil || c.Suspect) {
+	if b.Churn.GetUnusual() && !c.mayWithdraw() {
 		marks.Churn = b.Churn
+		if marks.Place != nil {
+			marks.Place.ComparedWith = b.Place.ComparedWith
+		}
 	}
-	if base := baselineAfter(r, c.Last, b.Series); b.Replaces == nil && b.hasShrunkFrom(base) {
-		marks.ShrunkFrom = base
-	} else if b.Replaces == nil {
+	if c.Last != nil && c.Donor == nil {
+		c.Covered = slices.Concat([]*Backup{c.Last}, c.Covered)
+	}
+	if b.Replaces == nil {
 		marks.ShrunkFrom = c.Shrinkage(r, b)
 	}
-	return &Intent{Action: Action_MARK, Marks: marks}
+	in := &Intent{Action: Action_MARK, Marks: new(Backup)}
+	in.Marks.copyMarks(marks)
+	return in
+}
+
+// mayWithdraw reports whether the comparison can show an alarm to be false. A donor, or a flawed predecessor alone,
+// may lack the very files that were replaced.
+func (c Comparison) mayWithdraw() bool {
+	if c.Last == nil || c.Donor != nil {
+		return false
+	}
+	return len(c.Fuller) > 0 || !c.Last.Incomplete && c.Last.ShrunkFrom == nil && !c.Suspect
 }
 
 func unionOf(some, others []uint32) []uint32 {
@@ -119,6 +149,7 @@ func unionOf(some, others []uint32) []uint32 {
 func (b *Backup) copyMarks(from *Backup) {
 	b.Churn, b.ShrunkFrom, b.ComparedWith = from.Churn, from.ShrunkFrom, from.ComparedWith
 	b.Rejudged, b.Suspect, b.Gaps, b.Lacks = from.Rejudged, from.Suspect, from.Gaps, from.Lacks
+	b.Place, b.Doubtful = from.Place, from.Doubtful
 }
 
 // takeMarks gives a backup later marks than its own, and ends no protection. The caller stores it.
@@ -131,31 +162,42 @@ func (m *machine) takeMarks(b, marks *Backup) {
 	b.copyMarks(marks)
 	b.ShrunkFrom = cmp.Or(was.ShrunkFrom, b.ShrunkFrom)
 	b.Suspect = b.Suspect || was.Suspect || was.Churn.GetUnusual() && !b.Churn.GetUnusual()
+	b.Doubtful = b.Doubtful || was.Doubtful
 	m.review(b)
 	m.at.Emit(reorderEvent)
-	// The next backup carries on this one's habit, alarm, baseline and gaps.
-	if carried(was.Churn) != carried(b.Churn) || was.ShrunkFrom != b.ShrunkFrom || len(was.Gaps)+len(was.Lacks) != len(b.Gaps)+len(b.Lacks) {
-		next := b.nextInSeries(m)
+	// The next backup carries on this one's usual change, alarm, baseline and gaps, and when its line began.
+	if was.carried() == b.carried() && was.ShrunkFrom == b.ShrunkFrom {
+		return
+	}
+	next := b.nextIn(m, b.reviewedIn())
+	m.setMisjudged(next, true)
+	m.setMisjudged(b.nextAsFull(m, b.reviewedIn(), next), true)
+	if next := b.nextIn(m, b.Kin()); next.GetPlace() != nil { // b may be from below level 4
 		m.setMisjudged(next, true)
-		m.setMisjudged(b.nextAsFull(m, next), true)
 	}
 }
 
-func carried(c *api.Churn) [3]int64 {
-	return [...]int64{int64(c.GetUsualBytes()), int64(c.GetUsualFiles()), c.GetAlarmed()}
+func (b *Backup) carried() [5]int64 {
+	c := b.Churn
+	return [...]int64{int64(c.GetUsualBytes()), int64(c.GetUsualFiles()), c.GetAlarmed(), int64(len(b.Gaps) + len(b.Lacks)), b.Place.GetBegan()}
 }
 
 // markSuspects tells the policies which of a source's backups may be bad although no mark says so.
 func markSuspects(r rsm.Reader, backups []*Backup, facts []policy.Backup) {
-	lastOf := map[uint32]*Backup{}
+	bySeries := map[uint32][]*Backup{}
 	for i, b := range backups {
 		if !b.standsInSeries() {
 			continue
 		}
-		if last := lastOf[b.Series]; last != nil {
-			facts[i].Suspect = b.isSuspect(r, last)
+		earlier, s := bySeries[b.Series], b.reviewedIn()
+		facts[i].Suspect = b.Place != nil && (b.Suspect || isMisjudged(r, b.ID()))
+		for _, last := range slices.Backward(earlier) {
+			if s.has(last) {
+				facts[i].Suspect = b.isSuspect(r, last)
+				break
+			}
 		}
-		lastOf[b.Series] = b
+		bySeries[b.Series] = append(earlier, b)
 	}
 }
 

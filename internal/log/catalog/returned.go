@@ -9,34 +9,27 @@ import (
 )
 
 // Files that one backup finds deleted and a later one finds added are replaced in neither. So a backup that adds much
-// is also held against the last one before its series lost much, which is here called the former one (R30).
+// is also held against the last one before its line lost much, which is here called the former one (R30).
 
 // A search goes back so many backups, and finds so many losses.
 const mostSinceLoss, mostLosses = 256, 4
 
-// returnedHabitLife is how long that habit outlasts the last return. A folder that fills each month keeps its own.
-const returnedHabitLife = 2 * policy.AlarmWindow
+// returnedLife is how long the usual change of such files outlasts their last return. A folder that fills each month keeps its own.
+const returnedLife = 2 * policy.AlarmWindow
 
-// isMuchOf reports whether so many bytes or files of a backup could raise an alarm.
-func isMuchOf(b *Backup, bytes, files uint64) bool {
-	return bytes >= max(policy.LeastBytes, b.LogicalBytes/(wholeShare/leastShare)) || files >= max(policy.LeastFiles, b.Files/(wholeShare/leastShare))
-}
+func (b *Backup) hasMuchMoreThan(later *Backup) bool { return b.size().minus(later.size()).isMuchOf(b) }
 
-func (b *Backup) hasMuchMoreThan(later *Backup) bool {
-	return isMuchOf(b, b.LogicalBytes-min(b.LogicalBytes, later.LogicalBytes), b.Files-min(b.Files, later.Files))
-}
-
-// BeforeLosses returns those that may be the former backup, the latest first, for one with some filters and so much that is new.
-func (c Comparison) BeforeLosses(r rsm.Reader, filters policy.Omissions, bytes, files uint64) (formers []*Backup) {
-	after, isFalling := c.lastAsFull(filters), false
-	if !after.Tracked || !isMuchOf(after, bytes, files) {
+// BeforeLosses returns those that may be the former backup, the latest first, for one with so much that is new.
+func (c Comparison) BeforeLosses(r rsm.Reader, fresh Amount) (formers []*Backup) {
+	after, isFalling := c.Last, false
+	if !after.Tracked || !fresh.isMuchOf(after) {
 		return nil
 	}
-	for b, passed := after, 0; passed < mostSinceLoss && Since(r, Now(r), b.Made) <= policy.AlarmWindow; passed++ {
-		switch b = LastBefore(r, b.Source, b.Series, b); {
+	for b, passed := after, 0; passed < mostSinceLoss && b.isRecent(r); passed++ {
+		switch b = b.forerunner(r); {
 		case b == nil, len(formers) == mostLosses && !isFalling:
 			return formers
-		case b.Damaged || !policy.Omissions(b.Filters).Within(filters):
+		case b.Damaged:
 		case slices.ContainsFunc(c.Fuller, func(fuller *Backup) bool { return fuller.ID() == b.ID() }):
 			after = b
 		case b.hasMuchMoreThan(after) && isFalling:
@@ -51,25 +44,26 @@ func (c Comparison) BeforeLosses(r rsm.Reader, filters policy.Omissions, bytes, 
 }
 
 // MuchHasReturned reports whether that could raise an alarm.
-func (c Comparison) MuchHasReturned() bool {
-	return isMuchOf(c.Former, c.ReturnedBytes, c.ReturnedFiles)
-}
+func (c Comparison) MuchHasReturned() bool { return c.Returned.isMuchOf(c.Former) }
 
-// returnedChurn has a habit of its own, for a folder that often empties and gets files of the same names again.
-func (c Comparison) returnedChurn(b *Backup) *api.Churn {
-	var own *api.Churn
-	if last := c.Last.Churn.GetReturned(); last != nil && b.Created-last.LastReturn <= returnedHabitLife.Milliseconds() {
-		own = &api.Churn{UsualBytes: last.UsualBytes, UsualFiles: last.UsualFiles, Unusual: last.Unusual, LastReturn: last.LastReturn}
+// judgeReturned keeps a usual change of its own, for a folder that often empties and gets files of the same names again.
+func (c Comparison) judgeReturned(v *verdict, b *Backup) {
+	own := c.Last.Churn.GetReturned()
+	if own != nil && b.Created-own.LastReturn <= returnedLife.Milliseconds() {
+		v.churn.Returned = &api.Churn{UsualBytes: own.UsualBytes, UsualFiles: own.UsualFiles, Unusual: own.Unusual, LastReturn: own.LastReturn}
 	}
-	if c.Former == nil || c.ReturnedFiles == 0 {
-		return own
+	if own = v.churn.Returned; c.Former == nil || c.Returned.Files == 0 {
+		return
 	}
-	former := &Backup{LogicalBytes: c.Former.LogicalBytes, Files: c.Former.Files, Churn: c.Former.habit()}
-	if own != nil {
-		own.UsualBytes, own.UsualFiles = max(own.UsualBytes, former.Churn.GetUsualBytes()), max(own.UsualFiles, former.Churn.GetUsualFiles())
-		former.Churn = own
+	seen := changeBetween(c.Former.size(), b.size(), c.Returned)
+	usual := c.Former.usualBefore(seen).atLeast(usualIn(own))
+	unusual, isOdd := seen.exceeds(usual, c.turnsSince(c.Former)), seen.exceeds(usual, 1)
+	if !isOdd || own.GetUnusual() {
+		usual = seen.atLeast(usual.faded(0))
 	}
-	churn, _ := churnSince(former, b, c.ReturnedBytes, c.ReturnedFiles, c.turnsSince(c.Former, b))
-	churn.Since, churn.LastReturn = c.Former.Created, b.Created
-	return churn
+	v.churn.Returned = &api.Churn{
+		NewBytes: c.Returned.Bytes, ChangedFiles: c.Returned.Files, UsualBytes: usual.bytes, UsualFiles: usual.files,
+		Unusual: unusual, Since: c.Former.Created, LastReturn: b.Created,
+	}
+	v.weigh(c.Former, unusual, false)
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// Every verdict on a backup rests on its predecessor: the last backup of its series before it, parked or not.
-// This file has the one way to find that. Series 0 stands for the whole source.
+// Every verdict on a backup rests on its predecessor: the last backup of its line before it, parked or not.
+// This file has the one way to find that, in any Scope.
 //
 // A source's first tracked backup opens its series index, and notes the highest order that the source had then.
 // Backups up to that order may have no row, and are searched one by one.
@@ -20,25 +20,25 @@ const seriesTable table = 'Z'
 
 func seriesKey(source string, series uint32) key { return seriesTable.key().name(source).u32(series) }
 
-// standsIn reports whether the next backup of a series may be compared with b. A redaction may have left nothing to compare.
-func (b *Backup) standsIn(series uint32) bool {
-	return series == 0 || b.Series == series && !b.Independent && (b.Replaces == nil || b.Files > 0)
+// LastIn returns the last backup in a scope, parked or not, or nil.
+func LastIn(r rsm.Reader, s Scope) *Backup { return LastBefore(r, s, nil) }
+
+// LastCommittedIn is LastIn without the parked backups.
+func LastCommittedIn(r rsm.Reader, s Scope) *Backup {
+	b := committedBefore(r, s, nil)
+	if b != nil {
+		b.Unconfirmed = GetIntent(r, b.ID()).unconfirms()
+	}
+	return b
 }
 
-func (b *Backup) standsInSeries() bool { return b.Series != 0 && b.standsIn(b.Series) }
-
-// LastInSeries returns the predecessor of a series' next backup, or nil.
-func LastInSeries(r rsm.Reader, source string, series uint32) *Backup {
-	return LastBefore(r, source, series, nil)
-}
-
-// LastBefore returns a series' last backup before another, or with nil its last of all.
-func LastBefore(r rsm.Reader, source string, series uint32, next *Backup) *Backup {
-	committed := committedBefore(r, source, series, next)
-	for k := range parkedRows(r, source) {
+// LastBefore returns a scope's last backup before another, or with nil its last of all.
+func LastBefore(r rsm.Reader, s Scope, next *Backup) *Backup {
+	committed := committedBefore(r, s, next)
+	for k := range parkedRows(r, s.source) {
 		parked := GetParked(r, idAtEnd(k))
 		switch {
-		case parked == nil || !parked.standsIn(series):
+		case parked == nil || !s.has(parked):
 		case next != nil && (parked.ID() == next.ID() || parked.cameAfter(next, parked.Created, 0)):
 		case committed == nil || parked.cameAfter(committed, parked.Created, 0):
 			return parked
@@ -49,32 +49,46 @@ func LastBefore(r rsm.Reader, source string, series uint32, next *Backup) *Backu
 	return committed
 }
 
+// forerunner returns the backup before b in its line or, before the line's first, in its series. It may be nil.
+func (b *Backup) forerunner(r rsm.Reader) *Backup {
+	if last := LastBefore(r, b.Kin(), b); last != nil {
+		return last
+	}
+	return LastBefore(r, b.Kin().AnyFilters(), b)
+}
+
 // committedBefore is LastBefore without the parked backups.
-func committedBefore(r rsm.Reader, source string, series uint32, next *Backup) *Backup {
-	limit := slices.Clone(headOf(r, source))
+func committedBefore(r rsm.Reader, s Scope, next *Backup) *Backup {
+	limit := slices.Clone(headOf(r, s.source))
 	if limit == nil {
 		return nil
 	}
 	if next != nil && bytes.Compare(next.Position(), limit) <= 0 {
 		limit = next.Position()
-	} else if newest := liveBackup(r, idAtEnd(limit)); newest.standsIn(series) {
+	} else if newest := liveBackup(r, idAtEnd(limit)); s.has(newest) {
 		return newest
 	}
-	var indexed *Backup
-	if unindexed := r.Get(seriesTable.key().name(source)); unindexed != nil && series != 0 {
-		past := numberIn(unindexed) + 1
-		for indexed = range backward(r, seriesKey(source, series), limit) {
-			break
+	if s.isLine { // all of a line's backups are in the index
+		if head := lineHead(r, s, limit); head != nil {
+			return head
 		}
-		if indexed.GetOrder() >= past {
+		return s.firstOf(backward(r, seriesKey(s.source, s.line.Series), limit))
+	}
+	if unindexed := r.Get(seriesTable.key().name(s.source)); unindexed != nil && s.line.Series != 0 {
+		past := numberIn(unindexed) + 1
+		if indexed := s.firstOf(backward(r, seriesKey(s.source, s.line.Series), limit)); indexed.GetOrder() >= past {
 			return indexed
 		}
 		if past <= numberIn(limit) {
 			limit = number(past)
 		}
 	}
-	for b := range backward(r, sourceTable.key().name(source), limit) {
-		if b.standsIn(series) {
+	return s.firstOf(backward(r, sourceTable.key().name(s.source), limit))
+}
+
+func (s Scope) firstOf(backups iter.Seq[*Backup]) *Backup {
+	for b := range backups {
+		if s.has(b) {
 			return b
 		}
 	}
@@ -102,11 +116,13 @@ func backward(r rsm.Reader, prefix key, limit []byte) iter.Seq[*Backup] {
 	}
 }
 
-// nextInSeries returns the backup after b in the series index, or nil.
-func (b *Backup) nextInSeries(r rsm.Reader) *Backup {
+// nextIn returns the backup after b in the series index that is in a scope, or nil.
+func (b *Backup) nextIn(r rsm.Reader, s Scope) *Backup {
 	from := append(b.positionAfter(seriesKey(b.Source, b.Series)), 0)
 	for k := range r.Scan(from, rsm.PrefixEnd(seriesKey(b.Source, b.Series))) {
-		return liveBackup(r, idAtEnd(k))
+		if next := liveBackup(r, idAtEnd(k)); s.has(next) {
+			return next
+		}
 	}
 	return nil
 }
@@ -125,6 +141,7 @@ func (m *machine) indexSeries(b *Backup) {
 	if b.standsInSeries() {
 		m.Set(b.positionAfter(seriesKey(b.Source, b.Series)), present)
 		m.reviewAround(b)
+		m.indexLine(b)
 	}
 }
 
@@ -135,6 +152,7 @@ func (m *machine) unindexSeries(b *Backup) {
 		return
 	}
 	m.Delete(b.positionAfter(seriesKey(b.Source, b.Series)))
+	m.unindexLine(b, b.Series)
 	m.setMisjudged(b, false)
 	if headOf(m, b.Source) == nil {
 		m.Delete(opened)

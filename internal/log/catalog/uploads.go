@@ -73,24 +73,14 @@ func (m *machine) begin(id vault.BackupID, c *Begin) ([]byte, error) {
 		}
 		u.Source, u.Parent, u.Replaces = original.Source, original.Id, asked.Replaces
 	} else {
-		m.chooseParent(u, c.NoParent)
+		m.chooseParent(u, c.NoParent, c.LineOf)
 	}
 	u.MayPark, u.Alone, u.KeepsSource = asked.MayPark, asked.Alone, asked.KeepsSource
 	if u.Alone {
-		m.chooseParkedParent(u, c.NoParent)
+		m.chooseParkedParent(u, c.NoParent, c.LineOf)
 	}
 	m.at.Emit(workEvent)
 	return m.putUpload(u), nil
-}
-
-// chooseParent is the home's part of R3.
-func (m *machine) chooseParent(u *Upload, none bool) {
-	if head := headOf(m, u.Source); head != nil {
-		var usable bool
-		if u.ParentFiles, usable = m.parent(idAtEnd(head), u.Source); usable && !none {
-			u.Parent = m.bytesOf(idAtEnd(head))
-		}
-	}
 }
 
 // pinParent is the twin's. While packs are being copied, a parent's refs must be claimed like any others (R8).

@@ -76,7 +76,7 @@ func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Survey
 		return nil
 	}
 	b.compared, err = c.Comparer.Compare(ctx, compare.Newcomer{
-		Surveyed: sound, Source: source, Series: b.identity.Series, Manifest: b.Manifest, Filters: b.filters,
+		Surveyed: sound, Source: source, Line: b.identity.Line(b.filters), Manifest: b.Manifest,
 		Deserted: b.Deserted, Incomplete: b.Incomplete,
 	})
 	return err

@@ -139,6 +139,9 @@ func (s *groups) Today(ctx context.Context) (int64, error) { return s.Twin.Today
 func (s *groups) View(read func(rsm.Reader)) { s.Log.View(read) }
 
 func (s *groups) Propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
+	if open := command.GetOpenGroup(); open != nil {
+		open.ByLine = s.Peers.Map().Level() >= vault.LineLevel
+	}
 	began := time.Now()
 	defer func() { s.roundTime.Store(int64(time.Since(began))) }()
 	return s.Log.Propose(ctx, rsm.Catalog, command.Encode())

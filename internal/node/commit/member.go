@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/compare"
 	"github.com/lockvault/lockvault/internal/node/group"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -78,6 +79,7 @@ func (m *member) Commit(ctx context.Context, root vault.Ref, refs refset.Set, ke
 	b, c := m.candidate, m.committer
 	if b.Unstored.Draft != nil {
 		b.Root.Ref = root
+		compare.Recount(&b.compared, b.Unstored.Draft)
 	}
 	chargeFor := c.Quotas.Charge
 	var parking *catalog.Parking
@@ -92,7 +94,7 @@ func (m *member) Commit(ctx context.Context, root vault.Ref, refs refset.Set, ke
 		return nil, err
 	}
 	b.identity = c.Keys.Identify(b.Upload.Source, b.Manifest, time.UnixMilli(date))
-	if b.compared.Last.GetSeries() != b.identity.Series { // this node's clock is wrong by days
+	if b.compared.Series != b.identity.Series { // this node's clock is wrong by days
 		b.compared = catalog.Comparison{}
 	}
 	record, err := c.describe(b, key)

@@ -1,4 +1,4 @@
-// Package compare holds a new backup against the earlier ones of its source, by their trees and never by a client's account.
+// Package compare holds a new backup against the earlier ones of its line, by their trees and never by a client's account.
 //
 // It counts how much was replaced (R30), and finds what has been emptied or could not be read (R17). Its findings go into the
 // backup's record, where policies read them. An earlier backup that cannot be read never fails a new one: both are then kept.

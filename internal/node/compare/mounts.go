@@ -15,7 +15,7 @@ import (
 // and nor could any later backup (R17). If it gets no parent, the source's come in a manifest without a root.
 func (s *Service) TellMounts(ctx context.Context, request *api.BeginRequest, reply *api.BeginReply) (err error) {
 	if request.Outline != nil {
-		if reply.SeriesMounts, err = s.seriesMounts(ctx, request, reply); err != nil {
+		if reply.SeriesMounts, err = s.lineMounts(ctx, request, reply); err != nil {
 			return err
 		}
 	}
@@ -27,7 +27,7 @@ func (s *Service) TellMounts(ctx context.Context, request *api.BeginRequest, rep
 
 // sourceMounts returns nil if none of the source's last backups can be opened.
 func (s *Service) sourceMounts(ctx context.Context, source string) *api.Manifest {
-	for last := range s.latest(source, 0) {
+	for last := range s.latest(catalog.OfSource(source), nil) {
 		if manifest, err := s.manifestForMounts(ctx, last); err == nil {
 			return &api.Manifest{Coverage: manifest.Coverage.OfMounts()}
 		}
@@ -35,23 +35,37 @@ func (s *Service) sourceMounts(ctx context.Context, source string) *api.Manifest
 	return nil
 }
 
-// seriesMounts returns the mounts of the last backup of the same paths. The parent may lack those: its job may have
-// run at the same time as that one, or while that one could not be opened.
+// lineMounts returns the mounts of the last backup of the same line or, for its first, of the newest line that overlaps.
+// It returns nil if those are the parent's. That may be another backup, or may not be known to have them.
 //
 // It fails while they are only out of reach, unless the backup is to be parked: it then names the backup that has them,
 // and each later one does so until that can be opened. A key that is lost must not stop the source's backups.
-func (s *Service) seriesMounts(ctx context.Context, request *api.BeginRequest, reply *api.BeginReply) (*api.Coverage, error) {
-	series := s.Keys.Identify(request.Source, request.Outline, s.Clock.Now()).Series
-	for last := range s.latest(request.Source, series) {
+func (s *Service) lineMounts(ctx context.Context, request *api.BeginRequest, reply *api.BeginReply) (*api.Coverage, error) {
+	line, scope := s.outlined(request)
+	mounts, found, err := s.mountsIn(ctx, scope, request, reply)
+	if !found {
+		if scope, found = s.nearestLine(ctx, request, line); found {
+			mounts, _, err = s.mountsIn(ctx, scope, request, reply)
+		}
+	}
+	return mounts, err
+}
+
+// mountsIn also reports whether the scope has any backup.
+func (s *Service) mountsIn(
+	ctx context.Context, scope catalog.Scope, request *api.BeginRequest, reply *api.BeginReply,
+) (_ *api.Coverage, found bool, _ error) {
+	for last := range s.latest(scope, nil) {
+		found = true
 		if parent := reply.ParentManifest; parent != nil && bytes.Equal(last.Id, reply.Parent) && parent.Coverage.GetMountsOf() == nil {
 			break
 		}
 		if last.Tracked && !last.HasMounts {
-			return new(api.Coverage), nil
+			return new(api.Coverage), true, nil
 		}
 		own, err := s.mountsOf(ctx, request, last)
 		if err != nil {
-			return nil, err
+			return nil, true, err
 		}
 		if own == nil {
 			continue
@@ -61,9 +75,9 @@ func (s *Service) seriesMounts(ctx context.Context, request *api.BeginRequest, r
 			tried = own.MountsOf
 			err = s.addAwaitedMounts(ctx, request, own)
 		}
-		return own, err
+		return own, true, err
 	}
-	return nil, nil
+	return nil, found, nil
 }
 
 // mountsOf returns nil for a backup that is not worth waiting for.

@@ -56,19 +56,18 @@ func (s *Service) rejudgeAll(ctx context.Context) (time.Duration, error) {
 
 func (s *Service) rejudge(ctx context.Context, id vault.BackupID) error {
 	state, release := s.Log.Snapshot()
-	b, last := catalog.ToCompare(state, id)
+	b := catalog.ToCompare(state, id)
 	release()
-	if last == nil {
+	if b == nil {
 		return nil
 	}
 	now, err := s.openWhole(ctx, b)
 	if err != nil {
 		return err
 	}
-	compared, _, err := s.compareWith(ctx, Newcomer{
-		Surveyed: now.tree, Source: b.Source, Series: b.Series, Manifest: now.manifest, Filters: b.Filters,
-		Incomplete: b.Incomplete, wasUnusual: b.Churn.GetUnusual(),
-	}, last)
+	compared, err := s.compare(ctx, Newcomer{
+		Surveyed: now.tree, Source: b.Source, Line: b.Line(), Manifest: now.manifest, Incomplete: b.Incomplete, stored: b,
+	})
 	if err != nil {
 		return err
 	}

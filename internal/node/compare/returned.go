@@ -13,9 +13,9 @@ import (
 
 // countReturned counts the files that were gone, and have come back with other contents (R30). fresh is what none of
 // the earlier backups has. Only the paths tell such files from those of a spool that has emptied and filled again.
-func (s *Service) countReturned(ctx context.Context, n Newcomer, fresh tree.Novelty, earlier []*openBackup, c *catalog.Comparison) error {
+func (s *Service) countReturned(ctx context.Context, n Newcomer, fresh catalog.Amount, earlier []*openBackup, c *catalog.Comparison) error {
 	state, release := s.Log.Snapshot()
-	formers := c.BeforeLosses(state, n.Filters, fresh.Bytes, fresh.Files)
+	formers := c.BeforeLosses(state, fresh)
 	release()
 	for _, c.Former = range formers {
 		if err := s.countSinceFormer(ctx, n, earlier, c); err != nil || c.MuchHasReturned() {
@@ -31,7 +31,7 @@ func (s *Service) countSinceFormer(ctx context.Context, n Newcomer, earlier []*o
 		return err
 	}
 	returned, err := n.NewAmong(ctx, cameBack(former, earlier), append(treesOf(earlier), former.tree)...)
-	c.ReturnedBytes, c.ReturnedFiles = returned.Bytes, returned.Files
+	c.Returned = catalog.Amount(returned)
 	return err
 }
 

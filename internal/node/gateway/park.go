@@ -5,7 +5,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/commit"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
@@ -30,14 +29,4 @@ func (g *Gateway) writeKey(u *upload, key *vault.BackupKey) keys.Writing {
 		return g.Keys.WriteHere(u.id, key)
 	}
 	return g.Keys.Write(u.id, key)
-}
-
-// newestFor returns the backup that the next of a source should build on, or nil.
-func (g *Gateway) newestFor(source string, alone bool) (b *catalog.Backup) {
-	newest := catalog.Newest
-	if alone {
-		newest = catalog.NewestReadable
-	}
-	g.Log.View(func(state rsm.Reader) { b = newest(state, source) })
-	return b
 }

@@ -16,7 +16,7 @@ import (
 func TestR15_AnUploadCannotReadAParentThatWasErased(t *testing.T) {
 	withUpload(t, func(t *testing.T, first, behind *Gateway, request *api.CommitRequest, root vault.Ref) {
 		commitUnheard(t, first, request, root)
-		child, err := first.Twin.Begin(t.Context(), owner, &api.BeginRequest{Source: "a"})
+		child, err := first.Twin.Begin(t.Context(), owner, &api.BeginRequest{Source: "a"}, nil)
 		require.NoError(t, err)
 		read := &api.ReadRequest{Backup: child.Id}
 		allowed, _, err := behind.readRights(t.Context(), owner, read)

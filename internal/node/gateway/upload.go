@@ -54,11 +54,11 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	var parent *catalog.Backup
 	var parentKey keys.Reading
 	if from.Owns(request.Source) && !request.NoParent {
-		if g.Log.View(func(state rsm.Reader) { parent = catalog.Newest(state, request.Source) }); parent != nil {
+		if parent = g.comparer.Parent(ctx, request, request.Park && g.Twin.TwinAway(ctx)); parent != nil {
 			parentKey = g.Keys.StartRead(parent)
 		}
 	}
-	record, err := g.Twin.Begin(ctx, from, request)
+	record, err := g.Twin.Begin(ctx, from, request, parent.GetId())
 	if err != nil {
 		return nil, vault.NoEffect(err)
 	}

@@ -447,6 +447,7 @@ type LinePlace struct {
 	// The other series whose paths overlapped the line's when it began.
 	Overlaps []uint32 `protobuf:"fixed32,3,rep,packed,name=overlaps,proto3" json:"overlaps,omitempty"`
 	// The date of the backup that this one was compared with, or 0. That is the cut of an alarm or a doubt.
+	// It is the line's last, a donor, or an earlier one that had the files in question.
 	ComparedWith  int64 `protobuf:"varint,4,opt,name=compared_with,json=comparedWith,proto3" json:"compared_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -49,7 +49,9 @@ type ListRequest struct {
 	// Level 3, with source: asks for ListReply.begun.
 	Begun bool `protobuf:"varint,960,opt,name=begun,proto3" json:"begun,omitempty"`
 	// Level 3, between nodes: only a precedent of this series.
-	Series        uint32 `protobuf:"fixed32,961,opt,name=series,proto3" json:"series,omitempty"`
+	Series uint32 `protobuf:"fixed32,961,opt,name=series,proto3" json:"series,omitempty"`
+	// Level 4, between nodes: only a precedent of this line.
+	Line          *Line `protobuf:"bytes,1100,opt,name=line,proto3" json:"line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *ListRequest) GetSeries() uint32 {
 		return x.Series
 	}
 	return 0
+}
+
+func (x *ListRequest) GetLine() *Line {
+	if x != nil {
+		return x.Line
+	}
+	return nil
 }
 
 type ListReply struct {
@@ -743,7 +752,7 @@ var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xd3\x02\n" +
+	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xfd\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -757,7 +766,8 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x06lapsed\x18\xaa\x01 \x01(\bR\x06lapsed\x12\x17\n" +
 	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\x12\x15\n" +
 	"\x05begun\x18\xc0\a \x01(\bR\x05begun\x12\x17\n" +
-	"\x06series\x18\xc1\a \x01(\aR\x06series\"\xbc\x01\n" +
+	"\x06series\x18\xc1\a \x01(\aR\x06series\x12(\n" +
+	"\x04line\x18\xcc\b \x01(\v2\x13.lockvault.api.LineR\x04line\"\xbc\x01\n" +
 	"\tListReply\x12/\n" +
 	"\abackups\x18\x01 \x03(\v2\x15.lockvault.api.BackupR\abackups\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\fR\tpositions\x12\x12\n" +
@@ -828,24 +838,26 @@ var file_internal_protocol_api_catalog_proto_goTypes = []any{
 	(*Signature)(nil),      // 6: lockvault.api.Signature
 	(*TrailRequest)(nil),   // 7: lockvault.api.TrailRequest
 	(*TrailReply)(nil),     // 8: lockvault.api.TrailReply
-	(*Backup)(nil),         // 9: lockvault.api.Backup
-	(*Span)(nil),           // 10: lockvault.api.Span
-	(*Hold)(nil),           // 11: lockvault.api.Hold
-	(*Ticket)(nil),         // 12: lockvault.api.Ticket
+	(*Line)(nil),           // 9: lockvault.api.Line
+	(*Backup)(nil),         // 10: lockvault.api.Backup
+	(*Span)(nil),           // 11: lockvault.api.Span
+	(*Hold)(nil),           // 12: lockvault.api.Hold
+	(*Ticket)(nil),         // 13: lockvault.api.Ticket
 }
 var file_internal_protocol_api_catalog_proto_depIdxs = []int32{
-	9,  // 0: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
-	10, // 1: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
-	11, // 2: lockvault.api.ChangeRequest.seen:type_name -> lockvault.api.Hold
-	12, // 3: lockvault.api.ChangeRequest.ticket:type_name -> lockvault.api.Ticket
-	9,  // 4: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
-	5,  // 5: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
-	6,  // 6: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 0: lockvault.api.ListRequest.line:type_name -> lockvault.api.Line
+	10, // 1: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
+	11, // 2: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
+	12, // 3: lockvault.api.ChangeRequest.seen:type_name -> lockvault.api.Hold
+	13, // 4: lockvault.api.ChangeRequest.ticket:type_name -> lockvault.api.Ticket
+	10, // 5: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
+	5,  // 6: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
+	6,  // 7: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_catalog_proto_init() }

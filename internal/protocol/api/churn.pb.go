@@ -21,34 +21,36 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Churn is how a backup differs from the last one of its series, as the servers count it (R30).
+// Churn is how a backup differs from the last one of its line, or from its donor, as the servers count it (R30).
 type Churn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bytes of its files that are in chunks which that one lacks, and the files that have any.
 	NewBytes     uint64 `protobuf:"varint,1,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
 	ChangedFiles uint64 `protobuf:"varint,2,opt,name=changed_files,json=changedFiles,proto3" json:"changed_files,omitempty"`
-	// The shares of its bytes and of its files that the series usually replaces, in thousandths.
+	// The shares of its bytes and of its files that the line usually replaces, in thousandths.
 	UsualBytes uint32 `protobuf:"varint,3,opt,name=usual_bytes,json=usualBytes,proto3" json:"usual_bytes,omitempty"`
 	UsualFiles uint32 `protobuf:"varint,4,opt,name=usual_files,json=usualFiles,proto3" json:"usual_files,omitempty"`
 	// It has replaced far more than that.
 	Unusual bool `protobuf:"varint,5,opt,name=unusual,proto3" json:"unusual,omitempty"`
-	// The date of the series' last unusual backup, which may be this one or may have gone. It is 0 after 30 days.
+	// The date of the line's last unusual backup, which may be this one or may have gone. It is 0 after 30 days.
 	Alarmed int64 `protobuf:"varint,6,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
-	// Level 3, if that one left out something which this one has: the same counts against it and the earlier backups that had that.
-	// Backups that follow it and are about as full carry its habit on. In wider: the habit of a nearly full job that ran in between.
-	Wider *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
-	// Level 3: how many backups of the series have come before it, but for those that leave out more.
+	// Level 3: how many backups of the line have come before it.
 	Turn uint32 `protobuf:"varint,821,opt,name=turn,proto3" json:"turn,omitempty"`
-	// Level 3: the same counts for the files that were gone and have come back. Later backups carry its habit on.
+	// Level 3: the same counts for the files that were gone and have come back. Later backups carry its usual shares on.
 	Returned *Churn `protobuf:"bytes,822,opt,name=returned,proto3" json:"returned,omitempty"`
-	// In returned: the date of the backup that had those files. In wider: the same, if they are many and the totals hide that.
+	// Only in returned: the date of the backup that had those files.
 	Since int64 `protobuf:"varint,823,opt,name=since,proto3" json:"since,omitempty"`
 	// Only in returned: the date of the last backup in which files came back.
 	LastReturn int64 `protobuf:"varint,824,opt,name=last_return,json=lastReturn,proto3" json:"last_return,omitempty"`
-	// Only in wider: what its job would usually replace if no backup came in between. Its own habit leaves out what those saw first.
-	BetweenBytes uint32 `protobuf:"varint,825,opt,name=between_bytes,json=betweenBytes,proto3" json:"between_bytes,omitempty"`
-	BetweenFiles uint32 `protobuf:"varint,826,opt,name=between_files,json=betweenFiles,proto3" json:"between_files,omitempty"`
-	// Level 3, after a job may have begun to leave out much: the habit that it had until then, for as long as that is the lower one.
+	// Level 4, for a while after the usual shares have risen without an alarm.
+	Held *Held `protobuf:"bytes,1100,opt,name=held,proto3" json:"held,omitempty"`
+	// Level 4, in a line's first backup: the milliseconds between its donor's backups, for which the usual shares hold.
+	DonorInterval int64 `protobuf:"varint,1101,opt,name=donor_interval,json=donorInterval,proto3" json:"donor_interval,omitempty"`
+	// Only release 0.7.0 wrote these, as it compared a backup with its whole series. If wider is set, the greater of its
+	// usual and its between shares are the line's usual ones.
+	Wider         *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
+	BetweenBytes  uint32 `protobuf:"varint,825,opt,name=between_bytes,json=betweenBytes,proto3" json:"between_bytes,omitempty"`
+	BetweenFiles  uint32 `protobuf:"varint,826,opt,name=between_files,json=betweenFiles,proto3" json:"between_files,omitempty"`
 	Narrowed      *Churn `protobuf:"bytes,827,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -126,13 +128,6 @@ func (x *Churn) GetAlarmed() int64 {
 	return 0
 }
 
-func (x *Churn) GetWider() *Churn {
-	if x != nil {
-		return x.Wider
-	}
-	return nil
-}
-
 func (x *Churn) GetTurn() uint32 {
 	if x != nil {
 		return x.Turn
@@ -161,6 +156,27 @@ func (x *Churn) GetLastReturn() int64 {
 	return 0
 }
 
+func (x *Churn) GetHeld() *Held {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Churn) GetDonorInterval() int64 {
+	if x != nil {
+		return x.DonorInterval
+	}
+	return 0
+}
+
+func (x *Churn) GetWider() *Churn {
+	if x != nil {
+		return x.Wider
+	}
+	return nil
+}
+
 func (x *Churn) GetBetweenBytes() uint32 {
 	if x != nil {
 		return x.BetweenBytes
@@ -182,11 +198,90 @@ func (x *Churn) GetNarrowed() *Churn {
 	return nil
 }
 
+// Held keeps alarms to a line's earlier usual shares.
+type Held struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shares that alarms go by.
+	Bytes uint32 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Files uint32 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	// The shares that they rose to, and when.
+	NextBytes     uint32 `protobuf:"varint,3,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	NextFiles     uint32 `protobuf:"varint,4,opt,name=next_files,json=nextFiles,proto3" json:"next_files,omitempty"`
+	Since         int64  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
+	mi := &file_internal_protocol_api_churn_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Held) ProtoMessage() {}
+
+func (x *Held) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_churn_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_churn_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Held) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Held) GetFiles() uint32 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Held) GetNextBytes() uint32 {
+	if x != nil {
+		return x.NextBytes
+	}
+	return 0
+}
+
+func (x *Held) GetNextFiles() uint32 {
+	if x != nil {
+		return x.NextFiles
+	}
+	return 0
+}
+
+func (x *Held) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 var File_internal_protocol_api_churn_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xec\x03\n" +
+	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xbe\x04\n" +
 	"\x05Churn\x12\x1b\n" +
 	"\tnew_bytes\x18\x01 \x01(\x04R\bnewBytes\x12#\n" +
 	"\rchanged_files\x18\x02 \x01(\x04R\fchangedFiles\x12\x1f\n" +
@@ -195,16 +290,26 @@ const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\vusual_files\x18\x04 \x01(\rR\n" +
 	"usualFiles\x12\x18\n" +
 	"\aunusual\x18\x05 \x01(\bR\aunusual\x12\x18\n" +
-	"\aalarmed\x18\x06 \x01(\x03R\aalarmed\x12+\n" +
-	"\x05wider\x18\xb4\x06 \x01(\v2\x14.lockvault.api.ChurnR\x05wider\x12\x13\n" +
+	"\aalarmed\x18\x06 \x01(\x03R\aalarmed\x12\x13\n" +
 	"\x04turn\x18\xb5\x06 \x01(\rR\x04turn\x121\n" +
 	"\breturned\x18\xb6\x06 \x01(\v2\x14.lockvault.api.ChurnR\breturned\x12\x15\n" +
 	"\x05since\x18\xb7\x06 \x01(\x03R\x05since\x12 \n" +
 	"\vlast_return\x18\xb8\x06 \x01(\x03R\n" +
-	"lastReturn\x12$\n" +
+	"lastReturn\x12(\n" +
+	"\x04held\x18\xcc\b \x01(\v2\x13.lockvault.api.HeldR\x04held\x12&\n" +
+	"\x0edonor_interval\x18\xcd\b \x01(\x03R\rdonorInterval\x12+\n" +
+	"\x05wider\x18\xb4\x06 \x01(\v2\x14.lockvault.api.ChurnR\x05wider\x12$\n" +
 	"\rbetween_bytes\x18\xb9\x06 \x01(\rR\fbetweenBytes\x12$\n" +
 	"\rbetween_files\x18\xba\x06 \x01(\rR\fbetweenFiles\x121\n" +
-	"\bnarrowed\x18\xbb\x06 \x01(\v2\x14.lockvault.api.ChurnR\bnarrowedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\bnarrowed\x18\xbb\x06 \x01(\v2\x14.lockvault.api.ChurnR\bnarrowed\"\x86\x01\n" +
+	"\x04Held\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\rR\x05bytes\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\rR\x05files\x12\x1d\n" +
+	"\n" +
+	"next_bytes\x18\x03 \x01(\rR\tnextBytes\x12\x1d\n" +
+	"\n" +
+	"next_files\x18\x04 \x01(\rR\tnextFiles\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05sinceB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_churn_proto_rawDescOnce sync.Once
@@ -218,19 +323,21 @@ func file_internal_protocol_api_churn_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_churn_proto_rawDescData
 }
 
-var file_internal_protocol_api_churn_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_protocol_api_churn_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_protocol_api_churn_proto_goTypes = []any{
 	(*Churn)(nil), // 0: lockvault.api.Churn
+	(*Held)(nil),  // 1: lockvault.api.Held
 }
 var file_internal_protocol_api_churn_proto_depIdxs = []int32{
-	0, // 0: lockvault.api.Churn.wider:type_name -> lockvault.api.Churn
-	0, // 1: lockvault.api.Churn.returned:type_name -> lockvault.api.Churn
-	0, // 2: lockvault.api.Churn.narrowed:type_name -> lockvault.api.Churn
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 0: lockvault.api.Churn.returned:type_name -> lockvault.api.Churn
+	1, // 1: lockvault.api.Churn.held:type_name -> lockvault.api.Held
+	0, // 2: lockvault.api.Churn.wider:type_name -> lockvault.api.Churn
+	0, // 3: lockvault.api.Churn.narrowed:type_name -> lockvault.api.Churn
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_churn_proto_init() }
@@ -244,7 +351,7 @@ func file_internal_protocol_api_churn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_churn_proto_rawDesc), len(file_internal_protocol_api_churn_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

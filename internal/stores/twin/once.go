@@ -55,7 +55,7 @@ func (s *Service) checkOwnCell(ctx context.Context, source string) error {
 	if view(s, func(r rsm.Reader) bool { return catalog.Newest(r, source) != nil }) {
 		return nil
 	}
-	elsewhere, err := s.precedentElsewhere(ctx, source, 0, s.config.Peers.Map().CellsFor(source))
+	elsewhere, err := s.precedentElsewhere(ctx, &api.ListRequest{Source: source}, s.config.Peers.Map().CellsFor(source))
 	if elsewhere != nil {
 		return vault.Errorf(vault.Stale, "source %q has its backups in another cell now: back up again", source)
 	}

@@ -1,7 +1,6 @@
 package twin
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -19,18 +19,19 @@ var precedentCall = wire.NewMethod[api.ListRequest, catalog.Precedent]("twin.pre
 
 // Judge compares a new backup's record with its source's earlier ones: see catalog.Precedent.Judge.
 // It calls other cells only for a source's first backup in this one, if the source may have had another cell or the backup is empty.
-// The first of a series in this cell looks for that series in the source's other cells.
+// The first of a line in this cell looks for that line in the source's other cells.
 func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error {
-	stream, allowEmpty, series := c.Stream, c.AllowEmpty, b.Series
+	stream, allowEmpty, scope := c.Stream, c.AllowEmpty, b.Kin()
 	if b.Independent { // it is compared with nothing, and only learns its source's age
-		allowEmpty, series = true, 0
+		allowEmpty, scope = true, catalog.OfSource(b.Source)
 	}
 	m := s.config.Peers.Map()
 	state, release := s.config.Log.Snapshot() // the backups of earlier releases are in no index, and may be many
-	p := catalog.PrecedentIn(state, b.Source, series)
+	p := catalog.PrecedentIn(state, scope)
 	b.ShrunkFrom = c.Compared.Shrinkage(state, b)
-	firstOfSeries := series != 0 && len(m.CellsFor(b.Source)) > 1 && catalog.LastInSeries(state, b.Source, series) == nil
+	firstOfLine := b.HasLine() && len(m.CellsFor(b.Source)) > 1 && catalog.LastIn(state, scope) == nil
 	release()
+	fromElsewhere := p == nil
 	if p == nil {
 		suspect := b.Empty(stream) && !allowEmpty
 		cells := m.MayHaveHeld(b.Source)
@@ -39,7 +40,7 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error
 		}
 		var err error
 		// A mark is not worth losing a backup for.
-		if p, err = s.precedentElsewhere(ctx, b.Source, 0, cells); err != nil && suspect {
+		if p, err = s.precedentElsewhere(ctx, &api.ListRequest{Source: b.Source}, cells); err != nil && suspect {
 			return vault.Errorf(vault.Unavailable, "source %q is empty, and its earlier backups cannot be looked at: %v", b.Source, err.Error())
 		}
 	}
@@ -47,15 +48,28 @@ func (s *Service) Judge(ctx context.Context, b *catalog.Backup, c *Commit) error
 	if b.Independent {
 		return nil
 	}
-	if firstOfSeries && m.Level() >= vault.GuardLevel {
-		own, _ := s.precedentElsewhere(ctx, b.Source, series, m.CellsFor(b.Source))
-		p = cmp.Or(own, p)
+	if firstOfLine {
+		switch own, err := s.precedentElsewhere(ctx, requestForLine(b, m.Level()), m.CellsFor(b.Source)); {
+		case own != nil:
+			p = own
+			b.Continue(own.Place)
+		case err == nil && fromElsewhere && p != nil:
+			p.Baseline = nil // it is another line's
+		}
 	}
 	return p.Judge(b, stream, allowEmpty)
 }
 
-// precedentElsewhere returns the newest that it finds, even with an error. Series 0 stands for any.
-func (s *Service) precedentElsewhere(ctx context.Context, source string, series uint32, cells []vault.CellID) (newest *catalog.Precedent, err error) {
+// requestForLine asks for the precedent of a backup's line. Below level 4 it can name only the series.
+func requestForLine(b *catalog.Backup, level vault.Level) *api.ListRequest {
+	if level < vault.LineLevel {
+		return &api.ListRequest{Source: b.Source, Series: b.Series}
+	}
+	return &api.ListRequest{Source: b.Source, Line: &api.Line{Series: b.Series, SeriesRest: b.SeriesRest, Filters: b.Filters}}
+}
+
+// precedentElsewhere returns the newest that it finds, even with an error.
+func (s *Service) precedentElsewhere(ctx context.Context, request *api.ListRequest, cells []vault.CellID) (newest *catalog.Precedent, err error) {
 	if cells = slices.DeleteFunc(cells, func(cell vault.CellID) bool { return cell == s.cell }); len(cells) == 0 {
 		return nil, nil
 	}
@@ -67,7 +81,7 @@ func (s *Service) precedentElsewhere(ctx context.Context, source string, series 
 	)
 	for _, cell := range cells {
 		asking.Go(func() error {
-			p, err := precedentCall.Call(ctx, s.config.Peers.Cell(s.site, cell), &api.ListRequest{Source: source, Series: series})
+			p, err := precedentCall.Call(ctx, s.config.Peers.Cell(s.site, cell), request)
 			mu.Lock()
 			defer mu.Unlock()
 			if p.GetOrder() > newest.GetOrder() {
@@ -86,8 +100,17 @@ func (s *Service) servePrecedent(ctx context.Context, _ *vault.Identity, request
 	}
 	state, release := s.config.Log.Snapshot()
 	defer release()
-	if catalog.LastInSeries(state, request.Source, request.Series) == nil {
+	scope, line := catalog.OfSeries(request.Source, request.Series), request.Line
+	if line != nil {
+		scope = catalog.OfLine(request.Source, policy.Line{Series: line.Series, SeriesRest: line.SeriesRest, Filters: line.Filters})
+	}
+	last := catalog.LastIn(state, scope)
+	if last == nil {
 		return new(catalog.Precedent), nil
 	}
-	return catalog.PrecedentIn(state, request.Source, request.Series), nil
+	p := catalog.PrecedentIn(state, scope)
+	if line != nil {
+		p.Place = last.NextPlace(state)
+	}
+	return p, nil
 }

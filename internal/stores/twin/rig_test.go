@@ -195,7 +195,7 @@ func span(d time.Duration) *api.Span { return &api.Span{Nanos: int64(d)} }
 
 func (r *rig) begin(home vault.Site, request *api.BeginRequest) *catalog.Upload {
 	r.Helper()
-	u, err := r.at(home).Begin(r.Context(), officer, request)
+	u, err := r.at(home).Begin(r.Context(), officer, request, nil)
 	require.NoError(r, err)
 	_, err = r.at(home).Join(r.Context(), u)
 	require.NoError(r, err)

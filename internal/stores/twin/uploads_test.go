@@ -29,10 +29,10 @@ func TestR5_TheLeaderRollsACommitForwardAfterAHeal(t *testing.T) {
 		require.Equal(r, [...]string{"withheld", "absent"}, r.states(u.ID()))
 		_, err = r.at(east).Open(r.Context(), officer, u.ID())
 		require.ErrorIs(r, err, vault.Unavailable, "R6: it shows nothing of it meanwhile")
-		_, err = r.at(east).Begin(r.Context(), officer, laptop())
+		_, err = r.at(east).Begin(r.Context(), officer, laptop(), nil)
 		require.NoError(r, err, "this node has not yet found the twin gone")
 		time.Sleep(time.Millisecond)
-		_, err = r.at(east).Begin(r.Context(), officer, laptop())
+		_, err = r.at(east).Begin(r.Context(), officer, laptop(), nil)
 		require.ErrorIs(r, err, vault.Unavailable)
 
 		r.net.Cut.Store(false)
@@ -116,7 +116,7 @@ func TestBeginRefusesLocksPastTheLimits(t *testing.T) {
 			{officer, &api.BeginRequest{Source: "db", Lock: &api.Span{Years: 30}}, 0},
 			{officer, &api.BeginRequest{Source: "db", Lock: &api.Span{Years: 31}}, vault.Invalid},
 		} {
-			_, err := r.at(east).Begin(r.Context(), c.from, c.request)
+			_, err := r.at(east).Begin(r.Context(), c.from, c.request, nil)
 			require.Equal(r, c.want, vault.KindOf(err), "%v", c.request)
 		}
 		require.Equal(r, vault.Invalid, r.send(east, catalog.Action_LOCK, newRequest(r.backup(east, laptop()), 31*site.Year)))

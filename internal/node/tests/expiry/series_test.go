@@ -54,7 +54,7 @@ func TestR17_ABackupHasShrunkOnlyAgainstItsOwnSeries(t *testing.T) {
 			size, from int
 		}{
 			{"large", 9000, 0},
-			{"small", 100, 9000}, // a first one has only the source to be compared with
+			{"small", 100, 0}, // a second job's first backup has nothing to shrink from
 			{"large", 9000, 0}, {"small", 100, 0},
 			{"large", 4000, 9000}, {"small", 100, 0},
 			{"large", 4000, 9000}, {"small", 10, 100},

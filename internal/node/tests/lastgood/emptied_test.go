@@ -55,7 +55,7 @@ func TestR17_AJobThatExcludesAFoldersContentsHidesNotThatItIsEmptied(t *testing.
 	})
 }
 
-func TestR17_AJobThatSawTheFilesAcceptsTheirLossForAll(t *testing.T) {
+func TestR17_EachJobAcceptsTheLossOfItsOwnFiles(t *testing.T) {
 	srv := t.TempDir()
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(0, 1).writeTo(t, srv)
@@ -63,6 +63,10 @@ func TestR17_AJobThatSawTheFilesAcceptsTheirLossForAll(t *testing.T) {
 		saveWithout(c, srv, noArchive)
 		require.NoError(t, os.Remove(filepath.Join(srv, "0")))
 		accept(c, srv, noArchive)
+		saveWithout(c, srv, noArchive)
+		_, err := c.Client("east").Backup(c.Ctx, client.Paths(srv), ofWard)
+		require.ErrorContains(t, err, "--allow-empty")
+		accept(c, srv, client.Filter{})
 		save(c, "east", client.Paths(srv))
 	})
 }

@@ -2,6 +2,7 @@ package lastgood_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -238,10 +239,10 @@ func TestR17_ASourcesMountsOutlastABackupThatCannotBeOpened(t *testing.T) {
 	})
 }
 
-// ownMounts returns the mounts that the next backup of /srv is told of for its series.
+// ownMounts returns the mounts that the next backup of /srv is told of for its series: apart, or as its parent's.
 func ownMounts(h *nodetest.ByHand) ([]*api.Mount, error) {
 	begun, err := api.Begin.Call(h.Ctx, h.Route, &api.BeginRequest{Source: "ward", Outline: &api.Manifest{Paths: [][]byte{[]byte("/srv")}}})
-	return begun.GetSeriesMounts().GetMounts(), err
+	return cmp.Or(begun.GetSeriesMounts(), begun.GetParentManifest().GetCoverage()).GetMounts(), err
 }
 
 func TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach(t *testing.T) {
@@ -269,7 +270,7 @@ func TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach(t *testing.T) {
 		require.NoError(c.T, err)
 		mounts, err := ownMounts(h)
 		require.NoError(c.T, err)
-		require.Len(c.T, mounts, 1, "although the parent knows of none")
+		require.Len(c.T, mounts, 1, "although the source's last backup knows of none")
 	})
 }
 

@@ -1,0 +1,207 @@
+package compare
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// comparePatience is how long a comparison waits for one read of an earlier backup.
+const comparePatience = site.CallTimeout / 2
+
+// pairing is a new backup, and the earlier one that it is held against: its line's last, or a donor.
+type pairing struct {
+	Newcomer
+	last *catalog.Backup
+	// donor is set if last is one.
+	donor *relative
+}
+
+// emptiedError says that one of the new backup's deserted folders had contents.
+type emptiedError struct{ refusal error }
+
+func (e emptiedError) Error() string { return e.refusal.Error() }
+
+// compareWith counts what the new backup has that the earlier one lacks. If that one could not read all, so it does for fuller ones.
+func (s *Service) compareWith(ctx context.Context, p pairing) (catalog.Comparison, error) {
+	unread := s.unread(p.Newcomer)
+	state, release := s.Log.Snapshot()
+	fuller := catalog.FullerThan(state, p.last, slices.Concat(p.last.Filters, unread.tags()), p.stored.GetChurn().GetUnusual())
+	release()
+	compared, err := s.compareWithAll(ctx, p, unread, fuller)
+	if err != nil && refusalIn(err) == nil && len(fuller) > 0 {
+		s.Logger.Debug("a backup could not be compared with those before its predecessor", "earlier", p.last.ID(), "error", err)
+		compared, err = s.compareWithAll(ctx, p, unread, nil)
+		compared.Suspect = true
+	}
+	return compared, err
+}
+
+func (s *Service) compareWithAll(ctx context.Context, p pairing, unread unreadPaths, fuller []*catalog.Backup) (c catalog.Comparison, err error) {
+	c = catalog.Comparison{Last: p.last, Fuller: fuller, Suspect: p.Manifest.Coverage.GetMountsOf() != nil}
+	var earlier []*openBackup
+	for _, record := range slices.Concat([]*catalog.Backup{p.last}, fuller) {
+		b := &openBackup{Backup: record}
+		if b.tree.Refs, err = s.Twin.Refs(b.ID()); err != nil {
+			return c, err
+		}
+		if (p.donor == nil || p.donor.covered) && record.LeavesOutAll(p.Line.Filters) {
+			c.Weigh(record, b.tree.Chunks(), p.Chunks())
+			if record != p.last {
+				c.Covered = append(c.Covered, record)
+			}
+		}
+		if p.donor == nil && len(fuller)+len(p.Deserted)+len(unread) == 0 && p.settleByRefs(b, &c) {
+			return c, nil
+		}
+		if err := s.openTree(ctx, b); err != nil {
+			return c, err
+		}
+		if err := p.checkDeserted(b); err != nil {
+			return c, err
+		}
+		earlier = append(earlier, b)
+	}
+	if err := s.findLosses(ctx, p, unread, earlier, &c); err != nil {
+		return c, err
+	}
+	return c, s.count(ctx, p, earlier, &c)
+}
+
+// settleByRefs reports whether the refs alone show that too little is new for an alarm. No key and no tree need then be read.
+func (p pairing) settleByRefs(last *openBackup, c *catalog.Comparison) bool {
+	if p.Within(last.tree.Refs) {
+		return true
+	}
+	if p.Draft == nil {
+		return false
+	}
+	bound := catalog.Amount(p.Draft.NewBeyond(last.tree.Refs))
+	if bound.CanAlarm() {
+		return false
+	}
+	c.New, c.BoundedBy = bound, last.tree.Refs
+	return true
+}
+
+// Recount corrects a comparison that went by refs alone, once the draft's new chunks have theirs. Some may have been stored already.
+func Recount(c *catalog.Comparison, draft *tree.Draft) {
+	if c.BoundedBy != nil {
+		c.New = catalog.Amount(draft.NewBeyond(c.BoundedBy))
+	}
+}
+
+// checkDeserted returns an emptiedError if a folder that is empty now had contents in an earlier backup (R17).
+func (p pairing) checkDeserted(b *openBackup) error {
+	for _, folder := range p.Deserted {
+		place, shared := p.placeIn(b, string(folder))
+		if !shared {
+			continue
+		}
+		switch had, err := b.reader.HasContents(place); {
+		case err != nil:
+			return err
+		case had:
+			return emptiedError{api.ErrEmptied(path.Join(p.Manifest.TopFolder(), string(folder)))}
+		}
+	}
+	return nil
+}
+
+// findLosses finds what an incomplete backup could not read, and an earlier one of its series has. That may be one of
+// another line, since policies let a backup stand in for any of its series that leaves out more.
+func (s *Service) findLosses(ctx context.Context, p pairing, unread unreadPaths, earlier []*openBackup, c *catalog.Comparison) (err error) {
+	if p.last.Series != p.Line.Series {
+		earlier = nil
+	}
+	if len(unread) > 0 {
+		for _, record := range s.displaced(p) {
+			b, err := s.openWhole(ctx, record)
+			if err != nil {
+				c.Suspect = true
+				continue
+			}
+			earlier = append(slices.Clip(earlier), b)
+		}
+	}
+	c.Gaps, c.Lacks, err = lossesAmong(ctx, p.Newcomer, unread, earlier)
+	c.Vague = p.isVague(c.Gaps)
+	return err
+}
+
+// displaced returns the last backups of the series' other lines that leave out more than the new one, and have run since its line did.
+func (s *Service) displaced(p pairing) []*catalog.Backup {
+	state, release := s.Log.Snapshot()
+	defer release()
+	if p.donor == nil && catalog.LastBefore(state, s.scopeOf(p.Source, p.Line).AnyFilters(), p.stored).GetOrder() == p.last.Order {
+		return nil
+	}
+	return slices.DeleteFunc(catalog.RecentLines(state, p.Source, p.stored, mostRelatives), func(b *catalog.Backup) bool {
+		isSeen := b.ID() == p.last.ID() || p.donor == nil && b.Order < p.last.Order
+		return isSeen || b.Damaged || !b.Line().SameSeries(p.Line) || !b.LeavesOutAll(p.Line.Filters)
+	})
+}
+
+// count fills in how much is new. The earlier backups begin with the last.
+func (s *Service) count(ctx context.Context, p pairing, earlier []*openBackup, c *catalog.Comparison) error {
+	fresh, err := p.NewSince(ctx, earlier[0].tree)
+	c.New = catalog.Amount(fresh)
+	if err == nil && len(earlier) > 1 {
+		fresh, err = p.NewSince(ctx, treesOf(earlier)...)
+		c.Unseen = catalog.Amount(fresh)
+	}
+	if err == nil && p.donor != nil {
+		c.Donor, err = p.countForDonor(ctx, catalog.Amount(fresh), earlier)
+	}
+	if err == nil && p.last.Series == p.Line.Series && s.countReturned(ctx, p.Newcomer, catalog.Amount(fresh), earlier, c) != nil {
+		c.Former, c.Suspect = nil, true
+	}
+	return err
+}
+
+// openBackup is a backup, perhaps a parked one, whose tree is being read.
+type openBackup struct {
+	*catalog.Backup
+	manifest *api.Manifest
+	tree     tree.Surveyed
+	reader   *tree.Reader
+}
+
+// openTree fills in all but the tree's refs.
+func (s *Service) openTree(ctx context.Context, b *openBackup) (err error) {
+	b.tree.Fetch = func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, comparePatience)
+		defer cancel()
+		return s.Fetch(ctx, pointers)
+	}
+	patient, cancel := context.WithTimeout(ctx, comparePatience)
+	defer cancel()
+	if b.manifest, err = s.manifest(patient, b.Backup); err != nil {
+		return err
+	}
+	b.tree.Root, err = vault.ParsePointer(b.manifest.Root)
+	b.reader = tree.NewReader(ctx, b.tree.Root, b.tree.Fetch)
+	return err
+}
+
+// openWhole is openTree with the refs.
+func (s *Service) openWhole(ctx context.Context, record *catalog.Backup) (b *openBackup, err error) {
+	b = &openBackup{Backup: record}
+	if b.tree.Refs, err = s.Twin.Refs(b.ID()); err != nil {
+		return nil, err
+	}
+	return b, s.openTree(ctx, b)
+}
+
+func treesOf(backups []*openBackup) (trees []tree.Surveyed) {
+	for _, b := range backups {
+		trees = append(trees, b.tree)
+	}
+	return trees
+}
