@@ -1,6 +1,6 @@
 # F122a: A file returned if one history redacted it and then erased the copy
 
-Fixed, but for [F221](F221-protected-copy-outlives-the-other.md). It needs format level 3.
+Fixed. It needs format level 3, and [F221](F221-protected-copy-outlives-the-other.md) level 4.
 
 **Found by** a tester of the fix of F122 (a model).
 

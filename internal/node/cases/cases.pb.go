@@ -1364,7 +1364,9 @@ type Erasures_Erasure struct {
 	// The site had erased its copy, or let it expire, before it heard of the asking site's.
 	EndedFirst bool `protobuf:"varint,4,opt,name=ended_first,json=endedFirst,proto3" json:"ended_first,omitempty"`
 	// It has yet to hear of that.
-	Lacks         bool `protobuf:"varint,5,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	Lacks bool `protobuf:"varint,5,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// Level 4, if the two copies differ: what that redaction and those of its copies removed, as far as that is known.
+	Removed       []*Erasures_Runs `protobuf:"bytes,1520,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1434,58 @@ func (x *Erasures_Erasure) GetLacks() bool {
 		return x.Lacks
 	}
 	return false
+}
+
+func (x *Erasures_Erasure) GetRemoved() []*Erasures_Runs {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+type Erasures_Runs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in catalog.Erasure.removed.
+	Counts        []uint64 `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasures_Runs) Reset() {
+	*x = Erasures_Runs{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasures_Runs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasures_Runs) ProtoMessage() {}
+
+func (x *Erasures_Runs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasures_Runs.ProtoReflect.Descriptor instead.
+func (*Erasures_Runs) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{19, 1}
+}
+
+func (x *Erasures_Runs) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
 }
 
 var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
@@ -1535,16 +1589,19 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x04date\x18\x02 \x01(\x03R\x04date\"e\n" +
 	"\x0fStandingRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x124\n" +
-	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\"\xd6\x01\n" +
+	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\"\xb1\x02\n" +
 	"\bErasures\x12=\n" +
-	"\berasures\x18\x01 \x03(\v2!.lockvault.cases.Erasures.ErasureR\berasures\x1a\x8a\x01\n" +
+	"\berasures\x18\x01 \x03(\v2!.lockvault.cases.Erasures.ErasureR\berasures\x1a\xc5\x01\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12 \n" +
 	"\vreplacement\x18\x02 \x01(\fR\vreplacement\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x1f\n" +
 	"\vended_first\x18\x04 \x01(\bR\n" +
 	"endedFirst\x12\x14\n" +
-	"\x05lacks\x18\x05 \x01(\bR\x05lacksB4Z2github.com/lockvault/lockvault/internal/node/casesb\x06proto3"
+	"\x05lacks\x18\x05 \x01(\bR\x05lacks\x129\n" +
+	"\aremoved\x18\xf0\v \x03(\v2\x1e.lockvault.cases.Erasures.RunsR\aremoved\x1a\x1e\n" +
+	"\x04Runs\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\x04R\x06countsB4Z2github.com/lockvault/lockvault/internal/node/casesb\x06proto3"
 
 var (
 	file_internal_node_cases_cases_proto_rawDescOnce sync.Once
@@ -1558,7 +1615,7 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
 	(*Cutoff)(nil),            // 1: lockvault.cases.Cutoff
@@ -1581,40 +1638,42 @@ var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*StandingRequest)(nil),   // 18: lockvault.cases.StandingRequest
 	(*Erasures)(nil),          // 19: lockvault.cases.Erasures
 	(*Erasures_Erasure)(nil),  // 20: lockvault.cases.Erasures.Erasure
-	(*api.Case)(nil),          // 21: lockvault.api.Case
-	(*requests.Request)(nil),  // 22: lockvault.requests.Request
-	(*api.Opening)(nil),       // 23: lockvault.api.Opening
-	(*api.Link)(nil),          // 24: lockvault.api.Link
-	(*api.SearchRequest)(nil), // 25: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 26: lockvault.api.Hold
+	(*Erasures_Runs)(nil),     // 21: lockvault.cases.Erasures.Runs
+	(*api.Case)(nil),          // 22: lockvault.api.Case
+	(*requests.Request)(nil),  // 23: lockvault.requests.Request
+	(*api.Opening)(nil),       // 24: lockvault.api.Opening
+	(*api.Link)(nil),          // 25: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 26: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 27: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	21, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	22, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
-	23, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
+	22, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	23, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	24, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
 	1,  // 3: lockvault.cases.Command.cutoff:type_name -> lockvault.cases.Cutoff
 	1,  // 4: lockvault.cases.Closing.cutoff:type_name -> lockvault.cases.Cutoff
 	2,  // 5: lockvault.cases.ClosingsReply.closings:type_name -> lockvault.cases.Closing
 	2,  // 6: lockvault.cases.VouchRequest.closing:type_name -> lockvault.cases.Closing
 	9,  // 7: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
 	9,  // 8: lockvault.cases.Review.found:type_name -> lockvault.cases.Share
-	24, // 9: lockvault.cases.Share.links:type_name -> lockvault.api.Link
-	25, // 10: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	25, // 9: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	26, // 10: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
 	9,  // 11: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	24, // 12: lockvault.cases.ShareRequest.reserve:type_name -> lockvault.api.Link
-	25, // 13: lockvault.cases.PrintsRequest.search:type_name -> lockvault.api.SearchRequest
+	25, // 12: lockvault.cases.ShareRequest.reserve:type_name -> lockvault.api.Link
+	26, // 13: lockvault.cases.PrintsRequest.search:type_name -> lockvault.api.SearchRequest
 	13, // 14: lockvault.cases.PrintsRequest.from:type_name -> lockvault.cases.PrintsPosition
-	24, // 15: lockvault.cases.PrintsReply.prints:type_name -> lockvault.api.Link
+	25, // 15: lockvault.cases.PrintsReply.prints:type_name -> lockvault.api.Link
 	13, // 16: lockvault.cases.PrintsReply.next:type_name -> lockvault.cases.PrintsPosition
-	25, // 17: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
-	26, // 18: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	25, // 19: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
+	26, // 17: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	27, // 18: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	26, // 19: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
 	20, // 20: lockvault.cases.Erasures.erasures:type_name -> lockvault.cases.Erasures.Erasure
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 21: lockvault.cases.Erasures.Erasure.removed:type_name -> lockvault.cases.Erasures.Runs
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -1628,7 +1687,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

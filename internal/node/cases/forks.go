@@ -26,6 +26,8 @@ import (
 // has redacted itself, and does the same to its copy: it erases that, or redacts from it all that the other's copy lacks.
 // These are ordinary changes, which wait for a copy's locks and holds to end.
 //
+// While both copies are listed, they are compared. Once the other has gone, the positions that its redaction logged stand for it.
+//
 // A history that has removed its own copy too has removed the whole backup. But once both copies are listed, an officer may
 // erase one to keep the other. Each site tells these apart by the order of its own log, and the copy goes only if both agree.
 
@@ -120,6 +122,9 @@ func (s *service) listErasures(ctx context.Context, _ *vault.Identity, request *
 			theirs := vault.BackupID(asked.Replacement)
 			answer.EndedFirst = catalog.EndOfCopy(state, vault.BackupID(e.Replacement)).CameBefore(state, theirs)
 			answer.Lacks = !catalog.Ended(state, theirs)
+			if !bytes.Equal(e.Replacement, asked.Replacement) {
+				answer.Removed, _ = redactionsOf(state, id)
+			}
 		}
 		reply.Erasures = append(reply.Erasures, answer)
 	}
@@ -163,9 +168,11 @@ func (s *service) mendOnce(ctx context.Context, f fork) (done bool, _ error) {
 		if err != nil {
 			return false, err
 		}
-		if !ended { // nothing tells any more what that copy lacked
-			s.Logger.Warn("a redacted copy still has files that another history may have erased, whose own copy has gone", "backup", own.ID())
-			return true, nil
+		if ended {
+			break
+		}
+		if paths, err = s.owed(ctx, own, f); err != nil || len(paths) == 0 {
+			return true, err
 		}
 	}
 	if refusal := protection(own); refusal != nil { // asking would put a refusal in the audit trail each time
@@ -203,13 +210,49 @@ func (s *service) endedApart(ctx context.Context, f fork) (bool, error) {
 	return reply.Erasures[0].EndedFirst, nil
 }
 
-// surplus returns paths that one copy has and another lacks, as many as a redaction takes.
-func (s *service) surplus(ctx context.Context, own, other *catalog.Backup) (paths [][]byte, _ error) {
-	_, has, err := s.read(ctx, own)
+// surplus returns paths that one copy has and another lacks.
+func (s *service) surplus(ctx context.Context, own, other *catalog.Backup) ([][]byte, error) {
+	_, kept, err := s.read(ctx, other)
 	if err != nil {
 		return nil, err
 	}
-	_, kept, err := s.read(ctx, other)
+	return s.pathsWhere(ctx, own, func(path string) (bool, error) {
+		if err := kept.Tree.Seek(path); err != nil {
+			return false, err
+		}
+		next, err := kept.Tree.Next()
+		if errors.Is(err, io.EOF) {
+			return true, nil
+		}
+		return err == nil && next.Path != path, err
+	})
+}
+
+// owed is surplus once the other copy has gone.
+func (s *service) owed(ctx context.Context, own *catalog.Backup, f fork) ([][]byte, error) {
+	var steps []*Erasures_Runs
+	var whole, current bool
+	s.Log.View(func(r rsm.Reader) {
+		steps, whole = redactionsOf(r, vault.BackupID(f.theirs.Backup))
+		current = bytes.Equal(catalog.Successor(r, f.ownCopy).GetId(), own.Id)
+	})
+	switch {
+	case !current:
+		return nil, vault.Errorf(vault.Busy, "the copy has been redacted meanwhile")
+	case own.Object != nil:
+		return nil, nil
+	case !whole || len(steps) == 0 || len(f.theirs.Removed) == 0:
+		s.Logger.Warn("a redacted copy still has files that another history may have erased, whose own copy has gone", "backup", own.ID())
+		return nil, nil
+	}
+	o := owing{removalsOf(steps), removalsOf(f.theirs.Removed)}
+	paths, err := s.pathsWhere(ctx, own, func(string) (bool, error) { return o.next() })
+	return paths, cmp.Or(err, o.finish())
+}
+
+// pathsWhere asks about each entry of a backup in order, and returns the topmost of the unwanted, as many as a redaction takes.
+func (s *service) pathsWhere(ctx context.Context, b *catalog.Backup, isUnwanted func(path string) (bool, error)) (paths [][]byte, _ error) {
+	_, has, err := s.read(ctx, b)
 	if err != nil {
 		return nil, err
 	}
@@ -218,21 +261,16 @@ func (s *service) surplus(ctx context.Context, own, other *catalog.Backup) (path
 		if err != nil {
 			return nil, err
 		}
-		if last != "" && tree.Within(entry.Path, last) {
-			continue
-		}
-		if err := kept.Tree.Seek(entry.Path); err != nil {
+		unwanted, err := isUnwanted(entry.Path)
+		if err != nil {
 			return nil, err
 		}
-		if next, err := kept.Tree.Next(); err == nil && next.Path == entry.Path {
+		if !unwanted || last != "" && tree.Within(entry.Path, last) {
 			continue
-		} else if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
 		}
-		if size += len(entry.Path); len(paths) == maxPaths || size > maxPathBytes && len(paths) > 0 {
-			break
+		if size += len(entry.Path); len(paths) == 0 || len(paths) < maxPaths && size <= maxPathBytes {
+			last, paths = strings.Clone(entry.Path), append(paths, []byte(entry.Path))
 		}
-		last, paths = strings.Clone(entry.Path), append(paths, []byte(entry.Path))
 	}
 	return paths, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -115,9 +116,13 @@ func (s *service) swap(
 // rewrite makes the copy durable at both sites, and attaches it to the erasure. It reads and writes only the tree.
 func (s *service) rewrite(ctx context.Context, original *catalog.Backup, in scope, u *catalog.Upload, erasure *catalog.Intent) error {
 	as := &vault.Identity{Name: erasure.By, Roles: vault.RoleSource, Source: original.Source}
-	request, err := s.copyTree(ctx, original, in, &treeWriter{ctx: ctx, codec: s.codec, upload: u.Id, gateway: s.Local(as)})
+	var removed runs
+	request, err := s.copyTree(ctx, original, in, &treeWriter{ctx: ctx, codec: s.codec, upload: u.Id, gateway: s.Local(as)}, &removed)
 	if err != nil {
 		return err
+	}
+	if s.Peers.Map().Level() >= vault.LineLevel && len(removed) <= maxRuns {
+		erasure.Removed = removed
 	}
 	commit, err := s.Opener.Prepare(ctx, as, request)
 	if err != nil {
@@ -142,7 +147,7 @@ func (s *service) keepOpen(ctx context.Context, upload vault.BackupID) (end func
 	}
 }
 
-func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in scope, out *treeWriter) (*api.CommitRequest, error) {
+func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in scope, out *treeWriter, removed *runs) (*api.CommitRequest, error) {
 	manifest, l, err := s.read(ctx, original)
 	if err != nil {
 		return nil, err
@@ -164,6 +169,7 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 	}
 	inACLs := accounts{}
 	builder, everything := tree.NewBuilder(out), slices.Contains(places, "")
+	skipped := "" // the place that is being left out, which is never the top
 	for err = reader.Seek(""); err == nil; {
 		var entry *tree.Entry
 		if entry, err = reader.Next(); err != nil {
@@ -172,9 +178,15 @@ func (s *service) copyTree(ctx context.Context, original *catalog.Backup, in sco
 		if everything && entry.Path == "" { // the top's own attributes are the case's too
 			entry = tree.ImpliedFolder("")
 		}
-		if _, unwanted := slices.BinarySearchFunc(places, entry.Path, tree.Compare); entry.Path != "" && (unwanted || everything) {
-			err = reader.Seek(tree.After(entry.Path))
-		} else if !linked.has(entry) || overlaps(entry.Path, held.spared) {
+		if skipped == "" || !tree.Within(entry.Path, skipped) {
+			skipped = ""
+			if _, unwanted := slices.BinarySearchFunc(places, entry.Path, tree.Compare); unwanted || everything {
+				skipped = strings.Clone(entry.Path)
+			}
+		}
+		kept := skipped == "" && (!linked.has(entry) || overlaps(entry.Path, held.spared))
+		removed.add(!kept)
+		if kept {
 			inACLs.note(entry)
 			files, err = files || entry.Kind != tree.Dir, builder.Add(entry)
 		}

@@ -36,9 +36,6 @@ func (in scope) ruledOn(b *catalog.Backup) (included, ruledOut []string) {
 
 // isRulingOn reports whether a ruling with a backup's source and date was made on that backup, or on one that it is a copy of.
 func isRulingOn(r rsm.Reader, ruling *api.Link, b *catalog.Backup) bool {
-	if len(ruling.Origin) == 0 {
-		return isKnownByDate(r, b)
-	}
 	for raw := ruling.Origin; len(raw) == len(vault.BackupID{}); {
 		id := vault.BackupID(raw)
 		if id == b.ID() {
@@ -49,18 +46,15 @@ func isRulingOn(r rsm.Reader, ruling *api.Link, b *catalog.Backup) bool {
 	return false
 }
 
-// isKnownByDate reports whether a ruling by a release up to 0.6.0, which has no ID, can mean only this backup.
-// An object never is: the others of its date may have been deleted since.
-func isKnownByDate(r rsm.Reader, b *catalog.Backup) bool {
-	if b.Object != nil {
-		return false
-	}
-	for id := range catalog.Listed(r, b.Source, nil) {
-		if id != b.ID() && catalog.GetBackup(r, id).GetCreated() == b.Created {
-			return false
+// toAskAgain returns what a release up to 0.6.0 ruled out in some backup of this one's source and date. Such a ruling has no ID, so
+// it settles nothing. It only keeps the path from being redacted until an officer has ruled on it again.
+func (in scope) toAskAgain(b *catalog.Backup, included []string) (paths []string) {
+	for _, link := range in.rulings[datedBackup{b.Source, b.Created}] {
+		if len(link.Origin) == 0 && link.RuledOut && !slices.Contains(included, string(link.Path)) {
+			paths = append(paths, string(link.Path))
 		}
 	}
-	return true
+	return paths
 }
 
 // notAbove leaves out the folders that hold any of some places. Of two rulings, the one on the narrower path counts.

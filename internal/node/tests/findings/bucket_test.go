@@ -14,9 +14,10 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/objects"
+	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -177,18 +178,18 @@ func TestJ5_AClosingWaitsForASlowSmallPut(t *testing.T) {
 	})
 }
 
-func TestJ1_ARulingWithoutAnIDCountsOnlyIfItsDateIsOneBackups(t *testing.T) {
-	require.Equal(t, []int{1, 1, 0}, lookalikesAfterOldRulings(t, false))
+func TestJ1_ARulingWithoutAnIDCountsForNoBackup(t *testing.T) {
+	require.Equal(t, []int{1, 1, 1}, lookalikesAfterOldRulings(t, false, false))
 }
 
-func TestKnownBug_F230_ARulingWithoutAnIDPassesToTheLastBackupOfItsDate(t *testing.T) {
-	lookalikes := lookalikesAfterOldRulings(t, true)
-	require.Len(t, lookalikes, 2)
-	knowntest.Expect(t, lookalikes[0] == 1, "a backup on which nobody has ruled stays a lookalike")
+func TestF230_ARulingWithoutAnIDDoesNotPassToTheLastBackupOfItsDate(t *testing.T) {
+	for _, ruledOut := range []bool{false, true} {
+		require.Equal(t, []int{1, 1}, lookalikesAfterOldRulings(t, true, ruledOut), "an officer is asked about each")
+	}
 }
 
-// lookalikesAfterOldRulings saves two backups of one date and a third, and includes the second and third as 0.6.0 did.
-func lookalikesAfterOldRulings(t *testing.T, eraseSecond bool) (lookalikes []int) {
+// lookalikesAfterOldRulings saves two backups of one date and a third, and rules on the second and third as 0.6.0 did.
+func lookalikesAfterOldRulings(t *testing.T, eraseSecond, ruledOut bool) (lookalikes []int) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
 		c := newClinic(o)
 		// Unlike a walk of a disk, this takes no simulated time.
@@ -203,7 +204,7 @@ func lookalikesAfterOldRulings(t *testing.T, eraseSecond bool) (lookalikes []int
 		require.Equal(o, all[0].Created, all[1].Created)
 		request := &api.SearchRequest{Paths: [][]byte{[]byte(c.at("srv/patients/4471"))}, Sources: []string{"web"}}
 		for _, b := range all[1:] {
-			request.Links = append(request.Links, &api.Link{Path: []byte(c.at("snap/4471")), Source: "web", BackupCreated: b.Created.UnixMilli()})
+			request.Links = append(request.Links, &api.Link{Path: []byte(c.at("snap/4471")), Source: "web", BackupCreated: b.Created.UnixMilli(), RuledOut: ruledOut})
 		}
 		if eraseSecond {
 			_, err := o.Erase(o.Ctx, all[1].ID)
@@ -228,5 +229,32 @@ func TestACaseNamesAnObjectByThePathThatFindShows(t *testing.T) {
 		require.Len(o, findings(o, "DSR"), 3)
 		require.NoError(o, answer(o, "DSR"))
 		require.ElementsMatch(o, []string{"p/scan", "scan"}, nodetest.Found(o, "scan", bucketSource))
+	})
+}
+
+func TestF230_WhatAnOldRulingSparedStaysUntilItIsIncluded(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o)
+		saveAs(o, nil, []string{c.at("snap")}, tree.Entry{Path: "4471", Kind: tree.Dir},
+			nodetest.FileOf("4471/other", 0), nodetest.FileOf("4471/scan", 0), nodetest.FileOf("4471/third", 0))
+		b := nodetest.Collect(o.T, o.List(o.Ctx, "web"))[0]
+		ruling := func(path string, id []byte, ruledOut bool) *api.Link {
+			return &api.Link{Path: []byte(c.at(path)), Source: "web", BackupCreated: b.Created.UnixMilli(), Origin: id, RuledOut: ruledOut}
+		}
+		request := &api.RedactRequest{Backup: b.ID[:], Paths: [][]byte{[]byte(c.at("srv/patients/4471"))}, Links: []*api.Link{
+			ruling("snap/4471", b.ID[:], false),
+			ruling("snap/4471/other", nil, true),
+			ruling("snap/4471/third", nil, true), ruling("snap/4471/third", b.ID[:], false),
+		}}
+		hand, done := o.ByHand(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
+		defer done()
+		require.NoError(o, hand.Route.Change(o.Ctx, remote.Judge{Site: b.ID.Home()}, func(to wire.Caller, ticket *api.Ticket) error {
+			request.Ticket = ticket
+			_, err := api.Redact.Call(o.Ctx, to, request)
+			return err
+		}))
+		for name, left := range map[string]int{"other": 1, "scan": 0, "third": 0} {
+			require.Len(o, nodetest.Found(o, name, "web"), left, name)
+		}
 	})
 }

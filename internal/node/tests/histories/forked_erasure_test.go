@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -117,39 +116,55 @@ func TestF122a_ErasingOneOfTwoListedCopiesLeavesTheOther(t *testing.T) {
 	}
 }
 
-func TestKnownBug_F221_AHeldCopyKeepsAFileIfTheOtherCopyGoesFirst(t *testing.T) {
-	var left []string
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
-		ctx, top := t.Context(), t.TempDir()
-		require.NoError(t, os.CopyFS(top, fstest.MapFS{"ann": {}, "bob/scan": {}, "rota": {}}))
-		saved, err := s.Client("east").Backup(ctx, client.Paths(top), client.BackupOptions{Source: "ward"})
-		require.NoError(t, err)
-		redact := func(path string) client.BackupID {
-			copied, _, err := s.Client("").Redact(ctx, saved.ID, []string{path})
-			require.NoError(t, err)
-			return copied.ID
-		}
-		var held client.BackupID
-		partHistories(s, func() { redact("bob") }, func() {
-			held = redact("ann")
-			_, err := s.Client("").Hold(ctx, held, "court", "an order")
-			require.NoError(t, err)
-		})
-		for _, b := range nodetest.Collect(t, s.Client("").List(ctx, "ward")) {
-			if b.ID != held { // it has been redacted again, and so has a new ID
-				_, err = s.Client("").Erase(ctx, b.ID)
+func TestF221_AHeldCopyLosesAFileThoughTheOtherCopyGoesFirst(t *testing.T) {
+	for _, heldIn := range []string{"the returning history", "the running history"} {
+		t.Run(heldIn, func(t *testing.T) {
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				ctx, top := t.Context(), t.TempDir()
+				require.NoError(t, os.CopyFS(top, fstest.MapFS{"ann": {}, "bob/scan": {}, "cy/a": {}, "cy/b": {}, "cy/c": {}, "rota": {}, "zoe": {}}))
+				saved, err := s.Client("east").Backup(ctx, client.Paths(top), client.BackupOptions{Source: "ward"})
 				require.NoError(t, err)
-			}
-		}
-		_, err = s.Client("").Release(ctx, held, "court", "settled")
-		require.NoError(t, err)
-		time.Sleep(3 * time.Minute)
-		listed, dest := nodetest.Collect(t, s.Client("").List(ctx, "ward")), t.TempDir()
-		require.Len(t, listed, 1)
-		_, err = s.Client("").Restore(ctx, listed[0].ID, dest, client.RestoreOptions{})
-		require.NoError(t, err)
-		left, err = fs.Glob(os.DirFS(dest), "*")
-		require.NoError(t, err)
-	})
-	knowntest.Expect(t, len(left) == 1, "a copy loses what another history redacted, once its hold is released")
+				redact := func(id client.BackupID, paths ...string) client.BackupID {
+					copied, _, err := s.Client("").Redact(ctx, id, paths)
+					require.NoError(t, err)
+					return copied.ID
+				}
+				var held client.BackupID
+				other := func() { redact(redact(saved.ID, "bob", "zoe"), "cy/c") }
+				holds := func() {
+					held = redact(redact(saved.ID, "ann"), "cy/a", "zoe")
+					_, err := s.Client("").Hold(ctx, held, "court", "an order")
+					require.NoError(t, err)
+				}
+				if heldIn == "the returning history" {
+					partHistories(s, holds, other)
+				} else {
+					partHistories(s, other, holds)
+				}
+				time.Sleep(time.Minute)
+				for _, b := range nodetest.Collect(t, s.Client("").List(ctx, "ward")) {
+					if b.ID != held { // it has been redacted again, and so has a new ID
+						_, err = s.Client("").Erase(ctx, b.ID)
+						require.NoError(t, err)
+					}
+				}
+				s.Halt(s.Machines) // a hold outlasts every leader
+				s.BootAndSettle(s.Machines)
+				s.Healthy()
+				_, err = s.Client("").Release(ctx, held, "court", "settled")
+				require.NoError(t, err)
+				time.Sleep(3 * time.Minute)
+				listed, dest := nodetest.Collect(t, s.Client("").List(ctx, "ward")), t.TempDir()
+				require.Len(t, listed, 1)
+				_, err = s.Client("").Restore(ctx, listed[0].ID, dest, client.RestoreOptions{})
+				require.NoError(t, err)
+				var left []string
+				require.NoError(t, fs.WalkDir(os.DirFS(dest), ".", func(path string, _ fs.DirEntry, err error) error {
+					left = append(left, path)
+					return err
+				}))
+				require.Equal(t, []string{".", "cy", "cy/b", "rota"}, left)
+			})
+		})
+	}
 }

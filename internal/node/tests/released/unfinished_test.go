@@ -42,7 +42,7 @@ func requireWorkFinishes(t *testing.T, archive string) {
 					require.EqualValues(t, vault.KnownLevel, level)
 				}
 				time.Sleep(time.Minute)
-				requireRulingsCount(t, c)
+				requireRulingsAreAskedAgain(t, c)
 				requireUploadCompletes(t, c)
 				requireApprovalsServe(t, s)
 				requireWhatWasTakenAlone(t, c)
@@ -59,8 +59,22 @@ func sleepUntilWritten(t *testing.T, dir string) {
 	time.Sleep(time.Until(written.Add(time.Minute)))
 }
 
-func requireRulingsCount(t *testing.T, c *client.Client) {
+func requireRulingsAreAskedAgain(t *testing.T, c *client.Client) {
 	open, err := c.Case(t.Context(), "DSR-1")
+	require.NoError(t, err)
+	var asked []string
+	for _, found := range nodetest.Collect(t, c.SearchCase(t.Context(), open)) {
+		if len(found.Lookalikes) == 0 {
+			continue
+		}
+		if asked = append(asked, found.Backup.Source); found.Backup.Source == "invoices" {
+			require.NoError(t, c.RuleOutOfCase(t.Context(), "DSR-1", found, "an invoice"))
+		} else {
+			require.NoError(t, c.IncludeInCase(t.Context(), "DSR-1", found))
+		}
+	}
+	require.ElementsMatch(t, []string{"snapshot", "invoices"}, asked, "those rulings name no backup by its ID (F230)")
+	open, err = c.Case(t.Context(), "DSR-1")
 	require.NoError(t, err)
 	for _, found := range nodetest.Collect(t, c.SearchCase(t.Context(), open)) {
 		require.Empty(t, found.Lookalikes)
