@@ -51,6 +51,11 @@ func (c *Client) Release(ctx context.Context, id BackupID, name, reason string) 
 		return nil, err
 	}
 	page, err := c.page(ctx, id.Cell(), &api.ListRequest{IdPrefix: id.String()})
+	if err == nil && len(page.Backups) == 0 { // it may be parked, which only its home knows
+		home := *c
+		home.only = new(id.Home())
+		page, err = home.page(ctx, id.Cell(), &api.ListRequest{IdPrefix: id.String(), Parked: true})
+	}
 	if err != nil && KindOf(err) != Denied { // the release's own refusal belongs in the audit trail
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 # F220: A release that was held up ended a hold that was placed meanwhile
 
-Fixed for new clients, at format level 3. Open for a client of 0.6.0.
+Fixed, for new clients at format level 3 and for all at level 4.
 
 **Found by** the developer of [F59](F59-waiting-release-ended-a-later-hold.md)'s fix (a model), by reading. The test below then showed it, and so did a tester (a model) with a script.
 
@@ -15,11 +15,11 @@ Fixed for new clients, at format level 3. Open for a client of 0.6.0.
 **Options.** A mark in the ticket would cover old clients too, but each hold would need the log index of its arrival, and a renewed ticket would lose the mark.
 
 **Cost.** One more read for each release, whose time was not measured. One that begins just before the other site's hold of its name arrives exits 5, and works when it is repeated.
-A release that saw no hold of its name, or comes from a client of 0.6.0, names no placing. It ends those that stand when it takes effect, but for F59's note.
+A release that saw no hold of its name, or comes from a client of 0.6.0, names no placing. At level 3 it ends those that stand when it takes effect, but for F59's note.
 
 **Test.** `TestF220_AReleaseEndsNoHoldThatWasPlacedSinceItBegan`.
 
-**What is open.** A release by a client of 0.6.0 still ends a hold that was placed while it waited. `TestKnownBug_F220_AnOldClientsReleaseThatArrivesLateEndsALaterHold` shows it.
+**Level 4.** The nodes refuse a release that names no placing, with exit 5. A client of 0.7.0 names none for a parked backup, so the client now reads those holds too. The tests are `TestF220_AnOldClientsReleaseThatArrivesLateEndsNoLaterHold` and `TestF220_AReleaseOfABackupsHoldMustNameIt`. Two milder ways had been weighed:
 
 | Way out | Outcome |
 | --- | --- |

@@ -233,6 +233,15 @@ func (r request) noteOutage() {
 	}
 }
 
+// ErrUnseenRelease refuses, from level 4, a release that does not say which holds it means. It could be older than those that stand (R26).
+var ErrUnseenRelease = vault.Errorf(vault.Unavailable,
+	"nothing was released, since the request had not seen the hold: repeat it, with a client as new as the nodes")
+
+func (r request) namesNoHold(in *catalog.Intent) bool {
+	return in.Action == catalog.Action_RELEASE && r.ByOfficer && r.config.Peers.Map().Level() >= vault.LineLevel &&
+		len(catalog.Namesakes(r.Seen, in.Hold)) == 0
+}
+
 // wasOvertaken reports whether a release would end a hold that has joined those of its name since the outage.
 func (r request) wasOvertaken(in *catalog.Intent, b *catalog.Backup) bool {
 	stood := catalog.Namesakes(r.outage.standing, in.Hold)

@@ -11,12 +11,11 @@ import (
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
 // The release names no placing, like those of 0.6.0.
-func TestKnownBug_F220_AnOldClientsReleaseThatArrivesLateEndsALaterHold(t *testing.T) {
+func TestF220_AnOldClientsReleaseThatArrivesLateEndsNoLaterHold(t *testing.T) {
 	var erased error
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		kind, id, officer := nodetest.HoldKinds["source"], c.Save("east", "records"), c.Client("east")
@@ -41,5 +40,22 @@ func TestKnownBug_F220_AnOldClientsReleaseThatArrivesLateEndsALaterHold(t *testi
 		require.ErrorIs(t, placed, client.OneSite)
 		erased = c.Erase(id)
 	})
-	knowntest.Expect(t, client.KindOf(erased) == client.Locked, "a hold outlasts a release that began before it")
+	require.ErrorIs(t, erased, client.Locked, "a hold outlasts a release that began before it")
+}
+
+func TestF220_AReleaseOfABackupsHoldMustNameIt(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		id, officer := c.Save("east", "records"), c.Client("east")
+		_, err := officer.Hold(c.Ctx, id, "court", "an order")
+		require.NoError(t, err)
+		hand, done := nodetest.Office{T: t, Client: officer, Cluster: c.Cluster, Ctx: c.Ctx}.ByHand(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
+		defer done()
+		var reply *api.ChangeReply
+		require.NoError(t, hand.Route.Change(c.Ctx, remote.Judge{Site: id.Home()}, func(to wire.Caller, ticket *api.Ticket) (err error) {
+			reply, err = api.Release.Call(c.Ctx, to, &api.ChangeRequest{Backup: id[:], Hold: "court", Reason: "settled", Ticket: ticket})
+			return err
+		}))
+		require.Contains(t, reply.Reason, "had not seen the hold")
+		require.ErrorIs(t, c.Erase(id), client.Locked)
+	})
 }

@@ -123,8 +123,10 @@ func TestN77b_AReleaseThatTheFirstSiteHasForgottenIsNotCalledAMistake(t *testing
 		o := nodetest.Office{T: t, Cluster: c.Cluster, Ctx: c.Ctx}
 		officer, done := o.ByHand(vault.Identity{Name: "tester", Roles: vault.AnyUser, Source: vault.AnySource})
 		defer done()
-		err := officer.Route.Change(c.Ctx, remote.Judge{}, func(to wire.Caller, ticket *api.Ticket) error {
-			release := &api.SourceHoldChange{Sources: "records*", Name: "court", Reason: "settled", Release: true, Ticket: ticket}
+		standing, err := api.SourceHolds.Call(c.Ctx, officer.Route, new(api.Empty))
+		require.NoError(t, err)
+		err = officer.Route.Change(c.Ctx, remote.Judge{}, func(to wire.Caller, ticket *api.Ticket) error {
+			release := &api.SourceHoldChange{Sources: "records*", Name: "court", Reason: "settled", Release: true, Seen: standing.Holds, Ticket: ticket}
 			_, err := api.HoldSources.Call(c.Ctx, officer.Route, release)
 			require.NoError(t, err)
 			rollBack()
