@@ -198,14 +198,27 @@ func listAt(ctx context.Context, at wire.Caller, match string) (records []*api.C
 }
 
 // Revoke ends the credential with a serial, or all with a name, tokens and those made from the secrets
-// file included, and returns those on record. Their backups stay. It needs RoleAdmin.
+// file included, and returns those on record. Their backups stay, and the S3 keys that they issued end too. It needs RoleAdmin.
 //
 // While a site is away the other takes it alone, and the records come with an error of kind OneSite.
 // A person's credential is then only suspended, until Revoke or Resume is called with both sites up.
 func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential, error) {
+	return c.RevokeWith(ctx, nameOrSerial, RevokeOptions{})
+}
+
+// RevokeOptions are about the S3 keys that the revoked credentials have issued.
+type RevokeOptions struct {
+	// KeepS3Keys lets them go on working.
+	KeepS3Keys bool
+	// EndedS3Key, which may be nil, is told the name of each that has ended.
+	EndedS3Key func(name string)
+}
+
+// RevokeWith is Revoke with options.
+func (c *Client) RevokeWith(ctx context.Context, nameOrSerial string, options RevokeOptions) ([]Credential, error) {
 	var list *api.CredentialList
 	err := c.orAlone(ctx, c.anywhere(0), 0, func() (err error) {
-		request := &api.RevokeRequest{Match: nameOrSerial}
+		request := &api.RevokeRequest{Match: nameOrSerial, KeepS3Keys: options.KeepS3Keys}
 		list, err = judged(ctx, c.anywhere(0), mapJudge, api.RevokeCredential, request, &request.Ticket)
 		return err
 	}, func(at vault.Site) (err error) {
@@ -214,6 +227,11 @@ func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential,
 	})
 	if err != nil && KindOf(err) != OneSite {
 		return nil, err
+	}
+	for _, name := range list.S3Keys {
+		if options.EndedS3Key != nil {
+			options.EndedS3Key(name)
+		}
 	}
 	if len(list.Credentials) == 0 {
 		return nil, vault.Errorf(NotFound,

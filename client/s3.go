@@ -21,6 +21,8 @@ type S3Key struct {
 	// Buckets is a bucket's name, or the start of several followed by *.
 	Buckets string    `json:"buckets"`
 	Issued  time.Time `json:"issued,omitzero"`
+	// IssuedBy names the credential that issued it. Revoking that ends the key.
+	IssuedBy string `json:"issued_by,omitempty"`
 }
 
 // Some S3 clients take only keys of Amazon's lengths.
@@ -76,7 +78,7 @@ func (c *Client) BucketSources(ctx context.Context) (map[string]time.Time, error
 }
 
 func s3KeyOf(key *api.S3Key) S3Key {
-	return S3Key{Name: key.Name, AccessKey: key.AccessKey, SecretKey: key.SecretKey, Buckets: key.Buckets, Issued: dateOf(key.Issued)}
+	return S3Key{Name: key.Name, AccessKey: key.AccessKey, SecretKey: key.SecretKey, Buckets: key.Buckets, Issued: dateOf(key.Issued), IssuedBy: key.IssuedBy}
 }
 
 // ObjectStore returns what lockvault-s3 is built on. Its type is internal, and may change: other programs should speak S3.

@@ -292,9 +292,13 @@ func (a *app) listCredentialsCommand() *cobra.Command {
 
 func (a *app) revokeCommand() *cobra.Command {
 	var recovery bool
+	options := client.RevokeOptions{EndedS3Key: func(name string) {
+		a.note("the S3 key %s, which that credential had issued, has ended too: give its clients a new one", human.Name(name))
+	}}
 	command := &cobra.Command{
 		Use: "revoke NAME|SERIAL", Short: "End one credential, or all with a name; their backups stay", Args: cobra.ExactArgs(1),
-		Long: `Ends one credential, or all with a name. Their backups stay.
+		Long: `Ends one credential, or all with a name. Their backups stay. The S3 keys that they have
+issued end too, since whoever issues a key sees its secret: see "s3-key list" first.
 While a site is away, the other does so alone, and this exits 9. A person's credential is then
 only suspended: once both sites are up, revoke it again for good, or resume it.`,
 		Example: `  lockvault credential revoke laptop-17
@@ -304,12 +308,15 @@ only suspended: once both sites are up, revoke it again for good, or resume it.`
 			if recovery {
 				return c.RevokeRecovery(ctx, match)
 			}
-			return c.Revoke(ctx, match)
+			return c.RevokeWith(ctx, match, options)
 		}, true),
 	}
 	// Gains a revocation of recovery credentials alone. Off, since it leaves the name's other credentials working. Turn it on when a
 	// recovery credential must end early. See journal/bugs/A4-recovery-credential-returns.md.
 	command.Flags().BoolVar(&recovery, "recovery", false, "only recovery credentials")
+	// Gains S3 clients that go on working (not measured). Off, since the credential's holder may have kept the keys' secrets. Turn it on
+	// when you only replace a trusted person's credential. See journal/bugs/Z17-s3-key-outlives-its-issuer.md.
+	command.Flags().BoolVar(&options.KeepS3Keys, "keep-s3-keys", false, "let the S3 keys that they have issued go on working")
 	return command
 }
 

@@ -58,8 +58,8 @@ func (a *app) listS3Keys(ctx context.Context, c *client.Client, _ []string) erro
 		}
 		var rows [][]string
 		for _, key := range keys {
-			rows = append(rows, []string{human.Name(key.Name), key.AccessKey, key.Buckets})
+			rows = append(rows, []string{human.Name(key.Name), key.AccessKey, key.Buckets, human.Name(key.IssuedBy)})
 		}
-		human.Table(w, []string{"NAME", "ACCESS KEY", "BUCKETS"}, rows)
+		human.Table(w, []string{"NAME", "ACCESS KEY", "BUCKETS", "ISSUED BY"}, rows)
 	})
 }

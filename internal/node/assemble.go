@@ -386,6 +386,7 @@ func (n *node) openEnrolment() error {
 		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
 		Guard: n.guard, HasBackups: n.twin.HasBackups, TwinAway: n.twin.TwinAway, Mark: n.twin.MarkProtections,
 		ParkedBy: parking.Finder{Peers: n.gated}.ParkedBy, AdmitAgain: n.twin.AdmitAgain,
+		RevokeS3Keys: buckets.Issuers{Log: n.cell, Secret: n.config.Derive(s3Keys)}.RevokeKeys,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)

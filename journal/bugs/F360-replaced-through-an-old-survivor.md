@@ -12,7 +12,12 @@ Fixed.
 
 **What failed.** At first a survivor that did not serve counted as lacking the locks. A tester (a model) found that one which had restarted seconds before was then called old, with the advice to add `--accept-loss`. The command now waits up to 30 s for it to serve, and otherwise exits 5.
 
-**What is left.** If no old node answers the command either, nothing can tell: that is the limit on images of whole machines. Nodes do not tell of the records that cell 0 alone keeps, so a survivor passes that lacks only an issued credential's record, a bucket, an S3 key or a job. A client of 0.6.0 makes no such check. An `--accept-loss` that overrides only this check is not in the audit trail as `accept-loss`, since the survivor sees no loss.
+**What is left.** If no old node answers the command either, nothing can tell: that is the limit on images of whole machines. A client of 0.6.0 makes no such check, and from format level 4 can replace no cell 0.
+
+**Credentials, buckets, S3 keys and jobs.** 0.7.0 listed a survivor that lacks only one of those as a known issue, by reading. A test showed that three of the four were caught already: their audit entries count as protections, like a lock's.
+Only a credential was missed. From level 4 the command asks the nodes of both cells 0 for digests of the serials that they know, and compares the sets.
+A count would let one half-made credential hide a missing one. Making each issue a protection too would stop a site that lacks only a token from restoring.
+An issue that exited 6 at the lost site can make the command ask for `--accept-loss`, if that site still answers and the survivor has restarted.
 
 **Cost.** Two more rounds of questions, only if old nodes answer, of up to ten seconds each where some are silent.
 

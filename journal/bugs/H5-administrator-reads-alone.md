@@ -1,6 +1,6 @@
 # H5: An administrator alone read parked backups, and any source while a site was away
 
-Partly fixed. Both of those are, from format level 3. A token or a credential that he has kept from before a source's first backup still reads it.
+Fixed, from format level 4, but for a copy of the source's own credential, which is a known limit.
 
 **Found by** a tester of parking and outages (a model). The other two ways were left by N65.
 
@@ -15,7 +15,11 @@ They count only in the life of cell 0 that made them, so no old disk can make a 
 
 **Cost.** Outage day needs an officer, or the secrets file, or a `restore` credential made beforehand. A script that issues recovery credentials must handle exit 8. A new machine's invitation needs its source's cell at both sites.
 
-**What is left.** The administrator hands each machine its first token. A copy that he keeps is the same bytes, so no node can tell it from the machine's.
+**A kept token or credential.** One from before a source's first backup still read that source. From level 4 a source gets one key without approval, and only while it has no backups (`enrol/sole.go`).
+The rule applies when a credential gets its key, at `issue` or `enrol`, and the log checks it again, so that of racing requests one passes. A token's makers cannot approve its spending. Every recovery credential needs approval, since one for a new source could outlast its first backup.
+Counting unspent tokens too was dropped: whoever lost a list of 40,000 tokens could then invite those machines again only 400 at a time.
 
-**Tests.** Those named `TestH5_`, and `TestR29_OnePersonNeverPassesForTwo`. `TestKnownBug_H5_AKeptTokenReadsASourcesLaterBackups` shows what is left.
+**What is left.** A copy of the machine's own config is the same bytes, so no node can tell it apart. And the first credential of a source needs no approval even if that source will be backed up under a pattern's: counting patterns would make every new machine need an officer wherever one scheduler has `*`.
+
+**Tests.** Those named `TestH5_`, and `TestR29_OnePersonNeverPassesForTwo`.
 The recorded check demanded that a lone site ask for no approval. It now demands that the site ask for one, grant it and honour it.

@@ -28,7 +28,7 @@ func (c *Cluster) CellsAhead(ctx context.Context, s vault.Site, cells []vault.Ce
 	for _, cell := range cells {
 		all.Go(func() error {
 			own, twin, err := c.hearBoth(ctx, s, cell)
-			if twin != nil && own.isAheadOf(ctx, twin, cell) {
+			if twin != nil && (own.isAheadOf(ctx, twin, cell) || cell == 0 && !twin.compared && c.hasIssuedMore(ctx, s)) {
 				mu.Lock()
 				defer mu.Unlock()
 				ahead = append(ahead, cell)
@@ -71,4 +71,37 @@ func (h *hearsay) isAheadOf(ctx context.Context, twin *hearsay, cell vault.CellI
 	reply, err := api.GetMap.Call(ctx, twin.newestMap, new(api.GetMapRequest))
 	lacks := func(edit *site.Step) bool { return err != nil || !reply.Map.GetLineage().Has(edit) }
 	return slices.ContainsFunc(h.mapEdits, lacks) || !twin.records.Covers(h.sharedRecords)
+}
+
+// hasIssuedMore reports whether a site knows of a credential that the other does not show. The marks name all else that cell 0 alone keeps.
+func (c *Cluster) hasIssuedMore(ctx context.Context, s vault.Site) bool {
+	if c.Map().Level() < vault.LineLevel {
+		return false
+	}
+	own := c.issuedAt(ctx, s)
+	for digest := range c.issuedAt(ctx, s.Other()) {
+		delete(own, digest)
+	}
+	return len(own) > 0
+}
+
+// issuedAt returns all that any node of a site's cell 0 tells of.
+func (c *Cluster) issuedAt(ctx context.Context, s vault.Site) map[uint64]bool {
+	ctx, cancel := context.WithTimeout(ctx, hearsayPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	issued := map[uint64]bool{}
+	for _, member := range c.Map().Members(s, 0) {
+		all.Go(func() {
+			reply, _ := api.AskIssued.Call(ctx, c.pool.At(member.Address, member.NodeID()), new(api.Empty)) // most of a lost site is silent
+			mu.Lock()
+			defer mu.Unlock()
+			for _, digest := range reply.GetDigests() {
+				issued[digest] = true
+			}
+		})
+	}
+	all.Wait()
+	return issued
 }

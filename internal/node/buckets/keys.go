@@ -23,13 +23,15 @@ const (
 // matches compiles its pattern each time: these calls are rare, and the program's start is not.
 func matches(pattern, text string) bool { return regexp.MustCompile(pattern).MatchString(text) }
 
-// keyIn returns nil unless the record holds a key. One that any history has revoked stays revoked.
-func (s *service) keyIn(r *record.Record) *api.S3Key {
+func (s *service) keyIn(r *record.Record) *api.S3Key { return openKey(&s.Secret, r) }
+
+// openKey returns nil unless the record holds a key. One that any history has revoked stays revoked.
+func openKey(secret *vault.BackupKey, r *record.Record) *api.S3Key {
 	values, key := r.Values(), new(api.S3Key)
 	if len(values) != 1 {
 		return nil
 	}
-	plain, err := keys.Unseal(&s.Secret, vault.BackupID{}, values[0])
+	plain, err := keys.Unseal(secret, vault.BackupID{}, values[0])
 	if err != nil || key.UnmarshalVT(plain) != nil {
 		return nil
 	}
@@ -76,6 +78,9 @@ func (s *service) issue(ctx context.Context, from *vault.Identity, request *requ
 		return err
 	}
 	key := &api.S3Key{Name: asked.Name, AccessKey: asked.AccessKey, SecretKey: asked.SecretKey, Buckets: asked.Buckets, Issued: s.Date()}
+	if s.Peers.Map().Level() >= vault.LineLevel {
+		key.IssuedBy, key.IssuerSerial = from.Name, from.Serial
+	}
 	plain, err := key.MarshalVT()
 	if err != nil {
 		return err
@@ -89,7 +94,7 @@ func (s *service) issue(ctx context.Context, from *vault.Identity, request *requ
 		}
 		tx.Put(record.S3Key, []byte(key.AccessKey), keys.Seal(&s.Secret, vault.BackupID{}, plain))
 		detail := fmt.Sprintf("%q, as %s, for the buckets %q", key.Name, key.AccessKey, key.Buckets)
-		request.Events = []*catalog.Event{{Action: "s3-key issue", By: from.Name, Detail: detail}}
+		request.Events = []*catalog.Event{{Action: issueAction, By: from.Name, Detail: detail}}
 		return nil
 	})
 }
@@ -116,7 +121,7 @@ func (s *service) revoke(ctx context.Context, from *vault.Identity, request *req
 		for _, access := range accessKeys {
 			tx.Put(record.S3Key, []byte(access), nil)
 		}
-		request.Events = []*catalog.Event{{Action: "s3-key revoke", By: from.Name, Detail: fmt.Sprintf("%q", name)}}
+		request.Events = []*catalog.Event{{Action: revokeAction, By: from.Name, Detail: fmt.Sprintf("%q", name)}}
 		return nil
 	})
 }
@@ -134,6 +139,7 @@ func (s *service) listKeys(ctx context.Context, _ *vault.Identity, _ *api.Empty)
 				reply.Buckets = append(reply.Buckets, b)
 			}
 		}
+		fillIssuers(state, reply.Keys)
 		return nil
 	})
 	return reply, vault.NoEffect(err)

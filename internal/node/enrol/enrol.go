@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -38,6 +39,7 @@ const callPatience = 30 * time.Second
 var (
 	logRecords  = wire.NewMethod[Command, Dates]("enrol.log", vault.RoleNode, wire.NeedsLeader)
 	findRecords = wire.NewMethod[api.ListCredentialsRequest, api.CredentialList]("enrol.find", vault.RoleNode, wire.ForClient|wire.NeedsLeader)
+	findSharing = wire.NewMethod[api.SharingRequest, api.SharingReply]("enrol.sharing", vault.RoleNode, wire.ForClient|wire.NeedsLeader)
 )
 
 // Config is what the service needs. The log must run Apply as rsm.Enrol.
@@ -57,6 +59,8 @@ type Config struct {
 	HasBackups  func(ctx context.Context, source string) (bool, error)
 	// ParkedBy returns the IDs of the backups that a name or a serial has parked at some sites, as far as their cells answer.
 	ParkedBy func(ctx context.Context, sites []vault.Site, match string) [][]byte
+	// RevokeS3Keys removes, in a change, the keys that a name or a serial has issued. It returns their names and the audit entries.
+	RevokeS3Keys func(tx *records.Tx, by, nameOrSerial string) ([]string, []*catalog.Event)
 	// AdmitAgain judges a request's credential by both sites' revocations.
 	AdmitAgain func(context.Context, *requests.Request) error
 	// TwinAway reports whether this cell is without the other site.
@@ -111,6 +115,7 @@ func New(config Config) (*Service, error) {
 	if self := config.Peers.Self(); self.CellID() == registryCell {
 		logRecords.Handle(config.Server, s.logHere)
 		findRecords.Handle(config.Server, s.findHere)
+		findSharing.Handle(config.Server, s.serveSharing)
 		markOfficersCall.Handle(config.Server, s.serveMarkOfficers)
 		config.Log.Watch(rsm.Enrol, func([]byte) {
 			s.toCount.Ring()

@@ -42,7 +42,9 @@ type Command struct {
 	// The records make an officer whom nobody has approved. That is refused if there has been another (R29).
 	FirstOfficer bool `protobuf:"varint,700,opt,name=first_officer,json=firstOfficer,proto3" json:"first_officer,omitempty"`
 	// The one record is of a credential from the secrets file. The request has only its events, which are recorded if the record is new.
-	Meets         bool `protobuf:"varint,701,opt,name=meets,proto3" json:"meets,omitempty"`
+	Meets bool `protobuf:"varint,701,opt,name=meets,proto3" json:"meets,omitempty"`
+	// Level 4: the cluster's date. Each machine's record that gains a key without approval must then be its source's only working one (R29).
+	SoleAt        int64 `protobuf:"varint,1515,opt,name=sole_at,json=soleAt,proto3" json:"sole_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *Command) GetMeets() bool {
 	return false
 }
 
+func (x *Command) GetSoleAt() int64 {
+	if x != nil {
+		return x.SoleAt
+	}
+	return 0
+}
+
 // Dates has the `made` of each record of a command, as it is stored.
 type Dates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -198,7 +207,7 @@ var File_internal_node_enrol_enrol_proto protoreflect.FileDescriptor
 
 const file_internal_node_enrol_enrol_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xb3\x02\n" +
+	"\x1finternal/node/enrol/enrol.proto\x12\x0flockvault.enrol\x1a$internal/log/requests/requests.proto\x1a'internal/protocol/api/credentials.proto\"\xcd\x02\n" +
 	"\aCommand\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x125\n" +
 	"\arequest\x18\x03 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x16\n" +
@@ -208,7 +217,8 @@ const file_internal_node_enrol_enrol_proto_rawDesc = "" +
 	"\x04kept\x18\xab\x01 \x01(\x04R\x04kept\x12\x17\n" +
 	"\x06spends\x18\xac\x01 \x01(\bR\x06spends\x12$\n" +
 	"\rfirst_officer\x18\xbc\x05 \x01(\bR\ffirstOfficer\x12\x15\n" +
-	"\x05meets\x18\xbd\x05 \x01(\bR\x05meetsJ\x04\b\x02\x10\x03\"0\n" +
+	"\x05meets\x18\xbd\x05 \x01(\bR\x05meets\x12\x18\n" +
+	"\asole_at\x18\xeb\v \x01(\x03R\x06soleAtJ\x04\b\x02\x10\x03\"0\n" +
 	"\x05Dates\x12\x12\n" +
 	"\x04made\x18\x01 \x03(\x03R\x04made\x12\x13\n" +
 	"\x04life\x18\x8e\x02 \x01(\x06R\x04lifeB4Z2github.com/lockvault/lockvault/internal/node/enrolb\x06proto3"

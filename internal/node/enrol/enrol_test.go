@@ -104,10 +104,11 @@ func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
 			Records: store, Revocations: Revocations{Map: f.current.Load, Records: f.records},
 			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer, Trail: uncopied{},
 			Life: func() uint64 { return 1 }, Tick: node.Log.Barrier,
-			HasBackups: func(context.Context, string) (bool, error) { return false, nil },
-			ParkedBy:   func(context.Context, []vault.Site, string) [][]byte { return nil },
-			AdmitAgain: func(context.Context, *requests.Request) error { return nil },
-			TwinAway:   func(context.Context) bool { return f.net.Cut.Load() },
+			HasBackups:   func(context.Context, string) (bool, error) { return false, nil },
+			RevokeS3Keys: func(*records.Tx, string, string) ([]string, []*catalog.Event) { return nil, nil },
+			ParkedBy:     func(context.Context, []vault.Site, string) [][]byte { return nil },
+			AdmitAgain:   func(context.Context, *requests.Request) error { return nil },
+			TwinAway:     func(context.Context) bool { return f.net.Cut.Load() },
 			Audit: func(_ context.Context, _ *vault.Identity, event *catalog.Event) error {
 				f.audited.Store(event)
 				return nil

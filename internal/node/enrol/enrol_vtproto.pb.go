@@ -34,6 +34,7 @@ func (m *Command) CloneVT() *Command {
 	r.Spends = m.Spends
 	r.FirstOfficer = m.FirstOfficer
 	r.Meets = m.Meets
+	r.SoleAt = m.SoleAt
 	if rhs := m.Credentials; rhs != nil {
 		tmpContainer := make([]*api.Credential, len(rhs))
 		for k, v := range rhs {
@@ -114,6 +115,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SoleAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoleAt))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Meets {
 		i--
@@ -344,6 +352,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.Meets {
 		n += 3
+	}
+	if m.SoleAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoleAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -622,6 +633,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Meets = bool(v != 0)
+		case 1515:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleAt", wireType)
+			}
+			m.SoleAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SoleAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1034,6 +1064,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Meets = bool(v != 0)
+		case 1515:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleAt", wireType)
+			}
+			m.SoleAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SoleAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,11 +48,18 @@ func (s *Service) lookUpWithOfficers(ctx context.Context, serial string) (*api.C
 	return findRecords.Call(ctx, s.config.Peers.Cell(decidingSite, registryCell), request)
 }
 
-// guardIssue gets the approval that new credentials need, and notes who made those of people.
-// It reports whether they are issued on the ground that the cluster has never had an officer.
+// verdict has the grounds on which a guard has let credentials pass without approval. The log checks them again.
+type verdict struct {
+	// firstOfficer says that the cluster has never had one.
+	firstOfficer bool
+	// soleAt is as in Command.
+	soleAt int64
+}
+
+// guardIssue gets the approval that new credentials need, and notes who made those that may have none.
 func (s *Service) guardIssue(
 	ctx context.Context, from *vault.Identity, request *requests.Request, records []*api.Credential,
-) (first bool, _ error) {
+) (passed verdict, _ error) {
 	var grants []string
 	var staff, machines []*api.Credential
 	state, release := s.config.Log.Snapshot()
@@ -72,33 +79,52 @@ func (s *Service) guardIssue(
 		}
 	}
 	if records[0].Recovery != nil && s.config.TwinAway(ctx) {
-		return false, s.guardRecoveryAlone(ctx, from, request, records)
+		return passed, s.guardRecoveryAlone(ctx, from, request, records)
 	}
-	if from.ActsAlone() || len(grants)+len(staff)+len(machines) == 0 {
-		return false, nil
+	if from.ActsAlone() {
+		s.noteApproved(records)
+		return passed, nil
+	}
+	if len(grants)+len(staff)+len(machines) == 0 {
+		return passed, nil
 	}
 	known, err := s.lookUpWithOfficers(ctx, from.Serial)
 	if err != nil {
-		return false, vault.NoEffect(err)
+		return passed, vault.NoEffect(err)
 	}
 	for _, record := range staff {
 		if known.Officers > 0 && vault.Roles(record.Roles)&vault.RoleCompliance != 0 {
 			continue // an officer's record has makers only if nobody has approved her
 		}
 		if err := s.noteMakers(ctx, record, from.Name, known.Credentials); err != nil {
-			return false, err
+			return passed, err
 		}
-		first = first || isOfficer(record)
+		passed.firstOfficer = passed.firstOfficer || isOfficer(record)
+	}
+	for _, record := range machines {
+		if s.lineLevel() && record.TokenExpires != 0 && isMachine(record) { // none of them may approve the spending of this token
+			record.Makers = makersBehind(from.Name, known.Credentials)
+		}
 	}
 	if known.Officers == 0 {
-		return first, nil
+		return passed, nil
 	}
-	readers, err := s.describeReaders(ctx, machines)
-	grants = append(grants, readers...)
+	s.noteApproved(slices.DeleteFunc(slices.Clone(records), func(r *api.Credential) bool { return slices.Contains(machines, r) }))
+	readers, err := s.describeMachines(ctx, machines)
+	if grants = append(grants, readers...); s.lineLevel() {
+		passed.soleAt = s.clusterDate()
+	}
 	if err != nil || len(grants) == 0 {
-		return false, err
+		return passed, err
 	}
-	return false, s.config.Guard.Check(ctx, s.actOfIssuing(from, request, records, grants))
+	return passed, s.config.Guard.Check(ctx, s.actOfIssuing(from, request, records, grants))
+}
+
+// noteApproved marks records that are logged only once they need no further approval.
+func (s *Service) noteApproved(records []*api.Credential) {
+	for _, record := range records {
+		record.Approved = s.lineLevel() && isMachine(record)
+	}
 }
 
 func (s *Service) actOfIssuing(from *vault.Identity, request *requests.Request, records []*api.Credential, grants []string) *api.GuardedAct {
@@ -112,13 +138,18 @@ func (s *Service) actOfIssuing(from *vault.Identity, request *requests.Request, 
 	return &api.GuardedAct{By: api.CallerOf(from), Text: text, FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest}
 }
 
-// noteMakers lists in a new record its issuer, and the makers in the issuer's own record, if there is one.
-func (s *Service) noteMakers(ctx context.Context, record *api.Credential, issuer string, issuers []*api.Credential) error {
-	record.Makers = []string{issuer}
+// makersBehind returns an issuer, and the makers in the issuer's own record, if there is one.
+func makersBehind(issuer string, issuers []*api.Credential) []string {
+	makers := []string{issuer}
 	for _, own := range issuers {
-		others := slices.DeleteFunc(slices.Clone(own.Makers), func(name string) bool { return name == issuer })
-		record.Makers = append(record.Makers, others...)
+		makers = append(makers, slices.DeleteFunc(slices.Clone(own.Makers), func(name string) bool { return name == issuer })...)
 	}
+	return makers
+}
+
+// noteMakers lists those in a new record.
+func (s *Service) noteMakers(ctx context.Context, record *api.Credential, issuer string, issuers []*api.Credential) error {
+	record.Makers = makersBehind(issuer, issuers)
 	if len(record.Makers) > maxMakers {
 		return vault.Errorf(vault.Denied,
 			"this credential is the last of %d that each made the next: have an earlier administrator do this", maxMakers)
@@ -146,6 +177,16 @@ func (s *Service) guardRecoveryAlone(ctx context.Context, from *vault.Identity, 
 	return s.config.Guard.Check(ctx, act)
 }
 
+// describeMachines returns the grants of those that need approval, and counts them as approved.
+func (s *Service) describeMachines(ctx context.Context, machines []*api.Credential) ([]string, error) {
+	readers, err := s.describeReaders(ctx, machines)
+	if err != nil {
+		return nil, err
+	}
+	seconds, err := s.describeSeconds(ctx, machines)
+	return append(readers, seconds...), err
+}
+
 // describeReaders returns the grants of those machines whose sources have backups already. Without approval for these,
 // an administrator could read everything, one name at a time.
 func (s *Service) describeReaders(ctx context.Context, machines []*api.Credential) ([]string, error) {
@@ -154,9 +195,13 @@ func (s *Service) describeReaders(ctx context.Context, machines []*api.Credentia
 	asking.SetLimit(sourcesAtOnce)
 	for i, machine := range machines {
 		asking.Go(func() error {
-			has, err := s.config.HasBackups(ctx, machine.Source)
-			if has {
-				grants[i] = describeReader(machine)
+			var err error
+			reads := machine.Recovery != nil && s.lineLevel() // it is made for nothing else, and may outlast the source's first backup
+			if !reads {
+				reads, err = s.config.HasBackups(ctx, machine.Source)
+			}
+			if reads {
+				grants[i], machine.Approved = describeReader(machine), s.lineLevel()
 			}
 			return err
 		})
@@ -172,18 +217,24 @@ func describeReader(r *api.Credential) string {
 	return describeGrant(r) + " (has backups)"
 }
 
-// guardEnrolment is guardIssue for an officer's token that nobody has approved. Otherwise an administrator could put
-// some aside before the first officer enrols.
-func (s *Service) guardEnrolment(ctx context.Context, from *vault.Identity, token *api.Credential) (first bool, _ error) {
-	if vault.Roles(token.Roles)&vault.RoleCompliance == 0 || len(token.Makers) == 0 || len(token.PublicKey) > 0 {
-		return false, nil
+// guardEnrolment is guardIssue for a token that nobody has approved. Otherwise an administrator could put
+// some aside before the first officer enrols, or before a source's first backup.
+func (s *Service) guardEnrolment(ctx context.Context, from *vault.Identity, token *api.Credential) (passed verdict, _ error) {
+	officer := vault.Roles(token.Roles)&vault.RoleCompliance != 0
+	switch {
+	case len(token.PublicKey) > 0:
+		return passed, nil
+	case !officer && isMachine(token) && !token.Approved && s.lineLevel():
+		return s.guardMachineToken(ctx, from, token)
+	case !officer || len(token.Makers) == 0:
+		return passed, nil
 	}
 	known, err := s.lookUpWithOfficers(ctx, from.Serial)
 	if err != nil || known.Officers == 0 {
-		return true, vault.NoEffect(err)
+		return verdict{firstOfficer: true}, vault.NoEffect(err)
 	}
 	text := fmt.Sprintf("enrol %s, with a token that %q made before there was an officer", describeGrant(token), token.Makers[0])
-	return false, s.config.Guard.Check(ctx, &api.GuardedAct{By: api.CallerOf(from), Text: text, FromOfficers: 1})
+	return passed, s.config.Guard.Check(ctx, &api.GuardedAct{By: api.CallerOf(from), Text: text, FromOfficers: 1})
 }
 
 // guardRevocation asks for the approval to revoke officers. One that is revoked already needs none, so a repeat can finish.

@@ -20,7 +20,7 @@ func isWatched(r *api.Credential) bool { return isOfficer(r) || r.Met != 0 }
 func isOfficer(r *api.Credential) bool {
 	id := identityOf(r)
 	id.Expires = r.Expires
-	return id.Has(vault.RoleCompliance) && !id.ActsAlone() && (r.TokenExpires == 0 || len(r.PublicKey) > 0)
+	return id.Has(vault.RoleCompliance) && !id.ActsAlone() && hasKey(r)
 }
 
 // recordIn returns the record of a serial, or nil.

@@ -68,6 +68,11 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
+	if list.SoleAt != 0 {
+		if err := checkSole(store, &list); err != nil {
+			return nil, err
+		}
+	}
 	var dates Dates
 	restores := list.Kept > countIn(store.Get(countKey))
 	values, running, counted := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials)), make([]bool, len(list.Credentials))
@@ -130,6 +135,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		store.Set(watchedKey(serial), []byte{formatVersion})
 		entry.Emit([]byte(serial))
 	}
+	indexSources(store, &list)
 	return dates.MarshalVT()
 }
 

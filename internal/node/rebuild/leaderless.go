@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -49,6 +50,7 @@ func (s *Service) registerLeaderless() {
 		return &Standing{Applied: applied, Counts: countsOf(state)}, nil
 	})
 	api.AskNode.Handle(s.Server, fromSnapshot(s, s.serveHearsay))
+	api.AskIssued.Handle(s.Server, fromSnapshot(s, enrol.ListIssued))
 	leaderlessCalls.outline.Handle(s.Server, fromSnapshot(s, func(_ context.Context, state rsm.Reader, _ *Nothing) (*Outline, error) {
 		return outlineOf(state, run), nil
 	}))

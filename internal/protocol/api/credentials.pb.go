@@ -52,13 +52,16 @@ type Credential struct {
 	// Only in a listing: it is a person's, and one site has revoked it alone.
 	Suspended bool `protobuf:"varint,460,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// For an administrator or an officer whom no officer approved: who issued it, who issued theirs, and so on.
+	// From level 4, also for a machine's token that no officer approved.
 	Makers []string `protobuf:"bytes,700,rep,name=makers,proto3" json:"makers,omitempty"`
 	// For one that was made from the secrets file: when the cluster first met it, in Unix milliseconds.
 	Met int64 `protobuf:"varint,701,opt,name=met,proto3" json:"met,omitempty"`
 	// See vault.Identity. In nanoseconds.
 	MaxLock int64 `protobuf:"varint,702,opt,name=max_lock,json=maxLock,proto3" json:"max_lock,omitempty"`
 	// Level 4: when its token was spent, in Unix milliseconds by the node that took it.
-	Enrolled      int64 `protobuf:"varint,1400,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
+	Enrolled int64 `protobuf:"varint,1400,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
+	// Level 4, for a machine's: an officer has approved it, or its issuer needs no second person. Its token may then be spent freely.
+	Approved      bool `protobuf:"varint,1510,opt,name=approved,proto3" json:"approved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,13 @@ func (x *Credential) GetEnrolled() int64 {
 	return 0
 }
 
+func (x *Credential) GetApproved() bool {
+	if x != nil {
+		return x.Approved
+	}
+	return false
+}
+
 // Recovery is the life of a credential that one site has issued alone.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -300,7 +310,9 @@ type CredentialList struct {
 	// If asked for: how many names have ever had the compliance role.
 	Officers uint32 `protobuf:"varint,700,opt,name=officers,proto3" json:"officers,omitempty"`
 	// As in ListReply.
-	Alone         bool `protobuf:"varint,840,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,840,opt,name=alone,proto3" json:"alone,omitempty"`
+	// Level 4, after a revocation: the names of the S3 keys that have ended with it.
+	S3Keys        []string `protobuf:"bytes,1511,rep,name=s3_keys,json=s3Keys,proto3" json:"s3_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +389,148 @@ func (x *CredentialList) GetAlone() bool {
 	return false
 }
 
+func (x *CredentialList) GetS3Keys() []string {
+	if x != nil {
+		return x.S3Keys
+	}
+	return nil
+}
+
+// SharingRequest asks which of some credentials have a source that another working credential has too (level 4).
+type SharingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only their serials and sources.
+	Credentials   []*Credential `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharingRequest) Reset() {
+	*x = SharingRequest{}
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharingRequest) ProtoMessage() {}
+
+func (x *SharingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharingRequest.ProtoReflect.Descriptor instead.
+func (*SharingRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SharingRequest) GetCredentials() []*Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+type SharingReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serials       []string               `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharingReply) Reset() {
+	*x = SharingReply{}
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharingReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharingReply) ProtoMessage() {}
+
+func (x *SharingReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharingReply.ProtoReflect.Descriptor instead.
+func (*SharingReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SharingReply) GetSerials() []string {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+// IssuedCredentials has the FNV-1a of each serial that a node knows to have been issued at both sites (level 4).
+type IssuedCredentials struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []uint64               `protobuf:"fixed64,1,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuedCredentials) Reset() {
+	*x = IssuedCredentials{}
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuedCredentials) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuedCredentials) ProtoMessage() {}
+
+func (x *IssuedCredentials) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuedCredentials.ProtoReflect.Descriptor instead.
+func (*IssuedCredentials) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *IssuedCredentials) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 type IssueRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each with a new serial, and the key to certify.
@@ -392,7 +546,7 @@ type IssueRequest struct {
 
 func (x *IssueRequest) Reset() {
 	*x = IssueRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +558,7 @@ func (x *IssueRequest) String() string {
 func (*IssueRequest) ProtoMessage() {}
 
 func (x *IssueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +571,7 @@ func (x *IssueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueRequest.ProtoReflect.Descriptor instead.
 func (*IssueRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IssueRequest) GetCredentials() []*Credential {
@@ -457,7 +611,7 @@ type IssueReply struct {
 
 func (x *IssueReply) Reset() {
 	*x = IssueReply{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +623,7 @@ func (x *IssueReply) String() string {
 func (*IssueReply) ProtoMessage() {}
 
 func (x *IssueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +636,7 @@ func (x *IssueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueReply.ProtoReflect.Descriptor instead.
 func (*IssueReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IssueReply) GetCertificates() [][]byte {
@@ -501,7 +655,7 @@ type CertifyRequest struct {
 
 func (x *CertifyRequest) Reset() {
 	*x = CertifyRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +667,7 @@ func (x *CertifyRequest) String() string {
 func (*CertifyRequest) ProtoMessage() {}
 
 func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +680,7 @@ func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyRequest.ProtoReflect.Descriptor instead.
 func (*CertifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CertifyRequest) GetPublicKey() []byte {
@@ -547,7 +701,7 @@ type CertifyReply struct {
 
 func (x *CertifyReply) Reset() {
 	*x = CertifyReply{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +713,7 @@ func (x *CertifyReply) String() string {
 func (*CertifyReply) ProtoMessage() {}
 
 func (x *CertifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +726,7 @@ func (x *CertifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyReply.ProtoReflect.Descriptor instead.
 func (*CertifyReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CertifyReply) GetCertificate() []byte {
@@ -612,7 +766,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +778,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +791,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListCredentialsRequest) GetMatch() string {
@@ -687,14 +841,16 @@ type RevokeRequest struct {
 	// In place of a revocation: end the suspension.
 	Resume bool `protobuf:"varint,461,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Level 3, with alone: a random number, which the client gives both sites if it revokes on both sides of a cut.
-	Command       uint64 `protobuf:"fixed64,841,opt,name=command,proto3" json:"command,omitempty"`
+	Command uint64 `protobuf:"fixed64,841,opt,name=command,proto3" json:"command,omitempty"`
+	// Level 4: spare the S3 keys that were issued under that name, or by that serial.
+	KeepS3Keys    bool `protobuf:"varint,1512,opt,name=keep_s3_keys,json=keepS3Keys,proto3" json:"keep_s3_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +862,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +875,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RevokeRequest) GetMatch() string {
@@ -764,6 +920,13 @@ func (x *RevokeRequest) GetCommand() uint64 {
 	return 0
 }
 
+func (x *RevokeRequest) GetKeepS3Keys() bool {
+	if x != nil {
+		return x.KeepS3Keys
+	}
+	return false
+}
+
 type LeastMadeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -773,7 +936,7 @@ type LeastMadeRequest struct {
 
 func (x *LeastMadeRequest) Reset() {
 	*x = LeastMadeRequest{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +948,7 @@ func (x *LeastMadeRequest) String() string {
 func (*LeastMadeRequest) ProtoMessage() {}
 
 func (x *LeastMadeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[9]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +961,7 @@ func (x *LeastMadeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeastMadeRequest.ProtoReflect.Descriptor instead.
 func (*LeastMadeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeastMadeRequest) GetName() string {
@@ -818,7 +981,7 @@ type LeastMadeReply struct {
 
 func (x *LeastMadeReply) Reset() {
 	*x = LeastMadeReply{}
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +993,7 @@ func (x *LeastMadeReply) String() string {
 func (*LeastMadeReply) ProtoMessage() {}
 
 func (x *LeastMadeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_credentials_proto_msgTypes[10]
+	mi := &file_internal_protocol_api_credentials_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1006,7 @@ func (x *LeastMadeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeastMadeReply.ProtoReflect.Descriptor instead.
 func (*LeastMadeReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_api_credentials_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeastMadeReply) GetMade() int64 {
@@ -857,7 +1020,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\x9f\x04\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xbc\x04\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -881,18 +1044,26 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\x03met\x18\xbd\x05 \x01(\x03R\x03met\x12\x1a\n" +
 	"\bmax_lock\x18\xbe\x05 \x01(\x03R\amaxLock\x12\x1b\n" +
 	"\benrolled\x18\xf8\n" +
-	" \x01(\x03R\benrolled\"F\n" +
+	" \x01(\x03R\benrolled\x12\x1b\n" +
+	"\bapproved\x18\xe6\v \x01(\bR\bapproved\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +
-	"\x04used\x18\x03 \x01(\x03R\x04used\"\xc6\x01\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\"\xe0\x01\n" +
 	"\x0eCredentialList\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x13\n" +
 	"\x04life\x18\x8e\x02 \x01(\x06R\x04life\x12\x1a\n" +
 	"\brun_time\x18\x8f\x02 \x01(\x03R\arunTime\x12\x1b\n" +
 	"\bofficers\x18\xbc\x05 \x01(\rR\bofficers\x12\x15\n" +
-	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\"\xcb\x01\n" +
+	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\x12\x18\n" +
+	"\as3_keys\x18\xe7\v \x03(\tR\x06s3Keys\"M\n" +
+	"\x0eSharingRequest\x12;\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\"(\n" +
+	"\fSharingReply\x12\x18\n" +
+	"\aserials\x18\x01 \x03(\tR\aserials\"-\n" +
+	"\x11IssuedCredentials\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\x06R\adigests\"\xcb\x01\n" +
 	"\fIssueRequest\x12;\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x19.lockvault.api.CredentialR\vcredentials\x12#\n" +
 	"\rtoken_seconds\x18\x02 \x01(\x03R\ftokenSeconds\x12)\n" +
@@ -914,14 +1085,16 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\vonly_serial\x18\t \x01(\bR\n" +
 	"onlySerial\x12\x13\n" +
 	"\x04tick\x18\x8e\x02 \x01(\bR\x04tick\x12&\n" +
-	"\x0ecount_officers\x18\xbc\x05 \x01(\bR\rcountOfficers\"\xc2\x01\n" +
+	"\x0ecount_officers\x18\xbc\x05 \x01(\bR\rcountOfficers\"\xe5\x01\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05match\x18\x01 \x01(\tR\x05match\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\bR\brecovery\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x15\n" +
 	"\x05alone\x18\xcc\x03 \x01(\bR\x05alone\x12\x17\n" +
 	"\x06resume\x18\xcd\x03 \x01(\bR\x06resume\x12\x19\n" +
-	"\acommand\x18\xc9\x06 \x01(\x06R\acommandJ\x04\b\x03\x10\x04\"&\n" +
+	"\acommand\x18\xc9\x06 \x01(\x06R\acommand\x12!\n" +
+	"\fkeep_s3_keys\x18\xe8\v \x01(\bR\n" +
+	"keepS3KeysJ\x04\b\x03\x10\x04\"&\n" +
 	"\x10LeastMadeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
 	"\x0eLeastMadeReply\x12\x12\n" +
@@ -939,34 +1112,38 @@ func file_internal_protocol_api_credentials_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_credentials_proto_rawDescData
 }
 
-var file_internal_protocol_api_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_protocol_api_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_api_credentials_proto_goTypes = []any{
 	(*Credential)(nil),             // 0: lockvault.api.Credential
 	(*Recovery)(nil),               // 1: lockvault.api.Recovery
 	(*CredentialList)(nil),         // 2: lockvault.api.CredentialList
-	(*IssueRequest)(nil),           // 3: lockvault.api.IssueRequest
-	(*IssueReply)(nil),             // 4: lockvault.api.IssueReply
-	(*CertifyRequest)(nil),         // 5: lockvault.api.CertifyRequest
-	(*CertifyReply)(nil),           // 6: lockvault.api.CertifyReply
-	(*ListCredentialsRequest)(nil), // 7: lockvault.api.ListCredentialsRequest
-	(*RevokeRequest)(nil),          // 8: lockvault.api.RevokeRequest
-	(*LeastMadeRequest)(nil),       // 9: lockvault.api.LeastMadeRequest
-	(*LeastMadeReply)(nil),         // 10: lockvault.api.LeastMadeReply
-	(*Ticket)(nil),                 // 11: lockvault.api.Ticket
-	(*site.Map)(nil),               // 12: lockvault.site.Map
+	(*SharingRequest)(nil),         // 3: lockvault.api.SharingRequest
+	(*SharingReply)(nil),           // 4: lockvault.api.SharingReply
+	(*IssuedCredentials)(nil),      // 5: lockvault.api.IssuedCredentials
+	(*IssueRequest)(nil),           // 6: lockvault.api.IssueRequest
+	(*IssueReply)(nil),             // 7: lockvault.api.IssueReply
+	(*CertifyRequest)(nil),         // 8: lockvault.api.CertifyRequest
+	(*CertifyReply)(nil),           // 9: lockvault.api.CertifyReply
+	(*ListCredentialsRequest)(nil), // 10: lockvault.api.ListCredentialsRequest
+	(*RevokeRequest)(nil),          // 11: lockvault.api.RevokeRequest
+	(*LeastMadeRequest)(nil),       // 12: lockvault.api.LeastMadeRequest
+	(*LeastMadeReply)(nil),         // 13: lockvault.api.LeastMadeReply
+	(*Ticket)(nil),                 // 14: lockvault.api.Ticket
+	(*site.Map)(nil),               // 15: lockvault.site.Map
 }
 var file_internal_protocol_api_credentials_proto_depIdxs = []int32{
 	1,  // 0: lockvault.api.Credential.recovery:type_name -> lockvault.api.Recovery
 	0,  // 1: lockvault.api.CredentialList.credentials:type_name -> lockvault.api.Credential
-	0,  // 2: lockvault.api.IssueRequest.credentials:type_name -> lockvault.api.Credential
-	11, // 3: lockvault.api.IssueRequest.ticket:type_name -> lockvault.api.Ticket
-	12, // 4: lockvault.api.CertifyReply.map:type_name -> lockvault.site.Map
-	11, // 5: lockvault.api.RevokeRequest.ticket:type_name -> lockvault.api.Ticket
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	0,  // 2: lockvault.api.SharingRequest.credentials:type_name -> lockvault.api.Credential
+	0,  // 3: lockvault.api.IssueRequest.credentials:type_name -> lockvault.api.Credential
+	14, // 4: lockvault.api.IssueRequest.ticket:type_name -> lockvault.api.Ticket
+	15, // 5: lockvault.api.CertifyReply.map:type_name -> lockvault.site.Map
+	14, // 6: lockvault.api.RevokeRequest.ticket:type_name -> lockvault.api.Ticket
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_credentials_proto_init() }
@@ -981,7 +1158,7 @@ func file_internal_protocol_api_credentials_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_credentials_proto_rawDesc), len(file_internal_protocol_api_credentials_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

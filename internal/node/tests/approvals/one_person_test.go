@@ -10,7 +10,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -171,17 +170,6 @@ func TestH5_AnOfficerFindsARequestOnEitherSideOfACut(t *testing.T) {
 			approve(alice, refusal)
 			require.NoError(o, issue(admin, rescue))
 		}
-	})
-}
-
-func TestKnownBug_H5_AKeptTokenReadsASourcesLaterBackups(t *testing.T) {
-	nodetest.InOffice(t, func(o office) {
-		person(o, "alice", client.RoleCompliance)
-		tokens, err := person(o, "root", client.RoleAdmin).Invite(o.Ctx, []client.Grant{{Name: "db", Roles: client.RoleSource}}, time.Hour)
-		require.NoError(o, err)
-		id := save(o, "db")
-		kept, err := client.Enrol(o.Ctx, tokens[0], o.TempDir()+"/kept.json", client.Options{Cache: client.NoCache{}, Network: &o.Cluster.Network})
-		knowntest.Expect(o.T, err != nil || read(with(o, kept), id) != nil, "an administrator alone reads no source")
 	})
 }
 

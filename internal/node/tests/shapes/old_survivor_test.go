@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -31,6 +32,24 @@ func TestR8_ASiteIsNotReplacedThroughOneThatTheClientCanSeeToBeOld(t *testing.T)
 			s.SetPolicy(time.Hour, 0)
 			return nil
 		},
+		"a credential": func(s *nodetest.Steered, _ client.BackupID) error {
+			_, err := s.Client("").Issue(s.T.Context(), []client.Grant{{Name: "db", Roles: client.RoleSource}})
+			return err
+		},
+		"a bucket": func(s *nodetest.Steered, _ client.BackupID) error {
+			keys, err := s.Client("").S3Keys(s.T.Context())
+			require.NoError(s.T, err)
+			session, err := s.Client("").ObjectStore().Open(s.T.Context(), keys[0].AccessKey, "db-1")
+			require.NoError(s.T, err)
+			return session.ChangeBucket(s.T.Context(), api.BucketChange_CREATE, &api.Bucket{Name: "db-1"})
+		},
+		"an S3 key": func(s *nodetest.Steered, _ client.BackupID) error {
+			_, err := s.Client("").IssueS3Key(s.T.Context(), "databases", "db-*")
+			return err
+		},
+		"a job": func(s *nodetest.Steered, _ client.BackupID) error {
+			return s.Client("").SetJob(s.T.Context(), &client.Job{Name: "homes", Sources: []string{"*"}, Paths: []string{"/home"}, Window: "22:00-06:00"})
+		},
 		"a quota": func(s *nodetest.Steered, _ client.BackupID) error {
 			return s.Client("").SetQuota(s.T.Context(), client.Quota{Sources: "*", Bytes: 1 << 30})
 		},
@@ -38,6 +57,10 @@ func TestR8_ASiteIsNotReplacedThroughOneThatTheClientCanSeeToBeOld(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 				id := s.Save("east", "records")
+				_, err := s.Client("").Issue(t.Context(), []client.Grant{{Name: "earlier", Roles: client.RoleSource}})
+				require.NoError(t, err)
+				_, err = s.Client("").IssueS3Key(t.Context(), "earlier", "db-*")
+				require.NoError(t, err)
 				nodetest.RestartCutOff(s, func() {
 					if since != nil {
 						require.NoError(t, since(s, id))
