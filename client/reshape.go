@@ -23,15 +23,25 @@ func (c *Client) Shape(ctx context.Context) (*Shape, error) { return c.cluster.R
 
 // Reshape adds, drains or replaces nodes, and returns the new shape. The cluster finishes
 // the change by itself once the new nodes run, and is not healthy until then.
+// A replacement of a cell 0 first claims the turn that Shape last showed, at the cluster's tiebreaker.
 func (c *Client) Reshape(ctx context.Context, change *Reshaping) (*Shape, error) {
+	return c.ReshapeWith(ctx, change, TiebreakerOptions{})
+}
+
+// ReshapeWith is Reshape for a machine that has the tiebreaker at a path of its own.
+func (c *Client) ReshapeWith(ctx context.Context, change *Reshaping, at TiebreakerOptions) (*Shape, error) {
+	change = change.CloneVT()
+	return c.inTurn(ctx, change, at, func() (*Shape, error) { return c.sendReshape(ctx, change) })
+}
+
+func (c *Client) sendReshape(ctx context.Context, change *Reshaping) (*Shape, error) {
 	route, judge := c.anywhere(0), remote.Judge{Remembers: true} // the map shows the change, since a node's ID is never used twice
 	if change.Lost && len(change.Add) > 0 {
 		survivor := change.Add[0].SiteID().Other() % vault.Sites
-		if route = route.At(survivor); slices.ContainsFunc(change.Add, func(n *site.Node) bool { return n.GetCell() == 0 }) {
+		if route = route.At(survivor); replacesCellZero(change) {
 			judge.Site = survivor
 		}
 	}
-	change = change.CloneVT()
 	reply, err := judged(ctx, route, judge, api.Reshape, change, &change.Ticket)
 	if err == nil {
 		err = reply.Map.Check()

@@ -43,7 +43,7 @@ func (a *app) commands() []commandGroup {
 			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
 			a.checkCommand(),
 			a.jobCommand(), a.agentCommand(), a.quotaCommand(), a.s3KeyCommand(),
-			a.nodeCommand(), a.cellCommand(), a.siteCommand(), a.upgradeCommand(),
+			a.nodeCommand(), a.cellCommand(), a.siteCommand(), a.tiebreakerCommand(), a.upgradeCommand(),
 		}},
 		{"Trying and measuring:", []*cobra.Command{
 			a.demoCommand(), a.devCommand(),

@@ -23,7 +23,7 @@ const initAdvice = `
 `
 
 func (a *app) initCommand() *cobra.Command {
-	var out, secretsPath string
+	var out, secretsPath, tiebreakerDir string
 	command := &cobra.Command{
 		Use:   "init PLAN --out FOLDER",
 		Short: "Make a cluster's configs and secrets from a list of its hosts and disks",
@@ -40,7 +40,7 @@ PLAN is a YAML file with two sites. Each disk becomes a node, and a site needs a
       - ...`,
 		Args: cobra.ExactArgs(1),
 		Example: `  lockvault init cluster.yaml
-  lockvault init cluster.yaml --out vault
+  lockvault init cluster.yaml --out vault --tiebreaker /mnt/office/lockvault
   lockvault init cluster.yaml --secrets secrets.json --out recovered`,
 		RunE: func(_ *cobra.Command, args []string) error {
 			plan, err := install.ReadPlan(args[0])
@@ -50,9 +50,12 @@ PLAN is a YAML file with two sites. Each disk becomes a node, and a site needs a
 			if out == "" && secretsPath != "" {
 				return vault.Errorf(vault.Invalid, "name a folder for the configs with --out")
 			}
+			if tiebreakerDir != "" && (out == "" || secretsPath != "") {
+				return vault.Errorf(vault.Invalid, "--tiebreaker goes with --out, for a new cluster: one that exists takes lockvault tiebreaker set")
+			}
 			advice := func(w io.Writer) { human.Printf(w, "\nThe plan can work. Give --out FOLDER to make its configs.\n") }
 			if out != "" {
-				if advice, err = writeConfigs(plan, out, secretsPath); err != nil {
+				if advice, err = a.writeConfigs(plan, out, secretsPath, tiebreakerDir); err != nil {
 					return err
 				}
 			}
@@ -68,15 +71,16 @@ PLAN is a YAML file with two sites. Each disk becomes a node, and a site needs a
 	}
 	command.Flags().StringVar(&out, "out", "", "the new `FOLDER` to write")
 	command.Flags().StringVar(&secretsPath, "secrets", "", "make an existing cluster's configs again, from its secrets `FILE`")
+	command.Flags().StringVar(&tiebreakerDir, "tiebreaker", "", "the `FOLDER` outside both sites that lets only one replace the other (default: one on this machine)")
 	return command
 }
 
-func writeConfigs(plan *install.Plan, out, secretsPath string) (advice func(io.Writer), err error) {
+func (a *app) writeConfigs(plan *install.Plan, out, secretsPath, tiebreakerDir string) (advice func(io.Writer), err error) {
 	var cluster *config.Cluster
 	if secretsPath != "" {
 		cluster, err = config.LoadCluster(secretsPath)
-	} else {
-		cluster, err = plan.NewCluster()
+	} else if cluster, err = plan.NewCluster(); err == nil {
+		err = a.foundTiebreaker(tiebreakerDir, cluster.Map)
 	}
 	if err != nil {
 		return nil, err

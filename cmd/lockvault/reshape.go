@@ -42,7 +42,8 @@ type intention struct {
 	// perCell is how many nodes a development cluster makes for each of them.
 	perCell int
 	// question is asked first, if set.
-	question string
+	question   string
+	tiebreaker client.TiebreakerOptions
 }
 
 // reshaper runs one command that changes the cluster's shape.
@@ -110,7 +111,10 @@ func (a *app) reshaping(command *cobra.Command, adds bool, intend func(m *site.M
 		if err != nil {
 			return err
 		}
-		return r.carryOut(ctx, c, want.change, unlock)
+		if r.dev != nil {
+			want.tiebreaker.Folder = cmp.Or(want.tiebreaker.Folder, r.dev.Tiebreaker(m))
+		}
+		return r.carryOut(ctx, c, want, unlock)
 	}
 	return command
 }
@@ -172,13 +176,14 @@ func (r *reshaper) addNodes(ctx context.Context, m *site.Map, want *intention) (
 	return nil
 }
 
-func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *client.Reshaping, unlockSecrets func()) error {
+func (r *reshaper) carryOut(ctx context.Context, c *client.Client, want *intention, unlockSecrets func()) error {
+	change := want.change
 	if r.hardware != nil {
 		if err := install.Claim(r.out); err != nil {
 			return err
 		}
 	}
-	m, err := r.reshapeNoted(ctx, c, change)
+	m, err := r.reshapeNoted(ctx, c, want)
 	if err != nil {
 		if r.hardware != nil {
 			_ = os.Remove(filepath.Join(r.out, install.HostsDir)) // so that the command can be run again
@@ -196,6 +201,9 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 	if change.Lost {
 		r.note("keep the old disks, switched off, until lockvault status is healthy: only the copying reads all that the other site has")
 	}
+	if change.WithoutTiebreaker && m.Level() >= vault.LineLevel && m.Settings.Tiebreaker == nil {
+		r.note("the cluster has no tiebreaker: run lockvault tiebreaker set once both sites are up")
+	}
 	if r.wait {
 		if err := r.showProgress(ctx, c); err != nil {
 			return err
@@ -212,16 +220,16 @@ func (r *reshaper) carryOut(ctx context.Context, c *client.Client, change *clien
 }
 
 // reshapeNoted has the new nodes' folders in the secrets before the cluster has the nodes, so that no repeat can give them to others.
-func (r *reshaper) reshapeNoted(ctx context.Context, c *client.Client, change *client.Reshaping) (*site.Map, error) {
+func (r *reshaper) reshapeNoted(ctx context.Context, c *client.Client, want *intention) (*site.Map, error) {
 	if r.hardware == nil {
-		return c.Reshape(ctx, change)
+		return c.ReshapeWith(ctx, want.change, want.tiebreaker)
 	}
 	before := maps.Clone(r.secrets.Installed)
-	r.hardware.Note(r.secrets, change.Add)
+	r.hardware.Note(r.secrets, want.change.Add)
 	if err := r.secrets.Save(r.secretsPath); err != nil {
 		return nil, fmt.Errorf("nothing has changed, since the new nodes cannot be noted in the secrets: %w", err)
 	}
-	m, err := c.Reshape(ctx, change)
+	m, err := c.ReshapeWith(ctx, want.change, want.tiebreaker)
 	if err != nil && vault.KindOf(err) != vault.Unknown && ctx.Err() == nil {
 		r.secrets.Installed = before
 		_ = r.secrets.Save(r.secretsPath) // the next change would overwrite those notes

@@ -72,8 +72,17 @@ func (a *app) replacing(command *cobra.Command, intend func(m *site.Map, args []
 	// Gains a replacement that would be refused (not measured). Off, since it gives up all that only the replaced nodes had. Turn it on when
 	// their disks are gone for good. See journal/bugs/D8-replace-drops-last-copy.md.
 	acceptLoss := command.Flags().Bool("accept-loss", false, acceptLossHelp)
+	folder := command.Flags().String("tiebreaker", "", "where this machine has the tiebreaker's `FOLDER`, if not at the path that it was set with")
+	// Gains a replacement while the tiebreaker is lost, unset or claimed (not measured). Off, since each site could then replace the other.
+	// Turn it on when you know that the other site will not run on. See journal/tiebreaker.md.
+	without := command.Flags().Bool("without-tiebreaker", false, "claim no turn, although that can leave two clusters, and record that in the audit trail")
+	command.Long += "\nTo replace a site or a cell 0, it first claims its turn: see lockvault tiebreaker --help."
 	return a.reshaping(command, true, func(m *site.Map, args []string) (*intention, error) {
+		if *without && *folder != "" {
+			return nil, vault.Errorf(vault.Invalid, "--tiebreaker and --without-tiebreaker do not go together")
+		}
 		want, err := intend(m, args)
+		want.tiebreaker.Folder, want.change.WithoutTiebreaker = *folder, *without
 		if want.change.AcceptLoss = *acceptLoss; *acceptLoss {
 			want.question += ", and give up the data that only they have"
 		}

@@ -34,6 +34,7 @@ func TestInstallToDisaster(t *testing.T) {
 	var nodes []install.Node
 	admin := e2e.NewUser(t, filepath.Join(made, "admin.json"))
 	admin.JSON(&nodes, "init", planPath, "--out", made)
+	require.DirExists(t, filepath.Join(admin.Cache, "lockvault", "tiebreaker"), "it is not among the files that get copied")
 	require.NoError(t, os.Rename(filepath.Join(made, "secrets.json"), secretsPath))
 	killNorth, killSouth := e2e.RunNodes(t, made, nodes, "north"), e2e.RunNodes(t, made, nodes, "south")
 	admin.WaitHealthy()

@@ -1,6 +1,6 @@
 # F24: In a cut, a working site could be replaced
 
-Fixed, but for a second cluster that is slow to answer just after the link returns. Noticing two clusters needs format level 3.
+Fixed by the [tiebreaker](../tiebreaker.md), from format level 4. The guards below remain for `--without-tiebreaker` and for level 3.
 
 **Found by** a tester of the operator's tools (a model).
 
@@ -25,7 +25,7 @@ If one has dropped this side's cell 0, `status` says so, and cell 0 confirms no 
 Asking in every confirmation of the map was rejected: each cell asks for one every few seconds, and counts a slow one as time apart.
 Where the old addresses swallow traffic, each such removal takes a second more, for good: a tester (a model) measured 1.1 s for an S3 PUT that overwrites, against 0.2 s. `TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns` fails without the fix.
 
-**Still open.** A second cluster that needs over a second for a handshake and an answer is missed until the next regular round, up to 30 s later (`TestKnownBug_F24_ASecondClusterThatIsSlowToAnswerIsMissedJustAfterTheLinkReturns`).
+**The limit of the flag.** Without the tiebreaker, a second cluster that needs over a second for a handshake and an answer is missed until the next regular round, up to 30 s later (`TestKnownBug_F24_WithoutTheTiebreakerASecondClusterThatIsSlowToAnswerIsMissedJustAfterTheLinkReturns`).
 A longer wait only moves that bound, since a destroyed site is as silent as a slow one. The regular round's ten seconds would be added to every erasure and S3 delete for good, and are all the time that an erasure has before it is refused.
 
 **Cell 0 alone.** If each site replaced only the other's cell 0, the other cells would merge the two maps after the cut, and by reading one pair would be retired.
@@ -36,4 +36,4 @@ An earlier guard asked for the *old* site's other cells, and was undone: it refu
 **Cost.** The command waits for silent nodes once more, for up to ten seconds. After a replacement each node of cell 0 dials the old addresses every 30 seconds, for good.
 While all of the second site is silent, its cell 0 is replaced only with the whole site, or with `--accept-loss`. 0.6.0 accepted that.
 
-**Tests.** `TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero`, `TestR8_AClientThatReachesASiteBehindACutDoesNotCallItLost` and `TestR8_TwoSitesThatHaveReplacedEachOtherSaySoAndEraseNothing`.
+**Tests.** `TestF24_InACutOnlyOneSiteCanReplaceTheOther`. These now pass the flag, since nothing else leaves two clusters: `TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero` and those named `TestR8_Two`. `TestR8_AClientThatReachesASiteBehindACutDoesNotCallItLost` checks the command's own questions.

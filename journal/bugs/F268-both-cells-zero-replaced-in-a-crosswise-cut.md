@@ -1,6 +1,6 @@
 # F268: Both cells 0 can be replaced in a crosswise cut
 
-Partly fixed. The two losses at the nodes that were shown are fixed. One more, through clients and the runbook, is [F370](F370-a-client-moved-to-the-second-cluster.md). Such a cut can still leave two clusters, as in [F24](F24-working-site-replaced-in-a-cut.md), and that has no fix.
+Fixed by the [tiebreaker](../tiebreaker.md), from format level 4, which gives the turn to one side only. The rest of this page holds if a side overrides it with `--without-tiebreaker`, and at level 3.
 
 **Found by** the developer of that fix (a model). Another developer (a model) showed the losses in a simulation.
 
@@ -24,8 +24,8 @@ One was tried: both sides had to reach most of the second site's other cells. A 
 | The left side's cleanup sweeps the other's chunks from the shared cells. | No backup was harmed in seven runs. A cell fetches marks from the cell 0 of its own map. |
 | A cell can work for one side in the cut, and go to the other afterwards. | The other's replacement is refused, in twelve runs of twelve: it needs an answer from a half of every cell. `--accept-loss` overrides that. |
 
-**What is open.** A tester of the fix (a model) had the left cluster take the shared cells in three runs of four. It added nodes and repeated a hold, from a machine that could not reach those cells. By reading, IDs past the other's next one are no namesakes. Whether cleanup then sweeps the other's chunks was not tried. No fix was tried, and no test shows it.
+**The limit of the flag.** A tester of the fix (a model) had the left cluster take the shared cells in three runs of four. It added nodes and repeated a hold, from a machine that could not reach those cells. By reading, IDs past the other's next one are no namesakes. Whether cleanup then sweeps the other's chunks was not tried. No fix was tried, and no test shows it.
 
 **Cost.** None in a single cluster. The side that the shared cells have left cannot restore older backups that have chunks there. The other side has those.
 
-**Tests.** `TestR8_ACellZeroIsNotRetiredByTheMapOfOneThatItHasReplaced` and `TestR8_ASecondClusterCannotTakeAwayTheCellsThatBothList`.
+**Tests.** `TestF268_InACrosswiseCutOnlyOneCellZeroIsReplaced`, and with the flag `TestR8_ACellZeroIsNotRetiredByTheMapOfOneThatItHasReplaced` and `TestR8_ASecondClusterCannotTakeAwayTheCellsThatBothList`.

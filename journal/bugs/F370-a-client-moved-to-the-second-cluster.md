@@ -1,6 +1,6 @@
 # F370: After a crosswise cut, a client moved to the other cluster
 
-Fixed in this release's client. A client of 0.6.0 still moves, so the runbook's steps do not rely on one.
+Fixed in the client of 0.7.0. From format level 4 the [tiebreaker](../tiebreaker.md) leaves no second cluster for an older one to move to, and the nodes refuse a replacement by a client that claims no turn.
 
 **Found by** a tester of the fix of [F268](F268-both-cells-zero-replaced-in-a-crosswise-cut.md) (a model), on real processes.
 
@@ -21,4 +21,4 @@ The runbook now has the operator make a new config from the secrets file, check 
 
 **Cost.** None in a single cluster. A machine of the left cluster no longer moves to the other by itself, and its backups may fail until it is enrolled anew.
 
-**Tests.** `TestF370_AClientFollowsEveryReplacementButARivals` and `TestF370_AClientOfTheClusterThatWasLeftStaysWithIt`.
+**Tests.** `TestF370_AnOldClientCannotMakeASecondCluster`, `TestF370_AClientFollowsEveryReplacementButARivals` and `TestF370_AClientOfTheClusterThatWasLeftStaysWithIt`.

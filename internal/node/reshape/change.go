@@ -79,7 +79,7 @@ func apply(m *site.Map, request *api.ReshapeRequest) error {
 		return invalid("the new site has nodes for %d cells, and needs them for all %d", len(lost), len(m.Cells))
 	}
 	if slices.Contains(lost, 0) && m.Level() >= vault.GuardLevel {
-		noteReplaced(m, request.Add[0].SiteID())
+		noteReplaced(m, request.Add[0].SiteID(), request.Claim != nil)
 	}
 	drop(m, func(n *site.Node) bool { return slices.Contains(lost, n.CellID()) && n.Site == request.Add[0].Site })
 	for i, n := range request.Add {
@@ -109,10 +109,10 @@ func apply(m *site.Map, request *api.ReshapeRequest) error {
 }
 
 // noteReplaced keeps where the nodes of a site's cell 0 were, so that the cluster notices if they run on (R8).
-func noteReplaced(m *site.Map, at vault.Site) {
+func noteReplaced(m *site.Map, at vault.Site, claimed bool) {
 	var nodes []*site.Node
 	for _, n := range m.Members(at, 0) {
-		nodes = append(nodes, &site.Node{Id: n.Id, Address: n.Address})
+		nodes = append(nodes, &site.Node{Id: n.Id, Address: n.Address, Claimed: claimed})
 	}
 	nodes = append(nodes, m.Sites[at].Replaced...)
 	m.Sites[at].Replaced = nodes[:min(len(nodes), maxReplaced)]

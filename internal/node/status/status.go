@@ -150,6 +150,8 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 	defer cancel()
 	m := s.config.Peers.Map()
 	reply := &api.StatusReply{MaxSkew: m.Settings.MaxSkew, FormatLevel: uint32(m.Level())}
+	reply.NoTiebreaker = m.Level() >= vault.LineLevel && m.Settings.Tiebreaker == nil
+	reply.DefaultTiebreaker = m.Settings.Tiebreaker.GetByDefault()
 	arrived := make([]time.Time, len(m.Sites)*len(m.Cells))
 	var asking sync.WaitGroup
 	for at, info := range m.Sites {

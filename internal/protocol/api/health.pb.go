@@ -72,10 +72,14 @@ type StatusReply struct {
 	// Both sites, indexed by vault.Site.
 	Sites []*SiteStatus `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
 	// In nanoseconds.
-	MaxSkew       int64  `protobuf:"varint,2,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
-	FormatLevel   uint32 `protobuf:"varint,320,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxSkew     int64  `protobuf:"varint,2,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
+	FormatLevel uint32 `protobuf:"varint,320,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
+	// The cluster could have a tiebreaker, and has none (level 4).
+	NoTiebreaker bool `protobuf:"varint,1500,opt,name=no_tiebreaker,json=noTiebreaker,proto3" json:"no_tiebreaker,omitempty"`
+	// It has one whose place nobody chose.
+	DefaultTiebreaker bool `protobuf:"varint,1501,opt,name=default_tiebreaker,json=defaultTiebreaker,proto3" json:"default_tiebreaker,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StatusReply) Reset() {
@@ -127,6 +131,20 @@ func (x *StatusReply) GetFormatLevel() uint32 {
 		return x.FormatLevel
 	}
 	return 0
+}
+
+func (x *StatusReply) GetNoTiebreaker() bool {
+	if x != nil {
+		return x.NoTiebreaker
+	}
+	return false
+}
+
+func (x *StatusReply) GetDefaultTiebreaker() bool {
+	if x != nil {
+		return x.DefaultTiebreaker
+	}
+	return false
 }
 
 type SiteStatus struct {
@@ -447,11 +465,13 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/api/health.proto\x12\rlockvault.api\x1a\"internal/protocol/api/status.proto\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05quick\x18\x01 \x01(\bR\x05quick\"}\n" +
+	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd3\x01\n" +
 	"\vStatusReply\x12/\n" +
 	"\x05sites\x18\x01 \x03(\v2\x19.lockvault.api.SiteStatusR\x05sites\x12\x19\n" +
 	"\bmax_skew\x18\x02 \x01(\x03R\amaxSkew\x12\"\n" +
-	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\"Q\n" +
+	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\x12$\n" +
+	"\rno_tiebreaker\x18\xdc\v \x01(\bR\fnoTiebreaker\x12.\n" +
+	"\x12default_tiebreaker\x18\xdd\v \x01(\bR\x11defaultTiebreaker\"Q\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +

@@ -44,6 +44,8 @@ func (m *StatusReply) CloneVT() *StatusReply {
 	r := new(StatusReply)
 	r.MaxSkew = m.MaxSkew
 	r.FormatLevel = m.FormatLevel
+	r.NoTiebreaker = m.NoTiebreaker
+	r.DefaultTiebreaker = m.DefaultTiebreaker
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*SiteStatus, len(rhs))
 		for k, v := range rhs {
@@ -255,6 +257,30 @@ func (m *StatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DefaultTiebreaker {
+		i--
+		if m.DefaultTiebreaker {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5d
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.NoTiebreaker {
+		i--
+		if m.NoTiebreaker {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5d
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.FormatLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatLevel))
@@ -646,6 +672,12 @@ func (m *StatusReply) SizeVT() (n int) {
 	if m.FormatLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatLevel))
 	}
+	if m.NoTiebreaker {
+		n += 3
+	}
+	if m.DefaultTiebreaker {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -942,6 +974,46 @@ func (m *StatusReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoTiebreaker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoTiebreaker = bool(v != 0)
+		case 1501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultTiebreaker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultTiebreaker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1999,6 +2071,46 @@ func (m *StatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoTiebreaker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoTiebreaker = bool(v != 0)
+		case 1501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultTiebreaker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultTiebreaker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,9 +36,12 @@ type ReshapeRequest struct {
 	Ticket    *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With lost: go on although the other site cannot read all that it should have. That is audited.
 	// With drain alone: remove at once those nodes, which are leaving and do not answer.
-	AcceptLoss    bool `protobuf:"varint,120,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptLoss bool `protobuf:"varint,120,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// From level 4, a replacement of cell 0 needs one of these two. The second is audited, and leaves the cluster without a tiebreaker.
+	Claim             *TurnClaim `protobuf:"bytes,1500,opt,name=claim,proto3" json:"claim,omitempty"`
+	WithoutTiebreaker bool       `protobuf:"varint,1501,opt,name=without_tiebreaker,json=withoutTiebreaker,proto3" json:"without_tiebreaker,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReshapeRequest) Reset() {
@@ -113,11 +116,140 @@ func (x *ReshapeRequest) GetAcceptLoss() bool {
 	return false
 }
 
+func (x *ReshapeRequest) GetClaim() *TurnClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *ReshapeRequest) GetWithoutTiebreaker() bool {
+	if x != nil {
+		return x.WithoutTiebreaker
+	}
+	return false
+}
+
+// TurnClaim says that the tiebreaker has given a turn to the surviving site.
+type TurnClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Turn  string                 `protobuf:"bytes,1,opt,name=turn,proto3" json:"turn,omitempty"`
+	// The turn that follows it.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnClaim) Reset() {
+	*x = TurnClaim{}
+	mi := &file_internal_protocol_api_reshape_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnClaim) ProtoMessage() {}
+
+func (x *TurnClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_reshape_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnClaim.ProtoReflect.Descriptor instead.
+func (*TurnClaim) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_reshape_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TurnClaim) GetTurn() string {
+	if x != nil {
+		return x.Turn
+	}
+	return ""
+}
+
+func (x *TurnClaim) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type SetTiebreakerRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Tiebreaker *site.Tiebreaker       `protobuf:"bytes,1,opt,name=tiebreaker,proto3" json:"tiebreaker,omitempty"`
+	// The turn that it ends, which is empty if the cluster has no tiebreaker.
+	Turn          string  `protobuf:"bytes,2,opt,name=turn,proto3" json:"turn,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTiebreakerRequest) Reset() {
+	*x = SetTiebreakerRequest{}
+	mi := &file_internal_protocol_api_reshape_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTiebreakerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTiebreakerRequest) ProtoMessage() {}
+
+func (x *SetTiebreakerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_reshape_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTiebreakerRequest.ProtoReflect.Descriptor instead.
+func (*SetTiebreakerRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_reshape_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetTiebreakerRequest) GetTiebreaker() *site.Tiebreaker {
+	if x != nil {
+		return x.Tiebreaker
+	}
+	return nil
+}
+
+func (x *SetTiebreakerRequest) GetTurn() string {
+	if x != nil {
+		return x.Turn
+	}
+	return ""
+}
+
+func (x *SetTiebreakerRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 var File_internal_protocol_api_reshape_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_reshape_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/reshape.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xd2\x01\n" +
+	"#internal/protocol/api/reshape.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xb3\x02\n" +
 	"\x0eReshapeRequest\x12&\n" +
 	"\x03add\x18\x01 \x03(\v2\x14.lockvault.site.NodeR\x03add\x12\x14\n" +
 	"\x05drain\x18\x02 \x03(\rR\x05drain\x12\x12\n" +
@@ -126,7 +258,18 @@ const file_internal_protocol_api_reshape_proto_rawDesc = "" +
 	"whole_site\x18\x04 \x01(\bR\twholeSite\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x1f\n" +
 	"\vaccept_loss\x18x \x01(\bR\n" +
-	"acceptLossB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"acceptLoss\x12/\n" +
+	"\x05claim\x18\xdc\v \x01(\v2\x18.lockvault.api.TurnClaimR\x05claim\x12.\n" +
+	"\x12without_tiebreaker\x18\xdd\v \x01(\bR\x11withoutTiebreaker\"3\n" +
+	"\tTurnClaim\x12\x12\n" +
+	"\x04turn\x18\x01 \x01(\tR\x04turn\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x96\x01\n" +
+	"\x14SetTiebreakerRequest\x12:\n" +
+	"\n" +
+	"tiebreaker\x18\x01 \x01(\v2\x1a.lockvault.site.TiebreakerR\n" +
+	"tiebreaker\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\tR\x04turn\x12.\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_reshape_proto_rawDescOnce sync.Once
@@ -140,20 +283,26 @@ func file_internal_protocol_api_reshape_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_reshape_proto_rawDescData
 }
 
-var file_internal_protocol_api_reshape_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_protocol_api_reshape_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_api_reshape_proto_goTypes = []any{
-	(*ReshapeRequest)(nil), // 0: lockvault.api.ReshapeRequest
-	(*site.Node)(nil),      // 1: lockvault.site.Node
-	(*Ticket)(nil),         // 2: lockvault.api.Ticket
+	(*ReshapeRequest)(nil),       // 0: lockvault.api.ReshapeRequest
+	(*TurnClaim)(nil),            // 1: lockvault.api.TurnClaim
+	(*SetTiebreakerRequest)(nil), // 2: lockvault.api.SetTiebreakerRequest
+	(*site.Node)(nil),            // 3: lockvault.site.Node
+	(*Ticket)(nil),               // 4: lockvault.api.Ticket
+	(*site.Tiebreaker)(nil),      // 5: lockvault.site.Tiebreaker
 }
 var file_internal_protocol_api_reshape_proto_depIdxs = []int32{
-	1, // 0: lockvault.api.ReshapeRequest.add:type_name -> lockvault.site.Node
-	2, // 1: lockvault.api.ReshapeRequest.ticket:type_name -> lockvault.api.Ticket
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: lockvault.api.ReshapeRequest.add:type_name -> lockvault.site.Node
+	4, // 1: lockvault.api.ReshapeRequest.ticket:type_name -> lockvault.api.Ticket
+	1, // 2: lockvault.api.ReshapeRequest.claim:type_name -> lockvault.api.TurnClaim
+	5, // 3: lockvault.api.SetTiebreakerRequest.tiebreaker:type_name -> lockvault.site.Tiebreaker
+	4, // 4: lockvault.api.SetTiebreakerRequest.ticket:type_name -> lockvault.api.Ticket
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_reshape_proto_init() }
@@ -168,7 +317,7 @@ func file_internal_protocol_api_reshape_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_reshape_proto_rawDesc), len(file_internal_protocol_api_reshape_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -162,6 +162,7 @@ func (v *view) judge() *Cluster {
 	j.Warnings = append(j.Warnings, nodeWarnings(reply)...)
 	j.Warnings = append(j.Warnings, quotaWarnings(reply)...)
 	j.Warnings = append(j.Warnings, secretsWarnings(reply)...)
+	j.Warnings = append(j.Warnings, tiebreakerWarnings(reply)...)
 	j.Healthy = len(j.Problems) == 0
 	j.conclude()
 	j.FormatLevel, j.Nodes = int(reply.FormatLevel), releases(reply)

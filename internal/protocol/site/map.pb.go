@@ -481,7 +481,9 @@ type Node struct {
 	// Takes no new shards, and its shards are moved away.
 	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// A short digest of the folder that it was added with, if it was. It tells apart two requests for the same ID and address.
-	Disk          []byte `protobuf:"bytes,8,opt,name=disk,proto3" json:"disk,omitempty"`
+	Disk []byte `protobuf:"bytes,8,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Only among a site's replaced nodes (level 4): their replacement had claimed its turn at the tiebreaker.
+	Claimed       bool `protobuf:"varint,1500,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +574,13 @@ func (x *Node) GetDisk() []byte {
 	return nil
 }
 
+func (x *Node) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
 // Durations are in nanoseconds.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -597,8 +606,10 @@ type Settings struct {
 	FormatLevel uint32 `protobuf:"varint,320,opt,name=format_level,json=formatLevel,proto3" json:"format_level,omitempty"`
 	// How many backups officers may erase or redact in a day without a second person. 0 stands for the default.
 	ErasuresPerDay uint32 `protobuf:"varint,700,opt,name=erasures_per_day,json=erasuresPerDay,proto3" json:"erasures_per_day,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Level 4. Absent if the cluster has none.
+	Tiebreaker    *Tiebreaker `protobuf:"bytes,1500,opt,name=tiebreaker,proto3" json:"tiebreaker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -708,6 +719,77 @@ func (x *Settings) GetErasuresPerDay() uint32 {
 	return 0
 }
 
+func (x *Settings) GetTiebreaker() *Tiebreaker {
+	if x != nil {
+		return x.Tiebreaker
+	}
+	return nil
+}
+
+// Tiebreaker is a folder outside both sites, in which a replacement of a cell 0 claims its turn (R8).
+type Tiebreaker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its path on the machine that set it. No node reads it.
+	Folder string `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Random. Each such replacement ends it, and begins another.
+	Turn string `protobuf:"bytes,2,opt,name=turn,proto3" json:"turn,omitempty"`
+	// Nobody chose the folder: it is on the machine that made the cluster, which may be at one of the sites.
+	ByDefault     bool `protobuf:"varint,3,opt,name=by_default,json=byDefault,proto3" json:"by_default,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tiebreaker) Reset() {
+	*x = Tiebreaker{}
+	mi := &file_internal_protocol_site_map_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tiebreaker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tiebreaker) ProtoMessage() {}
+
+func (x *Tiebreaker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_site_map_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tiebreaker.ProtoReflect.Descriptor instead.
+func (*Tiebreaker) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Tiebreaker) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Tiebreaker) GetTurn() string {
+	if x != nil {
+		return x.Turn
+	}
+	return ""
+}
+
+func (x *Tiebreaker) GetByDefault() bool {
+	if x != nil {
+		return x.ByDefault
+	}
+	return false
+}
+
 // Credentials is what every node needs to judge a client's certificate.
 type Credentials struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -722,7 +804,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[7]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +816,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[7]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +829,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Credentials) GetDate() int64 {
@@ -784,7 +866,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[8]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +878,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[8]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +891,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -865,7 +947,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +959,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +972,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Quota) GetSources() string {
@@ -949,7 +1031,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\ajoining\x18\x01 \x01(\bR\ajoining\x12\x1f\n" +
 	"\vholds_packs\x18\x02 \x01(\bR\n" +
 	"holdsPacks\x12\x16\n" +
-	"\x06opened\x18\x03 \x01(\rR\x06opened\"\xae\x01\n" +
+	"\x06opened\x18\x03 \x01(\rR\x06opened\"\xc9\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -958,7 +1040,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
-	"\x04disk\x18\b \x01(\fR\x04disk\"\xa1\x03\n" +
+	"\x04disk\x18\b \x01(\fR\x04disk\x12\x19\n" +
+	"\aclaimed\x18\xdc\v \x01(\bR\aclaimed\"\xde\x03\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +
@@ -971,7 +1054,16 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\fpolicy_delay\x18\x0e \x01(\x03R\vpolicyDelay\x12#\n" +
 	"\rcatalog_cells\x18\x10 \x01(\rR\fcatalogCells\x12\"\n" +
 	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\x12)\n" +
-	"\x10erasures_per_day\x18\xbc\x05 \x01(\rR\x0eerasuresPerDay\"W\n" +
+	"\x10erasures_per_day\x18\xbc\x05 \x01(\rR\x0eerasuresPerDay\x12;\n" +
+	"\n" +
+	"tiebreaker\x18\xdc\v \x01(\v2\x1a.lockvault.site.TiebreakerR\n" +
+	"tiebreaker\"W\n" +
+	"\n" +
+	"Tiebreaker\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\tR\x04turn\x12\x1d\n" +
+	"\n" +
+	"by_default\x18\x03 \x01(\bR\tbyDefault\"W\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"\x8f\x02\n" +
@@ -1003,7 +1095,7 @@ func file_internal_protocol_site_map_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_site_map_proto_rawDescData
 }
 
-var file_internal_protocol_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_protocol_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_protocol_site_map_proto_goTypes = []any{
 	(*Map)(nil),         // 0: lockvault.site.Map
 	(*Lineage)(nil),     // 1: lockvault.site.Lineage
@@ -1012,32 +1104,34 @@ var file_internal_protocol_site_map_proto_goTypes = []any{
 	(*Cell)(nil),        // 4: lockvault.site.Cell
 	(*Node)(nil),        // 5: lockvault.site.Node
 	(*Settings)(nil),    // 6: lockvault.site.Settings
-	(*Credentials)(nil), // 7: lockvault.site.Credentials
-	(*Revocation)(nil),  // 8: lockvault.site.Revocation
-	(*Quota)(nil),       // 9: lockvault.site.Quota
-	nil,                 // 10: lockvault.site.Revocation.MadeAloneEntry
-	(*policy.Set)(nil),  // 11: lockvault.policy.Set
+	(*Tiebreaker)(nil),  // 7: lockvault.site.Tiebreaker
+	(*Credentials)(nil), // 8: lockvault.site.Credentials
+	(*Revocation)(nil),  // 9: lockvault.site.Revocation
+	(*Quota)(nil),       // 10: lockvault.site.Quota
+	nil,                 // 11: lockvault.site.Revocation.MadeAloneEntry
+	(*policy.Set)(nil),  // 12: lockvault.policy.Set
 }
 var file_internal_protocol_site_map_proto_depIdxs = []int32{
 	3,  // 0: lockvault.site.Map.sites:type_name -> lockvault.site.SiteInfo
 	4,  // 1: lockvault.site.Map.cells:type_name -> lockvault.site.Cell
 	5,  // 2: lockvault.site.Map.nodes:type_name -> lockvault.site.Node
 	6,  // 3: lockvault.site.Map.settings:type_name -> lockvault.site.Settings
-	11, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
-	9,  // 5: lockvault.site.Map.quotas:type_name -> lockvault.site.Quota
-	7,  // 6: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
+	12, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
+	10, // 5: lockvault.site.Map.quotas:type_name -> lockvault.site.Quota
+	8,  // 6: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
 	1,  // 7: lockvault.site.Map.lineage:type_name -> lockvault.site.Lineage
 	2,  // 8: lockvault.site.Lineage.made:type_name -> lockvault.site.Step
 	2,  // 9: lockvault.site.Lineage.voided:type_name -> lockvault.site.Step
 	2,  // 10: lockvault.site.Lineage.edits:type_name -> lockvault.site.Step
 	5,  // 11: lockvault.site.SiteInfo.replaced:type_name -> lockvault.site.Node
-	8,  // 12: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
-	10, // 13: lockvault.site.Revocation.made_alone:type_name -> lockvault.site.Revocation.MadeAloneEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 12: lockvault.site.Settings.tiebreaker:type_name -> lockvault.site.Tiebreaker
+	9,  // 13: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
+	11, // 14: lockvault.site.Revocation.made_alone:type_name -> lockvault.site.Revocation.MadeAloneEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_site_map_proto_init() }
@@ -1051,7 +1145,7 @@ func file_internal_protocol_site_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_site_map_proto_rawDesc), len(file_internal_protocol_site_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package settings
 import (
 	"slices"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -36,6 +37,9 @@ func mergeProvisional(a, b *site.Map) *site.Map {
 		config = config.CloneVT()
 		if keepsShape(config, made) { // the node may be one that the other has yet to hear of
 			m.Sites, m.Cells, m.Nodes, m.LastNode = config.Sites, config.Cells, config.Nodes, config.LastNode
+			if later := config.Settings.Tiebreaker; later != nil && m.Level() >= vault.LineLevel {
+				m.Settings.Tiebreaker = later // its turn goes with the replacements that made this shape
+			}
 		}
 		m.Credentials = uniteCredentials(m.Credentials, config.Credentials)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// In a cut neither site can tell the other from a destroyed one, so each may be made to replace the other. That leaves two
+// The tiebreaker lets only one site replace the other, but an operator can override it, and levels below 4 have none. That can leave two
 // clusters of one identity, which never call each other. So the nodes of cell 0 keep asking those that were given up (R8).
 // While one of them answers for such a cluster, status says so, and nothing is removed here that it would go on restoring.
 
@@ -40,7 +40,7 @@ type splitWatch struct {
 
 // ConfirmForRemoval is Confirm that first asks the replaced nodes itself, since a link may have returned since cell 0 last did.
 func (s *Service) ConfirmForRemoval(ctx context.Context) error {
-	if len(replacedIn(s.Map())) > 0 {
+	if hasUnclaimed(s.Map()) {
 		if _, err := s.split.removals.Do(ctx, struct{}{}, 1); err != nil {
 			return vault.Errorf(vault.Unavailable, "%s", err.Error())
 		}
@@ -59,7 +59,7 @@ func (s *Service) askForRemovals(waiting []struct{}) ([]struct{}, error) {
 func (s *Service) checkNoSplit(ctx context.Context) error {
 	for {
 		asked := s.split.asked.Next()
-		current := slices.Equal(replacedIn(s.split.askedBy.Load()), replacedIn(s.Map()))
+		current := !hasUnclaimed(s.Map()) || slices.Equal(replacedIn(s.split.askedBy.Load()), replacedIn(s.Map()))
 		if s.split.found.Load() {
 			return errSplit
 		} else if current {
@@ -81,6 +81,14 @@ func replacedIn(m *site.Map) (ids []vault.NodeID) {
 		}
 	}
 	return ids
+}
+
+// hasUnclaimed reports whether a replacement was made without the tiebreaker. Only then does a removal wait for an answer of
+// replaced nodes. The regular rounds ask them anyway, since the other side may have overridden it.
+func hasUnclaimed(m *site.Map) bool {
+	return slices.ContainsFunc(m.Sites, func(info *site.SiteInfo) bool {
+		return slices.ContainsFunc(info.Replaced, func(n *site.Node) bool { return !n.Claimed })
+	})
 }
 
 // awaitRound reports whether a round is due before ctx ends.

@@ -28,6 +28,8 @@ const (
 	lockFile    = "dev.lock"
 	nodesDir    = "nodes"
 
+	tiebreakerDir = "dev-tiebreaker"
+
 	nodeFile = "node.json"
 	logFile  = "log"
 	dataDir  = "data"

@@ -101,6 +101,9 @@ func (c *Cluster) create(ctx context.Context, options Options) error {
 	if c.Secrets, err = config.NewCluster(m); err != nil {
 		return err
 	}
+	if err := c.foundTiebreaker(m); err != nil {
+		return err
+	}
 	orders := &devnode.Orders{Serial: 1}
 	if options.LinkRTT != nil {
 		orders.LinkRTT = *options.LinkRTT

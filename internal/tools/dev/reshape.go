@@ -9,7 +9,27 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/tiebreaker"
 )
+
+func (c *Cluster) foundTiebreaker(m *site.Map) error {
+	if m.Level() < vault.LineLevel {
+		return nil
+	}
+	if err := os.MkdirAll(c.path(tiebreakerDir), 0o700); err != nil {
+		return err
+	}
+	return tiebreaker.Found(c.path(tiebreakerDir), m)
+}
+
+// Tiebreaker returns the folder of a map's tiebreaker. The one that Up made moves with the cluster's folder.
+func (c *Cluster) Tiebreaker(m *site.Map) string {
+	folder := m.Settings.Tiebreaker.GetFolder()
+	if filepath.Base(folder) == tiebreakerDir {
+		return c.path(tiebreakerDir)
+	}
+	return folder
+}
 
 // NewNodes returns that many nodes for each site, with only their site and address.
 func (c *Cluster) NewNodes(ctx context.Context, counts [vault.Sites]int) (nodes []*site.Node, err error) {

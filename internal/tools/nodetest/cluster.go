@@ -103,8 +103,7 @@ func NewClusterOf(t *testing.T, shape Shape) *Cluster {
 			m.Nodes = append(m.Nodes, &site.Node{Id: uint32(len(m.Nodes) + 1), Name: host, Site: uint32(s), Address: host + ":1"})
 		}
 	}
-	secrets, err := config.NewCluster(m)
-	require.NoError(t, err)
+	secrets := foundCluster(t, m)
 	c := &Cluster{T: t, Secrets: secrets, Shape: shape}
 	for _, n := range m.Nodes {
 		cfg, err := secrets.Node(n.NodeID(), "/data")

@@ -4,18 +4,31 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/tiebreaker"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
 
 // ApartKeyDir is the key folder of a machine that keeps its keys outside its data.
 const ApartKeyDir = "/keys"
+
+// foundCluster draws a cluster's secrets, and gives it a tiebreaker if its level has those.
+func foundCluster(t *testing.T, m *site.Map) *config.Cluster {
+	secrets, err := config.NewCluster(m)
+	require.NoError(t, err)
+	if m.Level() >= vault.LineLevel {
+		require.NoError(t, tiebreaker.Found(t.TempDir(), m))
+	}
+	return secrets
+}
 
 // CellsOfTwelve edits a map of one cell, for WithSteeredMap.
 func CellsOfTwelve(m *site.Map) {

@@ -113,8 +113,7 @@ func WithSteeredMap(t *testing.T, cells int, edit func(*site.Map), test func(*te
 			}
 		}
 		edit(m)
-		secrets, err := config.NewCluster(m)
-		require.NoError(t, err)
+		secrets := foundCluster(t, m)
 		s := &Steered{Cluster: &Cluster{T: t, Secrets: secrets, Shape: Shape{Mount: func(disk vfs.FS) vfs.FS { return disk }}}}
 		defer s.Close()
 		for _, n := range m.Nodes {

@@ -16,7 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// rival is one of two clusters whose cells 0 have replaced each other in a crosswise cut. Both list the same cell 1.
+// rival is one of two clusters whose cells 0 have replaced each other in a crosswise cut, without the tiebreaker. Both list the same cell 1.
 type rival struct {
 	s     *nodetest.Steered
 	m     *site.Map
@@ -76,7 +76,7 @@ func afterACrosswiseCut(t *testing.T, test func(t *testing.T, with, without *riv
 		var rivals []*rival
 		for at, name := range nodetest.SiteNames {
 			s.Secrets.Map = first
-			change := s.WithNodes(&client.Reshaping{Lost: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
+			change := s.WithNodes(&client.Reshaping{Lost: true, WithoutTiebreaker: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
 			for _, n := range change.Add {
 				n.Address = name + "s-" + n.Address
 			}

@@ -20,7 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// replaceEachOther leaves two clusters, still cut apart.
+// replaceEachOther leaves two clusters, still cut apart. Both administrators override the tiebreaker.
 // Neither administrator's machine reaches the other site, so ConfirmLost would stop neither.
 func replaceEachOther(t *testing.T, s *nodetest.Steered, wholeSite bool) (halves [][]*nodetest.Machine, admins []*client.Client) {
 	first := s.Secrets.Map
@@ -29,7 +29,7 @@ func replaceEachOther(t *testing.T, s *nodetest.Steered, wholeSite bool) (halves
 	time.Sleep(nodetest.SettleTime)
 	for at, name := range nodetest.SiteNames {
 		s.Secrets.Map = first
-		change := s.WithNodes(&client.Reshaping{Lost: true, WholeSite: wholeSite}, vault.Site(at).Other(), 0, config.MinCellNodes)
+		change := s.WithNodes(&client.Reshaping{Lost: true, WholeSite: wholeSite, WithoutTiebreaker: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
 		for _, n := range change.Add {
 			n.Address = name + "s-" + n.Address
 		}
@@ -70,7 +70,7 @@ func TestR8_TwoClustersEraseNothingJustAfterTheLinkReturns(t *testing.T) {
 	})
 }
 
-func TestKnownBug_F24_ASecondClusterThatIsSlowToAnswerIsMissedJustAfterTheLinkReturns(t *testing.T) {
+func TestKnownBug_F24_WithoutTheTiebreakerASecondClusterThatIsSlowToAnswerIsMissedJustAfterTheLinkReturns(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
 		id := s.Save("east", "records")
@@ -178,7 +178,7 @@ func TestR8_InACutOnlyOneSiteCanReplaceTheOthersCellZero(t *testing.T) {
 		time.Sleep(nodetest.SettleTime)
 		var refusals []error
 		for at, name := range nodetest.SiteNames {
-			change := s.WithNodes(&client.Reshaping{Lost: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
+			change := s.WithNodes(&client.Reshaping{Lost: true, WithoutTiebreaker: true}, vault.Site(at).Other(), 0, config.MinCellNodes)
 			if _, err := s.ClientAmong(name, sides[at]).Reshape(t.Context(), change); err != nil {
 				refusals = append(refusals, err)
 			}
