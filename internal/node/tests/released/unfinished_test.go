@@ -42,7 +42,7 @@ func requireWorkFinishes(t *testing.T, archive string) {
 					require.EqualValues(t, vault.KnownLevel, level)
 				}
 				time.Sleep(time.Minute)
-				requireRulingsAreAskedAgain(t, c)
+				requireCaseCloses(t, c, strings.Contains(archive, "0.6.0"))
 				requireUploadCompletes(t, c)
 				requireApprovalsServe(t, s)
 				requireWhatWasTakenAlone(t, c)
@@ -59,7 +59,8 @@ func sleepUntilWritten(t *testing.T, dir string) {
 	time.Sleep(time.Until(written.Add(time.Minute)))
 }
 
-func requireRulingsAreAskedAgain(t *testing.T, c *client.Client) {
+// requireCaseCloses expects the stored rulings to count, unless they name no backup by its ID (F230).
+func requireCaseCloses(t *testing.T, c *client.Client, rulingsLackIDs bool) {
 	open, err := c.Case(t.Context(), "DSR-1")
 	require.NoError(t, err)
 	var asked []string
@@ -73,7 +74,11 @@ func requireRulingsAreAskedAgain(t *testing.T, c *client.Client) {
 			require.NoError(t, c.IncludeInCase(t.Context(), "DSR-1", found))
 		}
 	}
-	require.ElementsMatch(t, []string{"snapshot", "invoices"}, asked, "those rulings name no backup by its ID (F230)")
+	if rulingsLackIDs {
+		require.ElementsMatch(t, []string{"snapshot", "invoices"}, asked)
+	} else {
+		require.Empty(t, asked)
+	}
 	open, err = c.Case(t.Context(), "DSR-1")
 	require.NoError(t, err)
 	for _, found := range nodetest.Collect(t, c.SearchCase(t.Context(), open)) {
