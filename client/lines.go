@@ -26,12 +26,15 @@ type Line struct {
 	// overlaps is as in api.LinePlace, if placed is set.
 	overlaps []uint32
 	placed   bool
+	// first and last are the places of its oldest and newest backups among those that were added.
+	first, last int
 }
 
 // Lines groups one source's backups. The zero value is empty. It holds one Listing for each line.
 type Lines struct {
 	all      []*Line
 	bySeries map[uint32][]*Line
+	added    int
 }
 
 // LinesOf groups one source's backups, which come oldest first.
@@ -47,16 +50,12 @@ func LinesOf(backups []*Listing) *Lines {
 func (ls *Lines) Add(l *Listing) *Line {
 	line := ls.Of(l)
 	if line == nil {
-		line = &Line{Began: l.Created}
-		if ls.bySeries == nil {
-			ls.bySeries = map[uint32][]*Line{}
-		}
-		ls.all = append(ls.all, line)
-		ls.bySeries[l.lineSeries()] = append(ls.bySeries[l.lineSeries()], line)
+		line = ls.begin(l)
 	} else {
 		line.Previous = line.Last.Created
 	}
-	line.Last, line.Job = l, cmp.Or(l.Job, line.Job)
+	line.Last, line.Job, line.last = l, cmp.Or(l.Job, line.Job), ls.added
+	ls.added++
 	if l.place == nil {
 		return line
 	}
@@ -70,6 +69,18 @@ func (ls *Lines) Add(l *Listing) *Line {
 	return line
 }
 
+func (ls *Lines) begin(l *Listing) *Line {
+	line, siblings := &Line{Began: l.Created, first: ls.added}, ls.bySeries[l.lineSeries()]
+	if l.place == nil && len(siblings) == 0 && !l.seriesBefore.IsZero() { // all that a record of 0.7.0 remembers
+		line.Began, line.Previous = l.seriesBefore, l.seriesBefore
+	}
+	if ls.bySeries == nil {
+		ls.bySeries = map[uint32][]*Line{}
+	}
+	ls.all, ls.bySeries[l.lineSeries()] = append(ls.all, line), append(siblings, line)
+	return line
+}
+
 // Of returns a backup's line, or nil if no backup of that line has been added.
 func (ls *Lines) Of(l *Listing) *Line {
 	for _, line := range slices.Backward(ls.bySeries[l.lineSeries()]) {
@@ -80,9 +91,9 @@ func (ls *Lines) Of(l *Listing) *Line {
 	return nil
 }
 
-// All returns every line, by the date of its last backup, oldest first.
+// All returns every line, in the order of their last backups.
 func (ls *Lines) All() []*Line {
-	return slices.SortedStableFunc(slices.Values(ls.all), func(a, b *Line) int { return a.Last.Created.Compare(b.Last.Created) })
+	return slices.SortedFunc(slices.Values(ls.all), func(a, b *Line) int { return a.last - b.last })
 }
 
 // Running returns the lines from which more backups can be expected, in the order of All. Such a line has had two
@@ -93,7 +104,7 @@ func (ls *Lines) Running(now time.Time) []*Line {
 
 // repeats reports whether a line has had two backups, the last within RunningWindow before now.
 func (line *Line) repeats(now time.Time) bool {
-	return line.Began.Before(line.Last.Created) && line.isRecent(now)
+	return !line.Previous.IsZero() && line.isRecent(now)
 }
 
 func (line *Line) isRecent(now time.Time) bool { return now.Sub(line.Last.Created) <= RunningWindow }
@@ -102,25 +113,30 @@ func (ls *Lines) isReplaced(line *Line) bool {
 	return slices.ContainsFunc(ls.all, func(later *Line) bool { return later.replaces(line) })
 }
 
+// beganAfter reports whether a line's first backup came after another's last.
+func (line *Line) beganAfter(other *Line) bool {
+	return line.first > other.last && !line.Began.Before(other.Last.Created)
+}
+
 // replaces reports whether a line began after another's last backup, and may be an edit of the same job.
 // Where both have names, those decide. Otherwise their paths must overlap.
 func (line *Line) replaces(earlier *Line) bool {
 	switch {
-	case !line.Began.After(earlier.Last.Created), line.Last.Independent != earlier.Last.Independent:
+	case !line.beganAfter(earlier), line.Last.Independent != earlier.Last.Independent:
 		return false
 	case line.Job != "" && earlier.Job != "":
 		return line.Job == earlier.Job
 	}
-	overlap, known := line.overlap(earlier)
+	overlap, known := line.overlap(earlier.Last)
 	return overlap || !known
 }
 
-// overlap reports whether a line's paths overlap those of one that began before it.
+// overlap reports whether a line's paths overlap those of a backup from before it began.
 // Records below level 4 do not say, and then only the Details of both can.
-func (line *Line) overlap(earlier *Line) (overlap, known bool) {
-	own, other := line.Last, earlier.Last
+func (line *Line) overlap(other *Listing) (overlap, known bool) {
+	own := line.Last
 	switch {
-	case own.SameSeries(other), slices.Contains(line.overlaps, other.Series):
+	case line.isRecordedToOverlap(other):
 		return true, true
 	case own.Details != nil && other.Details != nil:
 		return slices.ContainsFunc(own.Details.Paths, other.Details.takesIn) || slices.ContainsFunc(other.Details.Paths, own.Details.takesIn), true
@@ -128,17 +144,26 @@ func (line *Line) overlap(earlier *Line) (overlap, known bool) {
 	return false, line.placed && other.Series != 0
 }
 
+func (line *Line) isRecordedToOverlap(earlier *Listing) bool {
+	return line.Last.SameSeries(earlier) || slices.Contains(line.overlaps, earlier.Series)
+}
+
 // SameSeries reports whether two backups of one source are of the same paths, whatever they exclude.
 func (l *Listing) SameSeries(other *Listing) bool {
-	return l.Independent == other.Independent && (l.Independent || l.identity().SameSeries(other.identity()))
+	if l.Independent || other.Independent {
+		return l.Independent == other.Independent
+	}
+	return l.streamJob == other.streamJob && l.identity().SameSeries(other.identity())
 }
 
 // SameLine reports whether two backups of one source are of one Line.
 func (l *Listing) SameLine(other *Listing) bool {
-	if l.Independent || other.Independent {
-		return l.Independent == other.Independent
-	}
-	return (l.line == nil) == (other.line == nil) && l.identity().Same(other.identity())
+	return l.SameSeries(other) && (l.Independent || (l.line == nil) == (other.line == nil) && l.identity().Same(other.identity()))
+}
+
+// hasAllOf reports whether a backup is of the same paths as another, and has no filter which that one lacks.
+func (l *Listing) hasAllOf(other *Listing) bool {
+	return l.SameSeries(other) && l.identity().Filters.Within(other.identity().Filters)
 }
 
 func (l *Listing) identity() policy.Line {

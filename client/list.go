@@ -68,10 +68,10 @@ type Listing struct {
 	// line and place are nil where its record lacks them. See Lines.
 	line  *api.Line
 	place *api.LinePlace
+	// streamJob tells apart two jobs' streams of one name, where their records are too old to. See nameOlderJobs.
+	streamJob string
 	// replacedSince is as in api.Churn.ReplacedSince.
 	replacedSince time.Time
-	// fullerSince is the date of a backup with many of its files that the one before it left out, if the totals hide that.
-	fullerSince time.Time
 	// Took is how long the source was read, if its program said. DatedEarly is set if the sites' clocks were over a day apart,
 	// so that the earlier gave Created, while the source's agreed with the later. Both rest on the source's clock.
 	Took, DatedEarly time.Duration
@@ -118,8 +118,8 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Took: time.Duration(b.Timing.GetTook()) * time.Millisecond, DatedEarly: time.Duration(b.Timing.GetDatedEarly()) * time.Millisecond,
 		SourceSince: dateOf(b.Timing.GetSourceSince()), Series: b.Series, omits: b.Omits, seriesBefore: dateOf(b.Timing.GetSeriesBefore()),
 		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()), replacedSince: dateOf(b.Churn.ReplacedSince()),
-		fullerSince: dateOf(b.Churn.GetWider().GetSince()), Independent: b.Independent || api.IsBucket(b.Source),
-		Parked: b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
+		Independent: b.Independent || api.IsBucket(b.Source),
+		Parked:      b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
 		Job: b.Job, Doubtful: b.Doubtful, DeleteMarker: b.DeleteMarker, line: b.Line, place: b.Place,
 	}
 	l.JobUnknown = l.Job == "" && !l.Independent && len(b.Line.GetSeriesRest()) == 0
@@ -223,6 +223,16 @@ func (c *Client) page(ctx context.Context, cell vault.CellID, request *api.ListR
 		return nil, vault.Errorf(Failed, "cell %d sent a malformed listing", cell)
 	}
 	return &cellPage{cell: cell, ListReply: reply}, err
+}
+
+func (c *Client) listAll(ctx context.Context, request *api.ListRequest) (all []*Listing, _ error) {
+	for l, err := range c.list(ctx, request) {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, l)
+	}
+	return all, nil
 }
 
 // Describe returns one backup's listing.

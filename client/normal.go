@@ -1,11 +1,10 @@
 package client
 
 import (
-	"context"
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -13,7 +12,7 @@ import (
 // LastNormal names a source's last normal backup, in place of an ID. See NewestOptions.Normal.
 const LastNormal = "last-normal"
 
-// Churn is how a backup differs from the last one of its series, as the servers counted it.
+// Churn is how a backup differs from the last one of its job, as the servers counted it.
 type Churn struct {
 	// NewBytes are the bytes of its files that are in chunks which that one lacks. ChangedFiles have some.
 	NewBytes, ChangedFiles uint64
@@ -29,109 +28,122 @@ func churnOf(c *api.Churn) *Churn {
 // Whole reports whether a backup is neither shrunk nor damaged. It may still be incomplete.
 func (l *Listing) Whole() bool { return l.ShrunkFrom == 0 && !l.Damaged }
 
-// NormalBackups follows one series' backups up to its first alarm, oldest first.
-type NormalBackups []*Listing
-
-// With adds the next one, and drops those for which it can stand in.
-func (n NormalBackups) With(l *Listing) NormalBackups {
-	if !l.Whole() {
-		return n
-	}
-	return append(slices.DeleteFunc(n, func(earlier *Listing) bool {
-		return l.omits.Within(earlier.omits) && !earlier.hasMuchMoreThan(l)
-	}), l)
+// alarms is what a source's unusual and doubtful backups say of the others (R30). Its numbers are places in the source's listing.
+//
+// An alarm counts for the whole source. Its cut is the backup that it was compared with, and anything later may be bad.
+// The first cut counts, and not the last: the nights after an attack look quiet, and putting the files back raises an alarm of its own.
+type alarms struct {
+	backups []*Listing
+	lines   *Lines
+	// cut is the earliest cut of an alarm, or the last place if there is none. doubtCut is the same with the doubts.
+	cut, doubtCut int
+	// first is the first alarm or doubt, or the end of the listing.
+	first int
+	// doubt is the doubtful backup with the earliest cut, or nil.
+	doubt *Listing
 }
 
-// AlarmedBackups follows one series' backups from its first alarm: that one, and each that leaves out less than all before it.
-type AlarmedBackups []*Listing
-
-// With adds the next one, if it is such a one.
-func (a AlarmedBackups) With(l *Listing) AlarmedBackups {
-	if slices.ContainsFunc(a, func(earlier *Listing) bool { return earlier.omits.Within(l.omits) }) {
-		return a
+// alarmsAmong passes over the alarms and doubts from before since.
+func alarmsAmong(backups []*Listing, lines *Lines, since time.Time) alarms {
+	a := alarms{backups: backups, lines: lines, cut: len(backups) - 1, doubtCut: len(backups) - 1, first: len(backups)}
+	met := map[int64]bool{} // the alarms' dates
+	for i, l := range backups {
+		if !l.Alarmed.IsZero() && !l.Alarmed.Before(since) && (l.Unusual || !met[milliOf(l.Alarmed)]) {
+			met[milliOf(l.Alarmed)] = true
+			a.cut, a.first = min(a.cut, a.cutOfAlarm(i)), min(a.first, i)
+		}
+		if l.Doubtful && !l.Created.Before(since) {
+			if cut := a.cutOf(i); cut < a.doubtCut {
+				a.doubt, a.doubtCut = l, cut
+			}
+			a.first = min(a.first, i)
+		}
 	}
-	return append(a, l)
+	a.doubtCut = min(a.doubtCut, a.cut)
+	return a
 }
 
-// Before returns the one to go back to from an alarm: the last, unless that lacks much which both an alarmed one
-// and an earlier one have. It may be nil, and alarmed may be empty.
-func (n NormalBackups) Before(alarmed AlarmedBackups) *Listing {
-	if len(n) == 0 {
-		return nil
+// cutOfAlarm is cutOf for the first backup that tells of an alarm. The unusual one itself may have been erased.
+func (a alarms) cutOfAlarm(i int) int {
+	l := a.backups[i]
+	if l.Unusual {
+		return a.cutOf(i)
 	}
-	for _, l := range n {
-		if len(alarmed) > 0 && !alarmed[0].replacedSince.IsZero() && l.Created.Equal(alarmed[0].replacedSince) {
-			return l
-		}
-	}
-	last := n[len(n)-1]
-	chosen := last
-	for i, later := range alarmed {
-		fuller := n.lastAsFullAs(later)
-		if fuller == nil || !later.sharesMoreWith(fuller, last) {
-			continue
-		}
-		// A quick job may see an attack first. The full one counts too, unless it had not run for long.
-		if i == 0 || fuller.omits.Within(chosen.omits) && alarmed[0].Created.Sub(fuller.Created) <= policy.AlarmWindow {
-			chosen = fuller
-		}
-	}
-	return chosen
+	return a.lastBefore(i, func(b *Listing) bool { return b.SameLine(l) && !b.Created.After(l.Alarmed) }, madeBy(l.Alarmed))
 }
 
-// lastAsFullAs returns the last that leaves out no more than another, or nil.
-func (n NormalBackups) lastAsFullAs(other *Listing) *Listing {
-	for _, l := range slices.Backward(n) {
-		if l.omits.Within(other.omits) {
-			return l
+// cutOf returns the place of the backup that one was compared with, or of the last before it if that has gone, or -1.
+// A record below level 4 does not name it, so the last of its line that had read as much is taken.
+func (a alarms) cutOf(i int) int {
+	l := a.backups[i]
+	if date := cmp.Or(dateOf(l.place.GetComparedWith()), l.replacedSince); !date.IsZero() {
+		return a.lastBefore(i, func(b *Listing) bool { return b.Created.Equal(date) }, madeBy(date))
+	}
+	isAsFull := func(b *Listing) bool {
+		return b.SameSeries(l) && b.omits.Within(l.omits) && l.Created.Sub(b.Created) <= policy.AlarmWindow
+	}
+	return a.lastBefore(i, func(b *Listing) bool { return b.SameLine(l) && isAsFull(b) }, l.SameLine, isAsFull, l.SameSeries, madeBy(l.Created))
+}
+
+func madeBy(date time.Time) func(*Listing) bool {
+	return func(b *Listing) bool { return !b.Created.After(date) }
+}
+
+// lastBefore returns the last place before end whose backup passes the first test. If none does it tries the next test, and at last returns -1.
+func (a alarms) lastBefore(end int, tests ...func(*Listing) bool) int {
+	for _, passes := range tests {
+		for i, b := range slices.Backward(a.backups[:end]) {
+			if passes(b) {
+				return i
+			}
+		}
+	}
+	return -1
+}
+
+// lastWhole returns a line's last whole backup up to a place, or else its donor's, or nil.
+func (a alarms) lastWhole(line *Line, upTo int) *Listing {
+	for ; line != nil; line = a.donorOf(line) {
+		if i := a.lastBefore(upTo+1, func(b *Listing) bool { return b.Whole() && b.SameLine(line.Last) }); i >= 0 {
+			return a.backups[i]
 		}
 	}
 	return nil
 }
 
-// sharesMoreWith reports whether l and a fuller backup both have much that the last one lacks.
-func (l *Listing) sharesMoreWith(fuller, last *Listing) bool {
-	if !l.fullerSince.IsZero() && fuller.Created.Equal(l.fullerSince) {
-		return true
+// donorOf returns the line with which another's first backup was compared. If that is not known,
+// it returns the last before it whose paths overlap, or nil.
+func (a alarms) donorOf(line *Line) *Line {
+	first := a.backups[line.first]
+	isDonor := func(b *Listing) bool {
+		return first.place.GetPrevious() == 0 && milliOf(b.Created) == first.place.GetComparedWith() && line.isRecordedToOverlap(b)
 	}
-	return fuller.hasMuchMoreThan(last) && l.hasMuchMoreThan(last)
+	hasAll := func(b *Listing) bool { return b.hasAllOf(first) }
+	if i := a.lastBefore(line.first, isDonor, hasAll, line.isRecordedToOverlap); i >= 0 {
+		return a.lines.Of(a.backups[i])
+	}
+	return nil
 }
 
-// hasMuchMoreThan reports whether the difference is enough to raise an alarm.
-func (l *Listing) hasMuchMoreThan(other *Listing) bool {
-	return l.Files >= other.Files+policy.LeastFiles || l.LogicalBytes >= other.LogicalBytes+policy.LeastBytes
+// normalOf returns a line's last normal backup, or nil. It comes before every alarm and every doubt.
+func (a alarms) normalOf(line *Line) *Listing { return a.lastWhole(line, a.doubtCut) }
+
+// choose returns a line's last normal backup, and a later one that also came before the first alarm, if there is one.
+// It fails as Invalid if the answer depends on whether a doubtful backup is sound.
+func (a alarms) choose(line *Line) (normal, later *Listing, err error) {
+	normal = a.normalOf(line)
+	if ifSound := a.lastWhole(line, a.cut); ifSound != normal {
+		return nil, nil, &DoubtError{Doubtful: a.doubt, Before: normal, After: ifSound}
+	}
+	if later = a.lastWhole(line, a.first-1); later == normal {
+		later = nil
+	}
+	return normal, later, nil
 }
 
-// lastNormal goes back before the first alarm, and not the last: the nights after an attack look quiet,
-// and putting the files back raises an alarm of its own. Unless sameSeries is set, it takes the series that raised the alarm.
-func (c *Client) lastNormal(ctx context.Context, newest *Listing, alarmsSince time.Time, sameSeries bool) (*Listing, error) {
-	if alarmsSince.IsZero() {
-		alarmsSince = newest.Created.Add(-policy.AlarmWindow)
-	}
-	normal, series := map[uint32]NormalBackups{}, newest.Series
-	var alarmed AlarmedBackups
-	for l, err := range c.List(ctx, newest.Source) {
-		if err != nil {
-			return nil, err
-		}
-		isPast := len(alarmed) > 0 || !l.Alarmed.Before(alarmsSince)
-		if isPast && len(alarmed) == 0 && !sameSeries {
-			series = l.Series
-		}
-		if !isPast {
-			normal[l.Series] = normal[l.Series].With(l)
-		} else if l.Series == series {
-			alarmed = alarmed.With(l)
-		} else if len(alarmed) == 0 {
-			break
-		}
-		if l.ID == newest.ID {
-			break
-		}
-	}
-	chosen := normal[series].Before(alarmed)
-	if chosen == nil {
-		return nil, vault.Errorf(NotFound, "no such backup: source %q has no normal one left%s", newest.Source, c.unheardNote())
-	}
-	return chosen, nil
+// LastNormalOf returns the last normal backup of l's job among one source's backups, which come oldest first and include l.
+// That comes before every alarm and every doubt from since on. It is nil if none is left.
+func LastNormalOf(l *Listing, backups []*Listing, since time.Time) *Listing {
+	lines := LinesOf(backups)
+	return alarmsAmong(backups, lines, since).normalOf(lines.Of(l))
 }

@@ -184,3 +184,23 @@ func (c *Client) parkedNames(ctx context.Context, source string) (names []string
 	}
 	return names, heard == vault.Sites, nil
 }
+
+// NewerParked returns the newest parked backup of l's source that was made after l and not after at, which may be zero.
+// It serves only for advice, so it also returns nil if it gets no answer.
+func (c *Client) NewerParked(ctx context.Context, l *Listing, at time.Time) *Listing {
+	return c.NewerParkedStream(ctx, l, at, "")
+}
+
+// NewerParkedStream is NewerParked for the backups of a stream with this name. An empty name stands for any backup.
+func (c *Client) NewerParkedStream(ctx context.Context, l *Listing, at time.Time, name string) *Listing {
+	parked, _ := c.listAll(ctx, &api.ListRequest{Source: l.Source, Parked: true, Since: milliOf(l.Created), Until: milliOf(at)})
+	if name != "" {
+		c.addDetails(ctx, parked)
+	}
+	for _, newer := range slices.Backward(parked) {
+		if newer.ID != l.ID && (name == "" || newer.Details != nil && newer.Details.Top == name) {
+			return newer
+		}
+	}
+	return nil
+}

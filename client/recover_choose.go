@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,11 +35,11 @@ func (t *task) fail(err error) { t.State, t.Err = NotRecovered, err }
 // tasksOf finds the plan's sources. One that is named goes by the steps that name it. Any
 // other goes by the first critical step whose pattern matches, or else by the first of any.
 func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string, unheard *unheardSites) (tasks []*task, err error) {
-	taken := map[string][]string{} // for each source, the Saved of its steps
+	taken := map[string][]string{} // for each source, the Part of its steps
 	add := func(i int, source string) *task {
 		step := &plan.Steps[i]
 		t := &task{RecoveredSource: RecoveredSource{Source: source, Dest: step.Destination(source), Critical: step.Critical, State: Waiting}, step: step, order: i, key: step.Key(source)}
-		taken[source], tasks = append(taken[source], step.Saved), append(tasks, t)
+		taken[source], tasks = append(taken[source], step.Part()), append(tasks, t)
 		return t
 	}
 	for i, step := range plan.Steps {
@@ -67,7 +68,7 @@ func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string,
 					t.fail(vault.Errorf(NotFound, "no source that has a backup matches"))
 				}
 				for _, name := range names {
-					if isLeft(taken[name], step.Saved) {
+					if isLeft(taken[name], step.Part()) {
 						add(i, name)
 					}
 				}
@@ -84,8 +85,8 @@ func (c *Client) tasksOf(ctx context.Context, plan *RecoveryPlan, only []string,
 }
 
 // isLeft reports whether a pattern's step still has a part in a source, of which other steps take some things.
-func isLeft(taken []string, saved string) bool {
-	return len(taken) == 0 || saved != "" && !slices.Contains(taken, "") && !slices.Contains(taken, saved)
+func isLeft(taken []string, part string) bool {
+	return len(taken) == 0 || part != "" && !slices.Contains(taken, "") && !slices.Contains(taken, part)
 }
 
 func (c *Client) sourcesLike(ctx context.Context, pattern string, among []string, unheard *unheardSites) ([]string, error) {
@@ -143,57 +144,83 @@ func (c *Client) chooseBackups(ctx context.Context, tasks []*task, journal *reco
 }
 
 // chooseAnew notes its choice in the journal. In place of one that has gone, it takes none that the first try could not have taken.
-func (c *Client) chooseAnew(ctx context.Context, t *task, journal *recovery.Journal) (chosen *Listing, err error) {
+func (c *Client) chooseAnew(ctx context.Context, t *task, journal *recovery.Journal) (*Listing, error) {
 	step := t.step
 	at, again := journal.Horizon(step.ChoiceKey(t.Source))
 	if !again {
 		at = step.At
 	}
-	if step.Saved != "" {
-		chosen, err = c.newestThatSaved(ctx, t.Source, step.Saved, at)
-	} else {
-		chosen, err = c.Newest(ctx, NewestOptions{Source: t.Source, At: at})
+	s, err := c.surveyFor(ctx, t, at)
+	if KindOf(err) == NotFound {
+		return nil, c.explainNoBackup(ctx, t, again, err)
+	} else if err != nil {
+		return nil, err
 	}
-	newest := chosen
-	if KindOf(err) == NotFound && again {
-		err = fmt.Errorf(`%w; the one that an earlier try chose has gone: to take a newer one, give a later "at"`, err)
-	} else if KindOf(err) == NotFound {
-		for l := range c.parkedAtBothSites(ctx, &api.ListRequest{Source: t.Source}, new(unheardSites)) {
-			t.Parked = l
-		}
-		if t.Parked != nil {
-			err = fmt.Errorf("%w; its backup %s is only parked, and can be restored by that ID", err, t.Parked.ID)
-		}
+	if err := s.checkOneName(ctx); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = c.checkOneName(ctx, chosen, step.Saved)
-	}
-	if err == nil {
-		err = c.checkOneSeries(ctx, t, chosen)
-	}
-	switch {
-	case err != nil:
-	case step.LastNormal:
-		chosen, err = c.lastNormal(ctx, chosen, step.AlarmsSince, step.Saved != "")
-		if err == nil && chosen.ID != newest.ID {
-			var recent []*Listing
-			recent, err = c.recentUpTo(ctx, chosen)
-			t.Fuller = fullerAmong(recent, chosen)
-		}
-	default:
-		t.Parked = c.NewerParked(ctx, chosen, step.At)
-	}
-	if err == nil && step.Saved == "" && (step.Overwrite || step.Delete) {
-		err = c.CheckRollback(ctx, chosen, t.Dest, step.Paths...)
-	}
+	choice, err := s.choose(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if !again {
-		journal.NoteHorizon(step.ChoiceKey(t.Source), newest.Created)
+	if step.Part() == "" && (step.Overwrite || step.Delete) {
+		if err := c.CheckRollback(ctx, choice.Backup, t.Dest, step.Paths...); err != nil {
+			return nil, err
+		}
 	}
-	t.noteChoice(journal, chosen.ID, recovery.Chosen)
-	return chosen, nil
+	t.noteOthers(s, choice.Backup)
+	if !step.LastNormal {
+		t.Parked = c.NewerParked(ctx, choice.Backup, step.At)
+	}
+	if !again {
+		journal.NoteHorizon(step.ChoiceKey(t.Source), s.newest().Created)
+	}
+	t.noteChoice(journal, choice.Backup.ID, recovery.Chosen)
+	return choice.Backup, nil
+}
+
+// surveyFor looks at the backups up to some time that a task's step takes in.
+func (c *Client) surveyFor(ctx context.Context, t *task, at time.Time) (*survey, error) {
+	options := NewestOptions{Source: t.Source, At: at, Job: t.step.Job, OneJob: true, Normal: t.step.LastNormal, AlarmsSince: t.step.AlarmsSince}
+	newest, err := c.newestOfAnyJob(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	s := &survey{c: c, options: options, saved: t.step.Saved, inPlan: true}
+	return s, s.read(ctx, newest)
+}
+
+func (c *Client) explainNoBackup(ctx context.Context, t *task, again bool, err error) error {
+	if again {
+		return fmt.Errorf(`%w; the one that an earlier try chose has gone: to take a newer one, give a later "at"`, err)
+	}
+	for l := range c.parkedAtBothSites(ctx, &api.ListRequest{Source: t.Source}, new(unheardSites)) {
+		t.Parked = l
+	}
+	if t.Parked != nil {
+		return fmt.Errorf("%w; its backup %s is only parked, and can be restored by that ID", err, t.Parked.ID)
+	}
+	return err
+}
+
+// noteOthers keeps what else the source has saved lately that the step takes in, although that is no running job.
+func (t *task) noteOthers(s *survey, chosen *Listing) {
+	t.Fuller = s.fullerThan(chosen)
+	for _, line := range s.recentOthers() {
+		other := line.Last
+		if other.SameSeries(chosen) || !s.isOfJob(line) {
+			continue
+		}
+		if details := other.Details; details != nil {
+			if s.saved != "" && !details.names(s.saved) || chosen.Details != nil && slices.Equal(details.Paths, chosen.Details.Paths) {
+				continue
+			}
+			if !slices.Contains(t.Omitted, details.Top) {
+				t.Omitted = append(t.Omitted, details.Top)
+			}
+		}
+		t.Beside = cmp.Or(t.Beside, other)
+	}
 }
 
 func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
@@ -208,7 +235,9 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 	if t.earlier = record.Stage; !known {
 		t.Backup, err = c.chooseAnew(ctx, t, journal)
 	} else if t.Backup, err = c.Describe(ctx, record.Backup); err == nil {
-		_ = c.checkOneSeries(ctx, t, t.Backup) // only for its notes: the first try has judged the choice
+		if s, err := c.surveyFor(ctx, t, t.Backup.Created); err == nil { // only for the notes: the first try has judged the choice
+			t.noteOthers(s, t.Backup)
+		}
 	} else if KindOf(err) == NotFound && record.Stage == recovery.Done {
 		t.Backup, err = &Listing{ID: record.Backup, Source: t.Source}, nil
 	} else if KindOf(err) == NotFound {

@@ -10,8 +10,9 @@ import (
 
 // checkOneName refuses a step whose Saved, which may be empty, takes in an S3 object or a name that was saved once,
 // beside the chosen backup. Nothing replaces those, however old they are.
-func (c *Client) checkOneName(ctx context.Context, chosen *Listing, saved string) error {
-	if saved != "" && !api.IsSourcePattern(saved) {
+func (s *survey) checkOneName(ctx context.Context) error {
+	c, chosen, saved := s.c, s.chosen, s.saved
+	if saved != "" && !api.IsSourcePattern(saved) || s.namesJob() && !chosen.Independent {
 		return nil
 	}
 	var batch []*Listing
@@ -47,7 +48,7 @@ func (c *Client) checkSameName(ctx context.Context, chosen *Listing, saved strin
 			details, err = c.detailsOf(ctx, l)
 		}
 		switch {
-		case KindOf(err) == Damaged && saved != "": // as in checkOneSeries
+		case KindOf(err) == Damaged && saved != "": // as in survey.takesIn
 			err = nil
 		case err != nil:
 			return err

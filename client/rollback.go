@@ -24,8 +24,12 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, pat
 		return err
 	}
 	all, err := c.listAll(ctx, &api.ListRequest{Source: l.Source})
-	if all = append(all, parked...); err != nil || len(othersAmong(all, l)) == 0 {
+	if err != nil {
 		return err
+	}
+	others := otherSeriesAmong(all, parked, l)
+	if len(others) == 0 {
+		return nil
 	}
 	own, err := c.detailsOf(ctx, l)
 	if err != nil {
@@ -47,7 +51,8 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, pat
 		advice = "; a restore into this folder is unfinished: name " + staged[0].String() + " to resume that"
 	}
 	r.replacesAnything = r.toDisk || !resumes && own.meetsOthersFiles(dest)
-	for _, other := range c.othersBeside(ctx, all, l) {
+	c.describeSeries(ctx, others)
+	for _, other := range others {
 		if !r.mayMean(other) {
 			continue
 		}
@@ -56,7 +61,7 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, pat
 			what = strconv.Quote(other.Details.Top)
 		}
 		return vault.Errorf(Failed, "the newest backup is of %q, but the source has also saved %s, so nothing was changed: "+
-			`give an ID, such as %s for the first or %s for the second, or "saved" in a plan%s`, own.Top, what, l.ID, other.ID, advice)
+			`give --job or an ID, such as %s for the first or %s for the second, or "saved" in a plan%s`, own.Top, what, l.ID, other.ID, advice)
 	}
 	return nil
 }

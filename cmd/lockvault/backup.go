@@ -277,7 +277,7 @@ func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 		a.note("this backup is doubtful: it raises no alarm, but may not be sound, so check its source")
 	}
 	if result.Unusual {
-		a.note("this backup replaces far more than is usual for its source: see \"lockvault diff last-normal latest\"")
+		a.note("this backup replaces far more than is usual for its job: see \"lockvault diff last-normal latest --job %s\"", result.ID)
 	}
 	a.printDone(summary, func(w io.Writer) {
 		if result.Parked {

@@ -31,6 +31,7 @@ func (a *app) catCommand() *cobra.Command {
 		if *byName || source.Once {
 			source.Stream = args[1]
 		}
+		source.paths = args[1:]
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		if err != nil {
 			return err

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,10 +16,16 @@ import (
 type choice struct {
 	client.NewestOptions
 	at, alarmsSince human.Moment
-	// overwrites is the place whose contents the backup is to replace, if any, and paths the chosen ones there.
+	// overwrites is the place whose contents the backup is to replace, if any.
 	overwrites string
-	paths      []string
+	// paths are those that the command will read, if not all.
+	paths []string
 }
+
+// maxJobsShown bounds the jobs that a note names.
+const maxJobsShown = 10
+
+const jobUsage = "take only backups of this `JOB`: its name, the ID of any of its backups, a path or stream that it saves, or \"" + client.FullestJob + "\""
 
 const alarmsSinceUsage = "for last-normal: unusual backups from before this `TIME` were false alarms (default: 30 days before the newest)"
 
@@ -25,53 +33,133 @@ const alarmsSinceUsage = "for last-normal: unusual backups from before this `TIM
 func sourceFlag(command *cobra.Command) *choice {
 	of := new(choice)
 	command.Flags().StringVar(&of.Source, "source", "", "the `NAME` of the source that \"latest\" or a prefix refers to")
+	jobFlag(command, &of.Job)
 	command.Flags().Var(&of.at, "at", `"latest" is the newest backup made at this time or before, such as "2027-01-05 14:30"`)
 	command.Flags().Var(&of.alarmsSince, "alarms-since", alarmsSinceUsage)
 	return of
 }
 
-// chosenBackup connects, and finds the backup that an argument names: a whole ID, the start of one, or "latest".
+// jobFlag adds --job. An empty value is refused, since an unset variable would otherwise stand for any job.
+func jobFlag(command *cobra.Command, into *string) {
+	command.Flags().Func("job", jobUsage, func(job string) error {
+		if job == "" {
+			return errors.New("name the job")
+		}
+		*into = job
+		return nil
+	})
+}
+
+// isRelative reports whether an argument is "latest" or "last-normal".
+func isRelative(text string) bool { return text == client.Latest || text == client.LastNormal }
+
+// chosenBackup connects, and finds the backup that an argument names: a whole ID, the start of one, "latest" or "last-normal".
 func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *client.Client, id client.BackupID, err error) {
 	of.At, of.Normal, of.AlarmsSince = of.at.Last, text == client.LastNormal, of.alarmsSince.First
 	if !of.Normal && !of.AlarmsSince.IsZero() {
 		return nil, id, vault.Errorf(vault.Invalid, "--alarms-since goes with %q", client.LastNormal)
 	}
-	byID := text != client.Latest && !of.Normal
-	if byID && (!of.At.IsZero() || of.Stream != "") {
-		return nil, id, vault.Errorf(vault.Invalid, "%q is one backup already: to choose by time or name, give %q in its place", text, client.Latest)
+	if !isRelative(text) && (!of.At.IsZero() || of.Stream != "" || of.Job != "") {
+		return nil, id, vault.Errorf(vault.Invalid, "%q is one backup already: to choose by time, name or job, give %q in its place", text, client.Latest)
 	}
 	if c, err = a.connect(); err != nil {
 		return nil, id, err
 	}
-	if byID {
-		resolve := c.Resolve
-		if of.ToErase {
-			resolve = c.ResolveToErase
-		}
-		id, err = resolve(ctx, text, of.Source)
-		return c, id, err
+	switch {
+	case isRelative(text):
+		id, err = a.chooseRelative(ctx, of)
+	case of.ToErase:
+		id, err = c.ResolveToErase(ctx, text, of.Source)
+	default:
+		id, err = c.Resolve(ctx, text, of.Source)
 	}
-	newest, err := c.Newest(ctx, of.NewestOptions)
+	return c, id, err
+}
+
+// chooseRelative finds "latest" or "last-normal", and says what it has passed over.
+func (a *app) chooseRelative(ctx context.Context, of choice) (none client.BackupID, _ error) {
+	chosen, err := a.client.Choose(ctx, of.NewestOptions)
+	if several, ok := errors.AsType[*client.JobsError](err); ok {
+		a.advise = func(context.Context, error) { a.noteList(several.Choices()) }
+		return none, vault.Errorf(vault.Invalid, "%s:", several.Advice())
+	}
 	if err != nil {
 		if vault.KindOf(err) == vault.NotFound && of.Stream == "" {
 			a.suggestSource(ctx, of.Source)
 		}
-		return c, id, err
+		return none, err
 	}
-	if of.overwrites != "" {
-		if err := c.CheckRollback(ctx, newest, of.overwrites, of.paths...); err != nil {
-			return c, id, err
+	backup := chosen.Backup
+	if of.overwrites != "" && of.Job == "" {
+		if err := a.client.CheckRollback(ctx, backup, of.overwrites, of.paths...); err != nil {
+			return none, err
 		}
 	}
-	if (newest.Copying || newest.Unconfirmed) && of.Stream == "" {
-		a.ifUnavailable = func(ctx context.Context) { a.suggestEarlier(ctx, newest) }
-	}
+	a.advise = func(ctx context.Context, err error) { a.adviseOn(ctx, chosen, of, err) }
 	if of.Normal {
-		a.note("the last normal backup is %s, made %s", newest.ID, human.Time(newest.Created))
+		a.noteNormal(chosen)
 	} else {
-		a.noteParked(c.NewerParkedStream(ctx, newest, of.At, of.Stream))
+		a.noteParked(a.client.NewerParkedStream(ctx, backup, of.At, of.Stream))
 	}
-	return c, newest.ID, nil
+	if of.Job == "" {
+		a.noteOtherJobs(chosen)
+	}
+	return backup.ID, nil
+}
+
+func (a *app) noteNormal(chosen *client.Choice) {
+	a.note("the last normal backup is %s, made %s", chosen.Backup.ID, human.Time(chosen.Backup.Created))
+	if l := chosen.Later; l != nil {
+		a.note("backup %s of %s also came before the alarm, but the attack may have begun by then", l.ID, human.Time(l.Created))
+	}
+	if l := chosen.Doubt; l != nil {
+		a.note("backup %s of %s is doubtful", l.ID, human.Time(l.Created))
+	}
+}
+
+// noteOtherJobs says which job a chosen backup is of, if its source has others.
+func (a *app) noteOtherJobs(chosen *client.Choice) {
+	if chosen.OthersUnknown != nil {
+		a.note("the source may have other jobs, which could not be listed: %v", chosen.OthersUnknown)
+	}
+	if len(chosen.Others) > 0 {
+		a.note("taking %s", chosen.Backup.Describe())
+		a.note("%s has other jobs, which --job chooses. Their newest backups are:", human.Name(chosen.Backup.Source))
+		var others []string
+		for _, l := range chosen.Others {
+			others = append(others, l.Describe())
+		}
+		a.noteList(others)
+	}
+	if l := chosen.Fuller; l != nil && !slices.Contains(chosen.Others, l) {
+		a.note("backup %s leaves out files that backup %s of %s may have", chosen.Backup.ID, l.ID, human.Time(l.Created))
+	}
+}
+
+func (a *app) noteList(jobs []string) {
+	for _, job := range jobs[:min(len(jobs), maxJobsShown)] {
+		a.note("  %s", job)
+	}
+	if more := len(jobs) - maxJobsShown; more > 0 {
+		a.note("  and %d more", more)
+	}
+}
+
+// adviseOn follows a command that has failed with a chosen backup.
+func (a *app) adviseOn(ctx context.Context, chosen *client.Choice, of choice, err error) {
+	backup := chosen.Backup
+	switch kind := vault.KindOf(err); {
+	case kind == vault.Unavailable && (backup.Copying || backup.Unconfirmed) && of.Stream == "":
+		a.suggestEarlier(ctx, backup)
+	case kind == vault.NotFound && len(of.paths) > 0:
+		others := chosen.Others
+		if chosen.Fuller != nil {
+			others = append(others, chosen.Fuller)
+		}
+		if l := a.client.FirstWith(ctx, others, of.paths...); l != nil {
+			a.note("another job has that, in %s: add --job %s", l.Describe(), l.ID)
+		}
+	}
 }
 
 func (a *app) noteParked(l *client.Listing) {
@@ -87,7 +175,7 @@ func (a *app) suggestEarlier(ctx context.Context, newest *client.Listing) {
 		if err != nil || l.ID == newest.ID {
 			break
 		}
-		if !l.Copying && !l.Unconfirmed && !l.Damaged {
+		if l.SameLine(newest) && !l.Copying && !l.Unconfirmed && !l.Damaged {
 			readable = l
 		}
 	}

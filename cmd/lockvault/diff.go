@@ -34,6 +34,11 @@ func (a *app) diffCommand() *cobra.Command {
 		} else {
 			older.alarmsSince = human.Moment{}
 		}
+		if !isRelative(args[0]) && isRelative(args[1]) {
+			older.Job = ""
+		} else if !isRelative(args[1]) && isRelative(args[0]) {
+			newer.Job = ""
+		}
 		c, from, err := a.chosenBackup(command.Context(), args[0], older)
 		if err != nil {
 			return err

@@ -40,6 +40,7 @@ Nobody can undo or shorten a lock: asking for a shorter one exits 3.`,
 	command.Flags().Var(&span, "for", "how long from now the lock lasts, such as 30d or 7y")
 	cobra.CheckErr(command.MarkFlagRequired("for"))
 	source = sourceFlag(command)
+	source.OneJob = true
 	return command
 }
 
@@ -79,7 +80,7 @@ func (a *app) holdOrRelease(
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if len(args) == 0 {
 			sources := command.Flag("source").Value.String()
-			if sources == "" || command.Flags().Changed("at") {
+			if sources == "" || command.Flags().Changed("at") || source.Job != "" {
 				return vault.Errorf(vault.Invalid, "give a backup's ID or, for a whole source, only --source NAME")
 			}
 			return a.printHolds(func(c *client.Client) ([]client.Hold, error) {
@@ -101,6 +102,7 @@ func (a *app) holdOrRelease(
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("reason"))
 	source = sourceFlag(command)
+	source.OneJob = true
 	return command
 }
 

@@ -27,6 +27,7 @@ doubled and each byte that is not printable text is written as \xHH.`,
 	source := sourceFlag(command)
 	depth := command.Flags().Uint("depth", 0, "go at most `N` folders down (default: all the way)")
 	command.RunE = func(command *cobra.Command, args []string) error {
+		source.paths = args[1:]
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		if err != nil {
 			return err

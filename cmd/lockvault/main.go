@@ -46,8 +46,9 @@ func (a *app) run(ctx context.Context, args []string) int {
 		plainly := strings.NewReplacer(ctx.Err().Error(), "interrupted", context.Cause(ctx).Error(), "interrupted")
 		err = errors.New(plainly.Replace(err.Error()))
 	}
-	if a.note("%v", err); a.ifUnavailable != nil && vault.KindOf(err) == vault.Unavailable {
-		a.ifUnavailable(ctx)
+	a.note("%v", err)
+	if a.advise != nil {
+		a.advise(ctx, err)
 	}
 	return exitCode(err)
 }

@@ -26,6 +26,8 @@ func (a *app) mountCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&options.Source, "source", "", "show only the source with this `NAME`")
 	command.Flags().BoolVar(&options.FollowLatest, "follow-latest", false, "let latest move on to each new backup, even in the middle of a copy")
+	jobFlag(command, &options.Job)
+	command.Flag("job").Usage = "let latest lead to the newest backup of this `JOB`, which is given as for restore"
 	a.readFlags(command, &options.Read)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx, stop := untilHangUp(command.Context())
@@ -36,7 +38,7 @@ func (a *app) mountCommand() *cobra.Command {
 		}
 		go c.FollowNodes(ctx)
 		options.Read.Opened = a.noteEachBackupOnce(ctx, c)
-		options.PassedOver = a.noteParked
+		options.PassedOver, options.Chose = a.noteParked, a.noteOtherJobs
 		options.Failed = a.noteFailures()
 		options.Mounted = func() { a.serving("dir", args[0], "serving backups in %s until it is unmounted") }
 		return fusefs.Serve(ctx, c, args[0], options)

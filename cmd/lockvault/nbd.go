@@ -34,6 +34,7 @@ func (a *app) nbdCommand() *cobra.Command {
 		}
 		ctx, stop := untilHangUp(command.Context())
 		defer stop()
+		source.paths = args[1:]
 		c, id, err := a.chosenBackup(ctx, args[0], *source)
 		if err != nil {
 			return err

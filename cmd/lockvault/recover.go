@@ -21,7 +21,7 @@ import (
 func (a *app) recoverCommand() *cobra.Command {
 	var options client.RecoverOptions
 	var rehearse bool
-	var at string
+	var at, job string
 	command := &cobra.Command{
 		Use:   "recover PLAN",
 		Short: "Bring back many sources by a plan, or rehearse that",
@@ -37,7 +37,8 @@ came back. If it is interrupted, the same command carries on. A plan is a YAML f
     - sources: 'web*'
       to: /srv/recovered/{source}
 
-A step may also have at, paths, overwrite, delete and numeric-owner, as "restore" does.`,
+A step may also have job, at, paths, overwrite, delete and numeric-owner, as "restore" does.
+A source that has several jobs needs a step for each. --job is for the steps that name none.`,
 		Example: `  lockvault recover outage.yaml --rehearse --site west
   lockvault recover outage.yaml
   lockvault recover outage.yaml --only web17`,
@@ -49,6 +50,7 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 	flags.BoolVar(&rehearse, "rehearse", false, "read and verify everything from one site, write nothing, and say whether the deadline would be met")
 	flags.StringArrayVar(&options.Only, "only", nil, "run only the part of the source with this `NAME`; may be repeated")
 	flags.StringVar(&at, "at", "", "take the newest backups up to this `TIME`, whatever the plan says")
+	jobFlag(command, &job)
 	// Gains a recovery to before an attack, whenever it reached each source. Off, since it passes over newer backups. Turn it on after
 	// ransomware. See journal/ransomware.md.
 	lastNormal := flags.Bool("last-normal", false, "take each source's last backup before any unusual one")
@@ -72,6 +74,7 @@ A step may also have at, paths, overwrite, delete and numeric-owner, as "restore
 			}
 			plan.SetTime(at, moment.Last)
 		}
+		plan.SetJob(job)
 		if err := setLastNormal(plan, *lastNormal, *alarmsSince); err != nil {
 			return err
 		}
@@ -209,7 +212,7 @@ func (a *app) rehearse(ctx context.Context, c *client.Client, plan *client.Recov
 func (a *app) notePassedOver(r *client.Recovery) {
 	for _, s := range r.Sources {
 		if s.Beside != nil && s.State == client.Recovered {
-			a.note("%s has also saved other paths%s, last in backup %s of %s; if you need those too, add a step with \"saved\" for each",
+			a.note("%s has also saved other paths%s, last in backup %s of %s; if you need those too, add a step with \"job\" or \"saved\" for each",
 				human.Name(s.Source), someOf(s.Omitted), s.Beside.ID, human.Time(s.Beside.Created))
 		}
 		if s.Fuller != nil && s.State == client.Recovered {

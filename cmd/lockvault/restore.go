@@ -65,8 +65,9 @@ one file is written straight to it.`,
 	// another program takes the files. See journal/bugs/X2-frozen-restore.md.
 	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
 	command.RunE = func(command *cobra.Command, args []string) error {
+		source.paths = options.Paths
 		if !asTar && (options.Overwrite || options.Delete) {
-			source.overwrites, source.paths = args[1], options.Paths
+			source.overwrites = args[1]
 			options.AnyFolder = *yes
 		}
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
@@ -123,6 +124,9 @@ func (a *app) noteIncomplete(l *client.Listing) {
 	}
 	if l.MayBeSuspect {
 		a.note("backup %s was made by a dirty bitmap, and cell 0 did not say whether that has missed writes", l.ID)
+	}
+	if l.Doubtful {
+		a.note("backup %s is doubtful: it raised no alarm, but may not be sound", l.ID)
 	}
 	if l.Incomplete {
 		a.note("backup %s is incomplete: when it was made, some files could not be read or kept changing", l.ID)

@@ -21,8 +21,8 @@ type app struct {
 	stdout, stderr io.Writer
 
 	client *client.Client // once connect has made it
-	// ifUnavailable, if set, says what else the user can do after such an error.
-	ifUnavailable func(context.Context)
+	// advise, if set, says what else the user can do after the command has failed.
+	advise func(context.Context, error)
 
 	// started is set once a command's own code runs. Any error before that is wrong usage.
 	started bool

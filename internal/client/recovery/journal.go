@@ -74,8 +74,8 @@ func (s *Step) ChoiceKey(source string) string {
 
 func (s *Step) moment() string {
 	at := cmp.Or(s.at, s.At.UTC().String())
-	if s.Saved != "" {
-		at += ", of " + s.Saved
+	if part := s.Part(); part != "" {
+		at += ", of " + part
 	}
 	if s.LastNormal {
 		return at + ", before the alarms since " + cmp.Or(s.alarmsSince, s.AlarmsSince.UTC().String())

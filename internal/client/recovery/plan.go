@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -54,6 +55,8 @@ type Step struct {
 	To string
 	// Saved, if set, leaves out all but the backups that name this path or stream. It may be a glob.
 	Saved string
+	// Job, if set, leaves out the backups of other jobs. It is read as in client.NewestOptions.
+	Job string
 	// At, if set, leaves out the backups made after it.
 	At time.Time
 	// LastNormal takes each source's last backup before any unusual one since AlarmsSince, which may be zero.
@@ -72,6 +75,14 @@ type Step struct {
 	at string
 	// alarmsSince is AlarmsSince as it was written.
 	alarmsSince string
+}
+
+// Part names the part of a source's backups that the step takes in. It is empty for all of them.
+func (s *Step) Part() string {
+	if s.Job == "" {
+		return s.Saved
+	}
+	return fmt.Sprintf("%s by the job %q", s.Saved, s.Job)
 }
 
 // Destination returns a source's folder. Whatever the name is, it makes one part of the path.
@@ -156,6 +167,7 @@ func (p *parser) readStep(entry *yaml.Node, s Step) (Step, error) {
 		"to":       planfile.Text(func(text string) error { s.To = text; return checkDestination(text) }),
 		"at":       p.readTime(&s),
 		"saved":    planfile.Text(func(text string) error { s.Saved = path.Clean(text); return nil }),
+		"job":      planfile.Text(func(text string) error { s.Job = text; return nil }),
 		"critical": planfile.Switch(&s.Critical), "overwrite": overwrite, "delete": planfile.Switch(&s.Delete),
 		"numeric-owner": planfile.Switch(&s.NumericOwners),
 	})
@@ -231,6 +243,13 @@ func (p *parser) readTime(into *Step) func(*yaml.Node) error {
 func (p *Plan) SetTime(written string, at time.Time) {
 	for i := range p.Steps {
 		p.Steps[i].At, p.Steps[i].at = at, written
+	}
+}
+
+// SetJob gives a job to each step that names none.
+func (p *Plan) SetJob(job string) {
+	for i := range p.Steps {
+		p.Steps[i].Job = cmp.Or(p.Steps[i].Job, job)
 	}
 }
 

@@ -248,20 +248,31 @@ func (n *latestNode) Readlink(context.Context) ([]byte, syscall.Errno) {
 	if latest, fixed := m.latest.Load(n.source.name); fixed {
 		return []byte(latest.(*client.Listing).ID.String()), fs.OK
 	}
-	newest, err := m.client.Newest(m.ctx, client.NewestOptions{Source: n.source.name})
+	newest, err := m.client.Newest(m.ctx, client.NewestOptions{Source: n.source.name, Job: m.Job})
 	if err != nil {
 		return nil, m.lookupErrno(err)
 	}
 	if _, again := m.ledTo.LoadOrStore(newest.ID, true); !again {
-		if parked := m.client.NewerParked(m.ctx, newest, time.Time{}); parked != nil {
-			m.PassedOver(parked)
-		}
+		m.tellOthers(newest)
 	}
 	if m.FollowLatest {
 		return []byte(newest.ID.String()), fs.OK
 	}
 	latest, _ := m.latest.LoadOrStore(n.source.name, newest)
 	return []byte(latest.(*client.Listing).ID.String()), fs.OK
+}
+
+// tellOthers says what a link passes over in leading to a backup.
+func (m *mount) tellOthers(newest *client.Listing) {
+	if parked := m.client.NewerParked(m.ctx, newest, time.Time{}); parked != nil {
+		m.PassedOver(parked)
+	}
+	if m.Job != "" || m.Chose == nil {
+		return
+	}
+	if choice, err := m.client.Choose(m.ctx, client.NewestOptions{Source: newest.Source, At: newest.Created}); err == nil {
+		m.Chose(choice)
+	}
 }
 
 // topNode is a backup's top folder. Its own attributes are made up, or ls -l would open every backup of a source.

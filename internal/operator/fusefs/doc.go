@@ -11,6 +11,8 @@ import "github.com/lockvault/lockvault/client"
 type Options struct {
 	// Source, if set, is the only one.
 	Source string
+	// Job, if set, is the one to whose newest backup each link leads. See client.NewestOptions.
+	Job string
 	// FollowLatest has each link lead to the newest backup whenever it is followed. It gains a mount that never has to be
 	// made anew. It is off, since a copy could mix two backups. Turn it on for readers that follow the link only once.
 	// See journal/bugs/I12-silent-jobs-and-a-moving-latest.md.
@@ -19,6 +21,8 @@ type Options struct {
 	Read client.ReadOptions
 	// Mounted is called once the folder can be used.
 	Mounted func()
+	// Chose is told of each backup to which a link leads for the first time, unless Job is set.
+	Chose func(*client.Choice)
 	// PassedOver is given a parked backup that is newer than the one to which a link has first led.
 	PassedOver func(*client.Listing)
 	// Failed is given the cause of each failed request, since the program that made it sees only an errno.

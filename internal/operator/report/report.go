@@ -211,6 +211,9 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	r := t.finish()
 	t.explainMisses(r)
 	r.Space.compare(status)
+	if err := r.findLastNormals(ctx, cluster); err != nil {
+		return nil, err
+	}
 	if r.Erasures, err = erasures(ctx, cluster); err != nil {
 		return nil, fmt.Errorf("list the erasure requests: %w", err)
 	}

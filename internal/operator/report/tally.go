@@ -34,7 +34,6 @@ type history struct {
 	newest, before, damaged *client.Listing   // before is the newest that is older than the window
 	inWindow                *client.Listing   // the newest of the window
 	shrunk                  []*client.Listing // since the window began, each the newest of its series so far
-	watched                 map[uint32]*seriesWatch
 	unusual                 *Source
 	complete                bool
 	parked                  bool // it has parked a backup since the window began

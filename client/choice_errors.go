@@ -1,0 +1,129 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/protocol/human"
+)
+
+// maxNamed bounds the jobs that a message names, and maxPatternsNamed each one's patterns.
+const maxNamed, maxPatternsNamed = 10, 3
+
+// JobsError is of kind Invalid. It says that a source has several jobs, and that the caller must say which is meant.
+type JobsError struct {
+	Source string
+	Jobs   []JobChoice
+
+	normal, inPlan bool
+}
+
+// JobChoice is what would be chosen of one job.
+type JobChoice struct {
+	// Newest is the job's newest backup. Backup is the one that would be chosen, or nil if it has no normal one.
+	Newest, Backup *Listing
+}
+
+func (e *JobsError) Unwrap() error { return Invalid }
+
+func (e *JobsError) Error() string { return e.Advice() + ": " + joinSome(e.Choices()) }
+
+// Advice is the first part of the error's text.
+func (e *JobsError) Advice() string {
+	if e.inPlan {
+		return `it has several jobs, so give it a step with "job" or "saved" for each, or give --job`
+	}
+	return fmt.Sprintf("source %q has several jobs, so give a backup's ID, or --job with the job's name or one of its IDs", e.Source)
+}
+
+// Choices puts each of Jobs into words.
+func (e *JobsError) Choices() (jobs []string) {
+	for _, job := range e.Jobs {
+		switch {
+		case !e.normal:
+			jobs = append(jobs, job.Newest.Describe())
+		case job.Backup == nil:
+			jobs = append(jobs, "no normal backup before "+job.Newest.Describe())
+		default:
+			jobs = append(jobs, describe(job.Backup, job.Newest))
+		}
+	}
+	return jobs
+}
+
+// DoubtError is of kind Invalid. It says that the last normal backup depends on whether a doubtful one is sound.
+type DoubtError struct {
+	Doubtful *Listing
+	// Before is the last normal backup if that one is bad, or nil. After is the last normal one if it is sound.
+	Before, After *Listing
+}
+
+func (e *DoubtError) Unwrap() error { return Invalid }
+
+func (e *DoubtError) Error() string {
+	before := "no normal one is left from before it"
+	if e.Before != nil {
+		before = fmt.Sprintf("if it is bad, take %s of %s", e.Before.ID, human.Time(e.Before.Created))
+	}
+	after := e.Doubtful.Created.Truncate(time.Second).Add(time.Second).Format(time.RFC3339)
+	return fmt.Sprintf("backup %s of source %q, made %s, is doubtful, so look at it first: %s; if it is sound, take %s of %s, or give --alarms-since %s",
+		e.Doubtful.ID, e.Doubtful.Source, human.Time(e.Doubtful.Created), before, e.After.ID, human.Time(e.After.Created), after)
+}
+
+// Describe puts a backup and its job into words, as in: 3fa9… (job "quick", "/srv" without "archive/", 50 files, made 2027-01-04 18:00:00).
+func (l *Listing) Describe() string { return describe(l, l) }
+
+// describe takes the job's name and paths from another of its backups.
+func describe(l, ofJob *Listing) string {
+	var parts []string
+	if ofJob.Job != "" {
+		parts = append(parts, fmt.Sprintf("job %.64q", ofJob.Job))
+	}
+	if ofJob.Independent {
+		parts = append(parts, "saved once")
+	}
+	if d := ofJob.Details; d != nil && d.Top != "" {
+		parts = append(parts, d.describe())
+	}
+	parts = append(parts, human.Count(l.Files, "file")+" of "+human.Bytes(l.LogicalBytes), "made "+human.Time(l.Created))
+	return fmt.Sprintf("%s (%s)", l.ID, strings.Join(parts, ", "))
+}
+
+func (d *Details) describe() string {
+	text := quoteSome(d.Paths)
+	if len(d.Paths) == 0 {
+		text = quoteSome([]string{d.Top})
+	}
+	if len(d.Exclude) > 0 {
+		text += " without " + quoteSome(d.Exclude)
+	}
+	return text
+}
+
+func quoteSome(all []string) string {
+	var quoted []string
+	for _, text := range all[:min(len(all), maxPatternsNamed)] {
+		quoted = append(quoted, fmt.Sprintf("%q", text))
+	}
+	if more := len(all) - len(quoted); more > 0 {
+		quoted = append(quoted, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(quoted, " ")
+}
+
+func listOfJobs(newest []*Listing) string {
+	var jobs []string
+	for _, l := range newest {
+		jobs = append(jobs, l.Describe())
+	}
+	return joinSome(jobs)
+}
+
+func joinSome(jobs []string) string {
+	text := strings.Join(jobs[:min(len(jobs), maxNamed)], "; ")
+	if len(jobs) > maxNamed {
+		text += fmt.Sprintf("; and %d more", len(jobs)-maxNamed)
+	}
+	return text
+}
