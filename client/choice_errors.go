@@ -8,8 +8,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
-// maxNamed bounds the jobs that a message names, and maxPatternsNamed each one's patterns.
-const maxNamed, maxPatternsNamed = 10, 3
+// maxNamed bounds the jobs that a message names, and maxPathsNamed each one's paths.
+const maxNamed, maxPathsNamed = 10, 3
 
 // JobsError is of kind Invalid. It says that a source has several jobs, and that the caller must say which is meant.
 type JobsError struct {
@@ -71,7 +71,7 @@ func (e *DoubtError) Error() string {
 		e.Doubtful.ID, e.Doubtful.Source, human.Time(e.Doubtful.Created), before, e.After.ID, human.Time(e.After.Created), after)
 }
 
-// Describe puts a backup and its job into words, as in: 3fa9… (job "quick", "/srv" without "archive/", 50 files, made 2027-01-04 18:00:00).
+// Describe puts a backup and its job into words, as in: 3fa9… (job "quick", "/srv", 1 exclusion, 50 files of 2 MiB, made 2027-01-04 18:00:00).
 func (l *Listing) Describe() string { return describe(l, l) }
 
 // describe takes the job's name and paths from another of its backups.
@@ -83,27 +83,19 @@ func describe(l, ofJob *Listing) string {
 	if ofJob.Independent {
 		parts = append(parts, "saved once")
 	}
-	if d := ofJob.Details; d != nil && d.Top != "" {
-		parts = append(parts, d.describe())
+	if d := ofJob.Details; d != nil && len(d.Paths) > 0 {
+		parts = append(parts, quoteSome(d.Paths))
+	}
+	if filters := len(ofJob.line.GetFilters()); filters > 0 {
+		parts = append(parts, human.Count(filters, "exclusion"))
 	}
 	parts = append(parts, human.Count(l.Files, "file")+" of "+human.Bytes(l.LogicalBytes), "made "+human.Time(l.Created))
 	return fmt.Sprintf("%s (%s)", l.ID, strings.Join(parts, ", "))
 }
 
-func (d *Details) describe() string {
-	text := quoteSome(d.Paths)
-	if len(d.Paths) == 0 {
-		text = quoteSome([]string{d.Top})
-	}
-	if len(d.Exclude) > 0 {
-		text += " without " + quoteSome(d.Exclude)
-	}
-	return text
-}
-
 func quoteSome(all []string) string {
 	var quoted []string
-	for _, text := range all[:min(len(all), maxPatternsNamed)] {
+	for _, text := range all[:min(len(all), maxPathsNamed)] {
 		quoted = append(quoted, fmt.Sprintf("%q", text))
 	}
 	if more := len(all) - len(quoted); more > 0 {

@@ -22,8 +22,6 @@ type Details struct {
 	Top    string
 	Paths  []string
 	Labels map[string]string
-	// Exclude holds the patterns by which it left files out, unless they were too many to record.
-	Exclude []string
 
 	image *api.Image
 	// places holds Paths, and Top if that is above all that a redaction has left of them.
@@ -195,9 +193,6 @@ func detailsOf(manifest *api.Manifest) *Details {
 	}
 	for _, path := range manifest.NamedPaths() {
 		d.Paths = append(d.Paths, string(path))
-	}
-	for _, pattern := range manifest.Coverage.GetExclude() {
-		d.Exclude = append(d.Exclude, string(pattern))
 	}
 	origin := manifest.Origin()
 	d.mayBeRedacted = origin.Named != nil && manifest.Coverage.GetPartial()

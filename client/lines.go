@@ -118,14 +118,18 @@ func (line *Line) beganAfter(other *Line) bool {
 	return line.first > other.last && !line.Began.Before(other.Last.Created)
 }
 
-// replaces reports whether a line began after another's last backup, and may be an edit of the same job.
-// Where both have names, those decide. Otherwise their paths must overlap.
+// replaces reports whether a line may be an edit of the job that made another. It must have begun after that one's last backup,
+// with paths that overlap. Where both have names, those decide, and they also show an edit that was taken back.
 func (line *Line) replaces(earlier *Line) bool {
-	switch {
-	case !line.beganAfter(earlier), line.Last.Independent != earlier.Last.Independent:
+	if line.last <= earlier.last || line.Last.Independent != earlier.Last.Independent {
 		return false
-	case line.Job != "" && earlier.Job != "":
-		return line.Job == earlier.Job
+	}
+	if line.Job != "" && earlier.Job != "" {
+		overlap := line.isRecordedToOverlap(earlier.Last) || earlier.isRecordedToOverlap(line.Last)
+		return line.Job == earlier.Job && (overlap || line.beganAfter(earlier))
+	}
+	if !line.beganAfter(earlier) {
+		return false
 	}
 	overlap, known := line.overlap(earlier.Last)
 	return overlap || !known

@@ -29,6 +29,8 @@ func TestWhichLinesAreRunning(t *testing.T) {
 		{"a quick job whose first backups have gone", "a a-x~ a a-x", 2, []int{2, 3}},
 		{"a new job with its own name", "full=a full=a quick=a-x quick=a-x", 2, []int{1, 3}},
 		{"a named job gets other paths", "n=a n=a n=b n=b", 2, []int{3}},
+		{"a named job's edit is taken back", "n=a n=a n=ab n=ab n=a", 2, []int{4}},
+		{"one name for files and a dump", "n=a n=d n=a n=d", 2, []int{2, 3}},
 		{"a job gets a name", "a n=a", 1, []int{1}},
 		{"a job is renamed", "n=a m=a", 1, []int{1}},
 		{"names that are saved once", "a w* x* a y*", 2, []int{3, 4}},

@@ -38,7 +38,7 @@ func TestN62_ASourceThatSavesSeveralThingsIsNotCalledBackWithOne(t *testing.T) {
 	require.Equal(t, 2, recoverBy(whole, "--rehearse").Code)
 	result = recoverBy(whole)
 	require.Equal(t, 2, result.Code)
-	require.Contains(t, result.Stderr, "saves several things")
+	require.Contains(t, result.Stderr, "has several jobs")
 	require.Empty(t, must(os.ReadDir(out)))
 
 	for _, flags := range [][]string{nil, {"--last-normal"}} {

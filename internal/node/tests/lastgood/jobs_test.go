@@ -131,12 +131,12 @@ func TestF324_LastNormalIsAFullBackupWhicheverJobSawTheAttackFirst(t *testing.T)
 	})
 }
 
-func TestKnownBug_F324_LastNormalIsAQuickBackupUntilTheFullJobHasRunAgain(t *testing.T) {
+func TestF324_LastNormalAsksWhichJobBeforeTheFullOneHasRunAgain(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
 		full := attackBeforeAQuickJob(j)
-		normal, err := j.Client("east").Resolve(j.Ctx, client.LastNormal, "ward")
-		require.NoError(t, err)
-		knowntest.Expect(t, normal == full, "last-normal has the files that only the full job saves")
+		_, err := j.Client("east").Resolve(j.Ctx, client.LastNormal, "ward")
+		require.ErrorIs(t, err, client.Invalid)
+		requireLastNormal(j.TwoSites, full)
 	})
 }
 
@@ -153,7 +153,7 @@ func TestKnownBug_F323_FilesThatAreAddedBeforeAQuickBackupRaiseAnAlarm(t *testin
 	})
 }
 
-func TestKnownBug_F213_AnAttackThatAlsoDeletesHidesWhatAQuickBackupLeftOut(t *testing.T) {
+func TestF213_AnAttackThatAlsoDeletesDoesNotHideWhatAQuickBackupLeftOut(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
 		j.write("archive", chartsFrom(0, 40))
 		j.write("work", chartsFrom(1000, 200))
@@ -165,9 +165,7 @@ func TestKnownBug_F213_AnAttackThatAlsoDeletesHidesWhatAQuickBackupLeftOut(t *te
 		require.NoError(t, os.RemoveAll(filepath.Join(j.top, "new")))
 		require.True(t, j.save("archive").Unusual)
 		j.save()
-		normal, err := j.Client("east").Resolve(j.Ctx, client.LastNormal, "ward")
-		require.NoError(t, err)
-		knowntest.Expect(t, normal == full.ID, "last-normal has the files that the quick backup left out")
+		requireLastNormal(j.TwoSites, full.ID)
 	})
 }
 

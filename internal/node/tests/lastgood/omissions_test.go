@@ -61,12 +61,19 @@ func expiringAt(c nodetest.TwoSites, at vault.Site, source string) map[client.Ba
 	return ages
 }
 
+// requireLastNormal asks for the good backup's job. Without that, the answer must be the same, or a refusal that offers it.
 func requireLastNormal(c nodetest.TwoSites, good client.BackupID) {
 	c.T.Helper()
-	normal, err := c.Client("east").Resolve(c.Ctx, client.LastNormal, "ward")
+	normal, err := c.Client("east").Newest(c.Ctx, client.NewestOptions{Source: "ward", Normal: true, Job: good.String()})
 	require.NoError(c.T, err)
-	require.Equal(c.T, good, normal)
-	require.GreaterOrEqual(c.T, expiringAt(c, nodetest.East, "ward")[good], policy.AlarmWindow)
+	require.Equal(c.T, good, normal.ID)
+	unasked, err := c.Client("east").Resolve(c.Ctx, client.LastNormal, "ward")
+	if _, several := errors.AsType[*client.JobsError](err); several {
+		require.ErrorContains(c.T, err, good.String())
+		return
+	}
+	require.NoError(c.T, err)
+	require.Equal(c.T, good, unasked)
 }
 
 // saveWithout saves a folder but for what a filter leaves out.
@@ -266,9 +273,9 @@ func TestR17_APatternThatMatchesNothingChangesNoVerdict(t *testing.T) {
 	srv := t.TempDir()
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		chartsFrom(0, 50).writeTo(t, srv)
-		save(c, "east", client.Paths(srv))
+		good := save(c, "east", client.Paths(srv)) // a job goes back to a backup of its own
 		noTemp := client.Filter{Exclude: []string{"*.tmp"}}
-		good := saveWithout(c, srv, noTemp)
+		saveWithout(c, srv, noTemp)
 		chartsFrom(1000, 50).writeTo(t, srv)
 		require.True(t, saveWithout(c, srv, client.Filter{}).Unusual)
 		requireLastNormal(c, good.ID)

@@ -1,0 +1,131 @@
+//go:build unix
+
+package backups
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/e2e"
+)
+
+// saveDump returns the ID of a backup of dump.sql that holds a word.
+func saveDump(c *e2e.Cluster, source, word string, flags ...string) string {
+	var saved struct{ ID string }
+	args := slices.Concat([]string{"backup", "--json", "--source", source, "--stdin-name", "dump.sql"}, flags, []string{"--", "echo", word})
+	require.NoError(c.T, json.Unmarshal([]byte(c.OK(args...)), &saved))
+	return saved.ID
+}
+
+func TestZ7_LatestOfTwoJobsNamesBoth(t *testing.T) {
+	t.Parallel()
+	c, share := e2e.StartCluster(t), folders(t, "notes")
+	var files, dump string
+	for range 2 {
+		files, dump = c.Backup(share, "db").ID, saveDump(c, "db", "rows")
+	}
+	of := func(args ...string) []string { return append(args, "--source", "db") }
+
+	result := c.Run(of("restore", "latest", t.TempDir())...)
+	require.Zero(t, result.Code, result.Stderr)
+	require.Contains(t, result.Stderr, "taking "+dump)
+	require.Contains(t, result.Stderr, files)
+	for _, args := range [][]string{
+		{"restore", "latest", t.TempDir(), "--path", "notes/notes.txt"}, {"cat", "latest", "notes/notes.txt"}, {"ls", "latest", "notes"},
+	} {
+		require.Contains(t, c.Fails(4, of(args...)...), "add --job "+files)
+	}
+	require.NotContains(t, c.Fails(4, of("cat", "latest", "nowhere")...), "add --job")
+
+	for _, args := range [][]string{
+		{"hold", "latest", "--name", "n", "--reason", "r"}, {"lock", "latest", "--for", "1d"}, {"erase", "latest", "--yes"},
+		{"redact", "latest", "--path", "dump.sql", "--yes"}, {"ls", "last-normal"},
+	} {
+		refusal := c.Fails(2, of(args...)...)
+		require.Contains(t, refusal, files, args)
+		require.Contains(t, refusal, dump, args)
+	}
+	c.Fails(2, "hold", "--source", "db", "--job", files, "--name", "n", "--reason", "r")
+	c.Fails(2, "ls", dump, "--job", files)
+	c.Fails(2, of("ls", "latest", "--job", "")...)
+	require.Contains(t, c.Fails(4, of("ls", "latest", "--job", "mistyped")...), files)
+
+	for _, job := range []string{files, files[:8], share, share + "/"} {
+		require.Equal(t, "notes", c.OK(of("cat", "latest", "notes/notes.txt", "--job", job)...), job)
+	}
+	require.Equal(t, "rows\n", c.OK(of("cat", "last-normal", "dump.sql", "--job", "dump.sql")...))
+	require.Empty(t, c.OK(of("diff", files, "latest", "--job", share)...))
+	require.Contains(t, c.OK(of("hold", "latest", "--job", share, "--name", "n", "--reason", "r")...), files)
+	require.Contains(t, c.OK(of("erase", "latest", "--job", "dump.sql", "--yes")...), dump)
+}
+
+func TestOneJobNeedsNoChoice(t *testing.T) {
+	t.Parallel()
+	c, share := e2e.StartCluster(t), folders(t, "notes", "scans")
+	for _, paths := range []string{"notes", "notes", "notes scans", "notes scans"} {
+		saveUnder(c, "web", share, paths)
+	}
+	result := c.Run("ls", "latest", "--source", "web")
+	require.Zero(t, result.Code)
+	require.Empty(t, result.Stderr)
+	c.OK("ls", "last-normal", "--source", "web")
+	c.OK("lock", "latest", "--source", "web", "--for", "1d")
+}
+
+func TestDumpsOfOneNameAreChosenByTheirJobs(t *testing.T) {
+	t.Parallel()
+	c := e2e.StartCluster(t)
+	orders, payroll := saveDump(c, "db", "orders", "--job", "orders"), saveDump(c, "db", "payroll", "--job", "payroll")
+	var listed []struct {
+		Job      string
+		Doubtful *bool
+	}
+	require.NoError(t, json.Unmarshal([]byte(c.OK("list", "--json")), &listed))
+	require.Equal(t, []string{"orders", "payroll"}, []string{listed[0].Job, listed[1].Job})
+	require.Equal(t, new(false), listed[0].Doubtful)
+
+	require.Contains(t, c.Fails(2, "lock", "latest", "--source", "db", "--for", "1d"), orders)
+	require.Contains(t, c.Run("cat", "latest", "dump.sql", "--by-name", "--source", "db").Stderr, orders)
+	for _, flags := range [][]string{{"latest"}, {"last-normal"}, {"latest", "--by-name"}} {
+		require.Equal(t, "orders\n", c.OK(slices.Concat([]string{"cat"}, flags, []string{"dump.sql", "--source", "db", "--job", "orders"})...))
+	}
+	out := t.TempDir()
+	require.Contains(t, c.Fails(2, "recover", writePlan(t, "{sources: db, saved: dump.sql, to: %s}", out), "--rehearse"), payroll)
+	c.OK("recover", writePlan(t, "{sources: 'd*', job: orders, to: %[1]s/orders}, {sources: 'd*', job: payroll, to: %[1]s/payroll}", out))
+	for _, job := range []string{"orders", "payroll"} {
+		require.Equal(t, job+"\n", string(must(os.ReadFile(out+"/"+job+"/dump.sql"))))
+	}
+
+	for _, flags := range [][]string{{"--job", ""}, {"--job", "a b"}, {"--job", "a", "--label", "job=b"}} {
+		c.Fails(2, slices.Concat([]string{"backup", "--source", "db", "--stdin-name", "x"}, flags, []string{"--", "echo"})...)
+	}
+}
+
+func TestZ6_ARecoveryAsksWhetherTheFullJobOrTheQuickOneIsMeant(t *testing.T) {
+	t.Parallel()
+	c, live := e2e.StartCluster(t), folders(t, "notes", "scans")
+	var full, quick string
+	for range 2 {
+		full, quick = c.Backup(live, "ward").ID, c.Backup(live, "ward", "--exclude", "scans").ID
+	}
+	c.Dev("kill", "west") // as on the day of an outage
+	out := t.TempDir()
+	plan := writePlan(t, "{sources: ward, to: %s}", out)
+	for _, flags := range [][]string{nil, {"--rehearse"}, {"--last-normal"}} {
+		result := c.Run(append([]string{"recover", plan}, flags...)...)
+		require.Equal(t, 2, result.Code, result.Stderr)
+		require.Contains(t, result.Stderr, full)
+		require.Contains(t, result.Stderr, quick)
+	}
+	require.Empty(t, must(os.ReadDir(out)))
+	c.OK("recover", plan, "--job", full)
+	require.Equal(t, e2e.DescribeTree(t, live), e2e.DescribeTree(t, out))
+
+	out = t.TempDir()
+	c.OK("recover", writePlan(t, "{sources: '*', job: fullest, to: %s}", out), "--last-normal")
+	require.Equal(t, e2e.DescribeTree(t, live), e2e.DescribeTree(t, out))
+}
