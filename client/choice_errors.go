@@ -27,18 +27,8 @@ type JobChoice struct {
 
 func (e *JobsError) Unwrap() error { return Invalid }
 
-func (e *JobsError) Error() string { return e.Advice() + ": " + joinSome(e.Choices()) }
-
-// Advice is the first part of the error's text.
-func (e *JobsError) Advice() string {
-	if e.inPlan {
-		return `it has several jobs, so give it a step with "job" or "saved" for each, or give --job`
-	}
-	return fmt.Sprintf("source %q has several jobs, so give a backup's ID, or --job with the job's name or one of its IDs", e.Source)
-}
-
-// Choices puts each of Jobs into words.
-func (e *JobsError) Choices() (jobs []string) {
+func (e *JobsError) Error() string {
+	var jobs []string
 	for _, job := range e.Jobs {
 		switch {
 		case !e.normal:
@@ -49,7 +39,10 @@ func (e *JobsError) Choices() (jobs []string) {
 			jobs = append(jobs, describe(job.Backup, job.Newest))
 		}
 	}
-	return jobs
+	if e.inPlan {
+		return `it has several jobs, so give it a step with "job" or "saved" for each, or give --job: ` + joinSome(jobs)
+	}
+	return fmt.Sprintf("source %q has several jobs, so give one of these IDs, or --job: %s", e.Source, joinSome(jobs))
 }
 
 // DoubtError is of kind Invalid. It says that the last normal backup depends on whether a doubtful one is sound.
@@ -104,9 +97,10 @@ func quoteSome(all []string) string {
 	return strings.Join(quoted, " ")
 }
 
-func listOfJobs(newest []*Listing) string {
+// DescribeAll is Describe for the first ten of some backups.
+func DescribeAll(backups []*Listing) string {
 	var jobs []string
-	for _, l := range newest {
+	for _, l := range backups {
 		jobs = append(jobs, l.Describe())
 	}
 	return joinSome(jobs)

@@ -125,8 +125,8 @@ func (line *Line) replaces(earlier *Line) bool {
 		return false
 	}
 	if line.Job != "" && earlier.Job != "" {
-		overlap := line.isRecordedToOverlap(earlier.Last) || earlier.isRecordedToOverlap(line.Last)
-		return line.Job == earlier.Job && (overlap || line.beganAfter(earlier))
+		overlap, _ := line.overlap(earlier.Last)
+		return line.Job == earlier.Job && (overlap || earlier.isRecordedToOverlap(line.Last) || line.beganAfter(earlier))
 	}
 	if !line.beganAfter(earlier) {
 		return false

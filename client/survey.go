@@ -178,7 +178,7 @@ func (s *survey) errNoSuchJob(ctx context.Context) error {
 	s.line = s.lines.Of(s.chosen)
 	s.describeLines(ctx)
 	return vault.Errorf(NotFound, "no such backup: source %q has none %s%s; it has %s",
-		s.chosen.Source, wanted, s.c.unheardNote(), listOfJobs(lastBackups(append([]*Line{s.line}, s.current()...))))
+		s.chosen.Source, wanted, s.c.unheardNote(), DescribeAll(lastBackups(append([]*Line{s.line}, s.current()...))))
 }
 
 // isOfJob reports whether options.Job takes in another line than the chosen one.

@@ -22,9 +22,6 @@ type choice struct {
 	paths []string
 }
 
-// maxJobsShown bounds the jobs that a note names.
-const maxJobsShown = 10
-
 const jobUsage = "take only backups of this `JOB`: its name, the ID of any of its backups, a path or stream that it saves, or \"" + client.FullestJob + "\""
 
 const alarmsSinceUsage = "for last-normal: unusual backups from before this `TIME` were false alarms (default: 30 days before the newest)"
@@ -79,10 +76,6 @@ func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *clie
 // chooseRelative finds "latest" or "last-normal", and says what it has passed over.
 func (a *app) chooseRelative(ctx context.Context, of choice) (none client.BackupID, _ error) {
 	chosen, err := a.client.Choose(ctx, of.NewestOptions)
-	if several, ok := errors.AsType[*client.JobsError](err); ok {
-		a.advise = func(context.Context, error) { a.noteList(several.Choices()) }
-		return none, vault.Errorf(vault.Invalid, "%s:", several.Advice())
-	}
 	if err != nil {
 		if vault.KindOf(err) == vault.NotFound && of.Stream == "" {
 			a.suggestSource(ctx, of.Source)
@@ -123,25 +116,10 @@ func (a *app) noteOtherJobs(chosen *client.Choice) {
 		a.note("the source may have other jobs, which could not be listed: %v", chosen.OthersUnknown)
 	}
 	if len(chosen.Others) > 0 {
-		a.note("taking %s", chosen.Backup.Describe())
-		a.note("%s has other jobs, which --job chooses. Their newest backups are:", human.Name(chosen.Backup.Source))
-		var others []string
-		for _, l := range chosen.Others {
-			others = append(others, l.Describe())
-		}
-		a.noteList(others)
+		a.note("taking %s; the source has other jobs, which --job chooses: %s", chosen.Backup.Describe(), client.DescribeAll(chosen.Others))
 	}
 	if l := chosen.Fuller; l != nil && !slices.Contains(chosen.Others, l) {
 		a.note("backup %s leaves out files that backup %s of %s may have", chosen.Backup.ID, l.ID, human.Time(l.Created))
-	}
-}
-
-func (a *app) noteList(jobs []string) {
-	for _, job := range jobs[:min(len(jobs), maxJobsShown)] {
-		a.note("  %s", job)
-	}
-	if more := len(jobs) - maxJobsShown; more > 0 {
-		a.note("  and %d more", more)
 	}
 }
 
@@ -157,7 +135,7 @@ func (a *app) adviseOn(ctx context.Context, chosen *client.Choice, of choice, er
 			others = append(others, chosen.Fuller)
 		}
 		if l := a.client.FirstWith(ctx, others, of.paths...); l != nil {
-			a.note("another job has that, in %s: add --job %s", l.Describe(), l.ID)
+			a.note("another job has that: give --job %s", l.ID)
 		}
 	}
 }

@@ -37,9 +37,11 @@ func TestZ7_LatestOfTwoJobsNamesBoth(t *testing.T) {
 	for _, args := range [][]string{
 		{"restore", "latest", t.TempDir(), "--path", "notes/notes.txt"}, {"cat", "latest", "notes/notes.txt"}, {"ls", "latest", "notes"},
 	} {
-		require.Contains(t, c.Fails(4, of(args...)...), "add --job "+files)
+		result := c.Run(of(args...)...)
+		require.Equal(t, 4, result.Code)
+		require.Contains(t, result.Stderr, "give --job "+files)
 	}
-	require.NotContains(t, c.Fails(4, of("cat", "latest", "nowhere")...), "add --job")
+	require.NotContains(t, c.Run(of("cat", "latest", "nowhere")...).Stderr, "give --job")
 
 	for _, args := range [][]string{
 		{"hold", "latest", "--name", "n", "--reason", "r"}, {"lock", "latest", "--for", "1d"}, {"erase", "latest", "--yes"},

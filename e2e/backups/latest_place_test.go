@@ -249,6 +249,6 @@ func TestF241_LatestRollsBackNoPathOfWhichAnotherJobHasMore(t *testing.T) {
 		for _, path := range []string{"app/db", "/app/db", root + "/www", "www/www.txt"} {
 			c.OK(append(rollBack, path)...)
 		}
-		c.Fails(4, append(rollBack, "etc")...)
+		require.Equal(t, 4, c.Run(append(rollBack, "etc")...).Code)
 	}
 }
