@@ -96,7 +96,9 @@ func TestDumpsOfOneNameAreChosenByTheirJobs(t *testing.T) {
 		require.Equal(t, "orders\n", c.OK(slices.Concat([]string{"cat"}, flags, []string{"dump.sql", "--source", "db", "--job", "orders"})...))
 	}
 	out := t.TempDir()
-	require.Contains(t, c.Fails(2, "recover", writePlan(t, "{sources: db, saved: dump.sql, to: %s}", out), "--rehearse"), payroll)
+	result := c.Run("recover", writePlan(t, "{sources: db, saved: dump.sql, to: %s}", out), "--rehearse")
+	require.Equal(t, 2, result.Code)
+	require.Contains(t, result.Stderr, payroll)
 	c.OK("recover", writePlan(t, "{sources: 'd*', job: orders, to: %[1]s/orders}, {sources: 'd*', job: payroll, to: %[1]s/payroll}", out))
 	for _, job := range []string{"orders", "payroll"} {
 		require.Equal(t, job+"\n", string(must(os.ReadFile(out+"/"+job+"/dump.sql"))))
