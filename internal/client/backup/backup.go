@@ -221,7 +221,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	}
 	r.startReview()
 	if r.parent = newParent(r, begun); r.review != nil {
-		r.expectMounts(begun.SeriesMounts, begun.ParentManifest.GetPaths())
+		r.expectMounts()
 	}
 	r.sender.init(r)
 	r.treeStore.run, r.last.run = r, r

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
@@ -174,11 +176,23 @@ func (g *gateway) begin(_ context.Context, _ *vault.Identity, request *api.Begin
 	g.uploads[id] = u
 	reply := &api.BeginReply{Upload: id[:], RenewEvery: int64(g.renewEvery), Duplicates: g.duplicates, SeriesMounts: g.ownMounts}
 	if len(g.backups) > 0 && !request.NoParent {
-		parent := g.backups[len(g.backups)-1]
+		parent := g.parentFor(request.Outline)
 		reply.Parent, reply.ParentManifest = parent.id[:], parent.manifest
 		u.rights.Merge(parent.summary.Refs)
 	}
 	return reply, nil
+}
+
+// parentFor returns the last backup of an outline's line, or else the last of all.
+func (g *gateway) parentFor(outline *api.Manifest) *committed {
+	for _, b := range slices.Backward(g.backups) {
+		own, last := outline.GetCoverage(), b.manifest.Coverage
+		if own != nil && reflect.DeepEqual(outline.Paths, b.manifest.Paths) && reflect.DeepEqual(own.Exclude, last.GetExclude()) &&
+			proto.Equal(own.Switches, last.GetSwitches()) {
+			return b
+		}
+	}
+	return g.backups[len(g.backups)-1]
 }
 
 // hello opens an upload as begin does, but only notes it, so that an abort can bar its save.

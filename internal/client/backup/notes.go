@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -143,18 +142,23 @@ func (r *run) startReview() {
 	}
 }
 
-// expectMounts tells the review of the parent's mounts, and of those that the last backup of the same paths had.
-func (r *run) expectMounts(ofSeries *api.Coverage, parentsPaths [][]byte) {
-	r.review.Expect(r.parent.coverage)
-	r.review.ExpectOwn(ofSeries, r.parent.coverage.GetMounts())
-	r.review.ExpectOwnSums(ofSeries.GetMountSums(), parentsPaths)
+// expectMounts tells the review which mounts the job's last backup had.
+func (r *run) expectMounts() {
+	last := r.parent.ofMounts
+	r.review.Expect(last)
+	if r.carriesMounts() {
+		r.review.CarryOthers()
+	}
 	if r.AllowEmpty {
 		r.review.AcceptMissing()
 		return
 	}
-	r.mountsOf = ofSeries.GetMountsOf()
-	r.check(cmp.Or(r.review.CheckSnapshot(r.parent.coverage), r.review.CheckSnapshot(ofSeries)))
+	r.mountsOf = last.GetMountsOf()
+	r.check(r.review.CheckSnapshot(last))
 }
+
+// carriesMounts reports whether the next backup may learn of its mounts only from this one, even if it is another job's.
+func (r *run) carriesMounts() bool { return r.Cluster.Map().Level() < vault.LineLevel }
 
 // markUncovered finds a mount that is gone though the parent recorded none. Deleting a folder's
 // files moves its change time, so one that has long been empty was hidden when the parent saw files there.
@@ -176,17 +180,17 @@ func (r *run) emptied(n *source.Node) (path string, found bool) {
 		found = true
 	}
 	// A top that has moved sideways, as to another snapshot, has the same paths under it. One that has moved up or down has not.
-	found = found && !r.parent.ofAnotherJob && r.parent.hadContents(path) ||
+	found = found && r.parent.isPredecessor && r.parent.hadContents(path) ||
 		r.parent.moved != nil && (n.Deserted || n.Formatted) && n.Err == nil && !r.AllowEmpty && r.movedParentHad(path)
 	return path, found && !r.mayBeEmpty(path)
 }
 
 func (r *run) mayBeEmpty(folder string) bool {
-	return r.AllowEmpty || r.review != nil && r.review.LacksMount(folder, r.parent.coverage.GetMounts())
+	return r.AllowEmpty || r.review != nil && r.review.LacksMount(folder, r.parent.ofMounts.GetMounts())
 }
 
-// noteDeserted leaves it to the gateway to look for an empty named folder in the last backup of the same paths.
-// The parent may be of other paths.
+// noteDeserted leaves it to the gateway to look for an empty named folder in the job's last backup.
+// The parent may be another job's.
 func (r *run) noteDeserted(n *source.Node) {
 	if (n.Deserted || n.Formatted) && n.Err == nil && !r.mayBeEmpty(n.Path) && r.Cluster.Map().Level() >= vault.GuardLevel {
 		r.deserted = append(r.deserted, []byte(n.Path))
@@ -196,15 +200,14 @@ func (r *run) noteDeserted(n *source.Node) {
 // finishReview counts what the walk has missed, and notes in the manifest all that the backup lacks.
 func (r *run) finishReview(manifest *api.Manifest) {
 	if last := r.parent.coverage; r.review == nil {
-		// The next backup of paths learns of the source's mounts only from this one.
-		if carried := last.OfMounts(); carried != nil && manifest.SizeVT()+carried.SizeVT() <= coverageBytes {
+		if carried := last.OfMounts(); r.carriesMounts() && carried != nil && manifest.SizeVT()+carried.SizeVT() <= coverageBytes {
 			carried.Partial = true
 			manifest.Coverage = carried
 		}
 		return
 	}
 	r.review.Slips(func(pattern, advice string) { r.tell(Note{Warning, pattern, advice}) })
-	expected := r.review.WithMountsAt(r.parent.coverage.GetMounts(), r.parent.top, r.parent.mountPoints())
+	expected := r.review.WithMountsAt(r.parent.ofMounts.GetMounts(), r.parent.top, r.parent.mountPoints())
 	named := map[string]bool{}
 	missed := func(path string, why error) {
 		if !named[path] {

@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestR17_AnotherJobAcceptsNoMissingMountThatItDoesNotSave(t *testing.T) {
@@ -126,7 +127,7 @@ func TestF210_OneOfManyMountsIsMissedThatGoesWithItsFolderWhileJobsOverlap(t *te
 	require.Empty(t, g.paths(source.Filter{}, nil, dir))
 }
 
-func TestKnownBug_F210_OneOfManyMountsUnderManyPathsGoesWithItsFolderWhileJobsOverlap(t *testing.T) {
+func TestF210_OneOfManyMountsUnderManyPathsIsMissedThatGoesWithItsFolderWhileJobsOverlap(t *testing.T) {
 	if !mayMount(t) {
 		return
 	}
@@ -147,7 +148,7 @@ func TestKnownBug_F210_OneOfManyMountsUnderManyPathsGoesWithItsFolderWhileJobsOv
 	require.NoError(t, os.Remove(point))
 	g.ownMounts, g.backups = g.backups[0].manifest.Coverage, nil
 	require.Empty(t, g.paths(source.Filter{}, nil, other))
-	knowntest.Expect(t, len(g.paths(source.Filter{}, nil, named...)) > 0, "a missing mount is named")
+	require.Equal(t, []string{"unreadable " + dir}, g.paths(source.Filter{}, nil, named...))
 }
 
 // turnJob runs one of several that take turns, each with its own last backup's mounts.
@@ -185,31 +186,52 @@ func retireUnderTwoJobs(t *testing.T, mounts int) (inner, outer *turnJob) {
 	return inner, outer
 }
 
-func TestF355_NoSumBringsBackAMountThatAnotherJobHasAccepted(t *testing.T) {
+func TestF355_EachJobAcceptsARetiredMountOnce(t *testing.T) {
 	if !mayMount(t) {
 		return
 	}
 	inner, outer := retireUnderTwoJobs(t, 60)
-	require.Empty(t, outer.run(nil))
+	require.NotEmpty(t, outer.run(nil))
 	require.Empty(t, inner.run(nil))
-
-	inner, outer = retireUnderTwoJobs(t, 60)
-	third := &turnJob{g: inner.g, path: t.TempDir()}
-	writeFiles(t, third.path, map[string]string{"f": "3"})
-	require.Empty(t, third.run(nil))
-	outer.filter.Exclude = []string{"x*"}
+	require.Empty(t, outer.run(accept))
+	require.Empty(t, inner.run(nil))
 	require.Empty(t, outer.run(nil))
 }
 
-func TestKnownBug_F358_TwoJobsHandARetiredMountBackAndForth(t *testing.T) {
+func TestF358_TwoJobsDoNotHandARetiredMountBackAndForth(t *testing.T) {
 	if !mayMount(t) {
 		return
 	}
 	inner, outer := retireUnderTwoJobs(t, 3)
-	outer.run(nil)
-	inner.run(nil)
+	require.NotEmpty(t, outer.run(nil))
+	require.Empty(t, inner.run(nil))
 	require.Empty(t, outer.run(accept))
-	knowntest.Expect(t, len(inner.run(nil)) == 0, "a mount that each job has accepted is forgotten")
+	require.Empty(t, inner.run(nil))
+}
+
+func TestR17_AtLevel4AJobRecordsNoMountsOfOtherPaths(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir, other := newGateway(t, 1024), t.TempDir(), t.TempDir()
+	g.layout.Settings.FormatLevel = uint32(vault.LineLevel)
+	hasMount := func() bool {
+		mounts := g.backups[len(g.backups)-1].manifest.Coverage.GetMounts()
+		return slices.ContainsFunc(mounts, func(m *api.Mount) bool { return string(m.Point) == dir+"/data" })
+	}
+	unmount := mountMemory(t, dir+"/data")
+	writeFiles(t, dir, map[string]string{"data/chart": "1", "f": "2"})
+	writeFiles(t, other, map[string]string{"f": "3"})
+	quick := source.Filter{Exclude: []string{"data"}}
+	require.Empty(t, g.paths(source.Filter{}, nil, dir))
+	require.Empty(t, g.paths(quick, nil, dir))
+	require.True(t, hasMount(), "an edit of the full job may take its mounts from the quick one")
+	require.Empty(t, g.paths(source.Filter{}, nil, other))
+	require.False(t, hasMount())
+	unmount()
+	require.Empty(t, g.paths(quick, accept, dir))
+	require.Empty(t, g.paths(source.Filter{}, accept, other))
+	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
 }
 
 func TestF358_JobsThatAcceptAMountOneAfterTheOtherForgetIt(t *testing.T) {

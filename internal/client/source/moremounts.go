@@ -1,7 +1,6 @@
 package source
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -26,7 +25,7 @@ func pointDigest(point string) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) &^ identityBits
 }
 
-// Expect takes the last backup's record for its further mounts, before the walk.
+// Expect takes the record of the job's last backup for its further mounts, before the walk.
 func (r *Review) Expect(last *api.Coverage) {
 	d := r.disk
 	d.further, r.sought = cmp.Or(last.OfMounts(), d.further), map[uint64]uint64{}
@@ -34,11 +33,7 @@ func (r *Review) Expect(last *api.Coverage) {
 	for _, digest := range d.further.GetMoreMounts() {
 		r.sought[digest&^identityBits] = digest
 	}
-	r.recognizeAboveNamed()
-}
-
-func (r *Review) recognizeAboveNamed() {
-	for _, p := range r.disk.places {
+	for _, p := range d.places {
 		for point := p.realPath; p.named && point != ""; point, _ = tree.Split(point) {
 			r.recognize(point)
 		}
@@ -46,42 +41,33 @@ func (r *Review) recognizeAboveNamed() {
 	r.aboveNamed = r.recognized
 }
 
-// ExpectOwn follows Expect. It takes the mounts that the last backup of the same paths knew of, beyond those that are
-// expected anyway. What that backup only carried for other jobs may be out of date.
-func (r *Review) ExpectOwn(own *api.Coverage, expected []*api.Mount) {
-	r.soughtOwn = map[uint64]uint64{}
-	for _, digest := range own.GetMoreMounts() {
-		r.soughtOwn[digest&^identityBits] = digest
-	}
-	for _, m := range slices.Concat(expected, r.recognized) {
-		delete(r.soughtOwn, pointDigest(string(m.Point)))
-	}
-	for _, m := range own.GetMounts() {
-		isKnown := func(other *api.Mount) bool { return bytes.Equal(other.Point, m.Point) }
-		if len(r.disk.under(string(m.Point))) > 0 && !slices.ContainsFunc(expected, isKnown) {
-			r.recognized = append(r.recognized, m)
+// CarryOthers has Finish record the expected mounts that lie outside the named paths too. Below level 4 the next backup of
+// those paths may learn of its mounts only from this one.
+func (r *Review) CarryOthers() { r.carriesOthers = true }
+
+// concerns reports whether a mount, or a folder that holds some, is to stay in the record.
+func (r *Review) concerns(point string) bool {
+	for _, p := range r.disk.places {
+		if p.named && (tree.Within(point, p.realPath) || tree.Within(p.realPath, point)) {
+			return true
 		}
 	}
-	r.recognizeAboveNamed()
+	return r.carriesOthers
 }
 
-// AcceptMissing has Finish forget the missing mounts of which it would have told. Those of other paths stay expected.
+// AcceptMissing has Finish forget the missing mounts of which it would have told. Those that it leaves out stay expected.
 func (r *Review) AcceptMissing() { r.accepts = true }
 
 func (r *Review) recognize(point string) {
-	if len(r.sought)+len(r.soughtOwn) == 0 {
+	if len(r.sought) == 0 {
 		return
 	}
 	key := pointDigest(point)
 	digest, found := r.sought[key]
-	if own, isOwn := r.soughtOwn[key]; isOwn && !found {
-		digest, found = own, len(r.disk.under(point)) > 0
-	}
 	if !found {
 		return
 	}
 	delete(r.sought, key)
-	delete(r.soughtOwn, key)
 	m := &api.Mount{Point: []byte(point), Identity: uint32(digest & identityBits)}
 	if now := r.disk.mounts[point]; now != nil && mountIdentity(now)&identityBits == m.Identity {
 		m.Identity = mountIdentity(now)

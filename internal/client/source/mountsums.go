@@ -1,7 +1,6 @@
 package source
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -16,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// A record cannot name any number of mounts, and the next backup may be a stream, whose tree has no marks. So those without a
+// A record cannot name any number of mounts, and the next backup may not be able to read this one's tree. So those without a
 // path are also summed up, in under a byte each. A group is the XOR of the hashes of the mounts whose keys lie in its range.
 // Hashes are independent while they are fewer than their bits. So elimination finds the members among the mounts
 // that are there later, whatever has been added, and fails if one is missing.
@@ -195,37 +194,6 @@ func solveSums(all []*api.MountSums, present []string) (s summed) {
 		}
 	}
 	return s
-}
-
-// ExpectOwnSums follows Expect. It adds the sums of the last backup of the same paths that show a missing mount, where those
-// are this job's alone: it walks all that they stand for, and the parent, which may have accepted one, was not given their folder.
-func (r *Review) ExpectOwnSums(own []*api.MountSums, parentsPaths [][]byte) {
-	d, s := r.disk, &r.summed
-	isLeftOut := func(point string) bool { return len(d.under(point)) == 0 }
-	for _, u := range solveSums(own, slices.Collect(maps.Keys(d.mounts))).unsolved {
-		isKnown := func(other *unsolved) bool { return other.folder == u.folder && bytes.Equal(other.group, u.group) }
-		isShared := func(named []byte) bool {
-			path := strings.TrimSuffix(string(named), "/")
-			return tree.Within(path, u.folder) || tree.Within(u.folder, path)
-		}
-		switch {
-		case len(u.present) > maxCandidates, slices.ContainsFunc(s.unsolved, isKnown):
-		case !d.savesAllOf(u.folder), slices.ContainsFunc(u.present, isLeftOut), slices.ContainsFunc(parentsPaths, isShared):
-		default:
-			s.unsolved = append(s.unsolved, u)
-		}
-	}
-	slices.SortStableFunc(s.unsolved, func(a, b *unsolved) int { return cmp.Compare(a.folder, b.folder) })
-}
-
-// savesAllOf reports whether the walk is to enter a folder, given by its real path, and the mounts in it.
-func (d *Disk) savesAllOf(folder string) bool {
-	for _, p := range d.places {
-		if p.named && tree.Within(folder, p.realPath) {
-			return !d.filter.OneFileSystem && len(d.under(folder)) > 0
-		}
-	}
-	return false
 }
 
 func (s *summed) noteEmpty(point string) {

@@ -44,11 +44,12 @@ type Review struct {
 	marked  []uint64       // see api.Volumes.Mounts
 
 	// See Expect.
-	sought, soughtOwn      map[uint64]uint64
+	sought                 map[uint64]uint64
 	recognized, aboveNamed []*api.Mount
 	summed                 summed
 	readMarks              bool // see WithMountsAt
 	accepts                bool // see AcceptMissing
+	carriesOthers          bool // see CarryOthers
 }
 
 type mountTally struct {
@@ -103,7 +104,7 @@ func (r *Review) Add(n *Node) {
 		r.entered = r.entered[:len(r.entered)-1]
 	}
 	d := r.disk
-	if len(r.sought)+len(r.soughtOwn) > 0 && (n.Kind == tree.Dir || n.mounted) {
+	if len(r.sought) > 0 && (n.Kind == tree.Dir || n.mounted) {
 		r.recognize(d.realPath(n.Path))
 	}
 	if len(r.summed.unsolved) > 0 && n.Kind == tree.Dir && n.empty && n.mount == 0 {
@@ -168,7 +169,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 		_, filtered := d.filtered.Load(point)
 		switch {
 		case filtered && now != nil && !now.files && !now.unread && now.is(m): // a backup with other patterns may find files on it
-		case len(paths) == 0 && now == nil: // a later backup may have those paths again, or not exclude them
+		case len(paths) == 0 && now == nil && r.concerns(point): // an edit of the job may let it in again
 		case len(paths) == 0 || r.accepts || now != nil && (now.files || !now.unread && now.is(m)):
 			continue
 		case now != nil && now.unread || now == nil && (d.mounts[point] != nil || len(d.mounts) == 0):
@@ -182,9 +183,9 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 		}
 		keep[point] = keptMount{identity: m.Identity, volume: m.Volume}
 	}
-	if r.accepts {
-		r.summed.unsolved = slices.DeleteFunc(r.summed.unsolved, func(u *unsolved) bool { return len(d.under(u.folder)) > 0 })
-	}
+	r.summed.unsolved = slices.DeleteFunc(r.summed.unsolved, func(u *unsolved) bool {
+		return r.accepts && len(d.under(u.folder)) > 0 || !r.concerns(u.folder)
+	})
 	for _, sums := range r.summed.carried() {
 		if paths := d.under(string(sums.Folder)); len(paths) > 0 && len(d.mounts) > 0 {
 			late = append(late, paths...)
@@ -293,7 +294,9 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	for _, point := range points {
 		c.MoreMounts = append(c.MoreMounts, pointDigest(point)|uint64(mounts[point].identity&identityBits))
 	}
-	c.MoreMounts = append(c.MoreMounts, slices.Sorted(maps.Values(r.sought))...) // those of other paths
+	if r.carriesOthers {
+		c.MoreMounts = append(c.MoreMounts, slices.Sorted(maps.Values(r.sought))...)
+	}
 	c.MoreMounts = c.MoreMounts[:min(len(c.MoreMounts), most)]
 	r.disk.listPatterns(c, room)
 	c.StopsAtNamed = len(r.leftOut.paths) > 0 // before its size is taken
