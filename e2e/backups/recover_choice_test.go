@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func writePlan(t *testing.T, steps string, args ...any) string {
@@ -59,7 +58,7 @@ func TestF353_ANameThatARepeatHasSavedOnceCountsToo(t *testing.T) {
 	require.Equal(t, 2, c.Run("recover", plan).Code)
 }
 
-func TestKnownBug_F353_ARepeatWithAKeepLeavesNoSign(t *testing.T) {
+func TestF353_ARepeatWithAKeepCountsToo(t *testing.T) {
 	t.Parallel()
 	c := e2e.StartCluster(t)
 	for _, flags := range [][]string{nil, {"--once"}} {
@@ -67,8 +66,11 @@ func TestKnownBug_F353_ARepeatWithAKeepLeavesNoSign(t *testing.T) {
 			c.OK(slices.Concat([]string{"backup", "--source", "logs", "--keep", "30d", "--stdin-name", name}, flags, []string{"--", "echo", name})...)
 		}
 	}
-	result := c.Run("recover", writePlan(t, "{sources: logs, to: %s}", t.TempDir()))
-	knowntest.Expect(t, result.Code == 2, "a recovery does not pass one of two names that were saved once for both")
+	for _, site := range []string{"east", "west"} {
+		result := c.Run("recover", writePlan(t, "{sources: logs, to: %s}", t.TempDir()), "--site", site)
+		require.Equal(t, 2, result.Code)
+		require.Contains(t, result.Stderr, "saved with --once")
+	}
 }
 
 func TestF344_ARepeatTakesNoNewerBackupWhenItsOwnHasGone(t *testing.T) {

@@ -160,7 +160,7 @@ func changesOf(r rsm.Reader, b *Backup) *Backup {
 	changes := &Backup{
 		Sequence: b.Sequence, History: b.History, LastRefusal: b.LastRefusal, Gone: b.Gone.shared(), Reinstated: b.Reinstated,
 		Lock: b.Lock.remainder(r, Now(r)), Holds: b.Holds, Released: b.Released, ReplacedBy: b.ReplacedBy,
-		Keep: b.Keep.remainder(r, Now(r)), OpenEnded: b.OpenEnded, Object: b.Object,
+		Keep: b.Keep.remainder(r, Now(r)), OpenEnded: b.OpenEnded, Once: b.Once, Object: b.Object,
 	}
 	if b.Rejudged > 0 {
 		changes.copyMarks(b)
@@ -176,6 +176,7 @@ func (m *machine) level(b, theirs *Backup) {
 	own, other := standingOf(settled, false), standingOf(theirs, false)
 	forked := b.Reinstated == theirs.Reinstated && (own.forksFrom(other) || b.History != nil && !theirs.History.includes(own))
 	longer := b.Lock.GetUntil() > theirs.Lock.GetUntil() || m.keptLonger(b, theirs) || b.Object.amendedBeyond(theirs.Object) || b.Rejudged > theirs.Rejudged
+	longer = longer || b.Once && !theirs.Once
 	kept := b.Holds
 	if !forked {
 		kept = unaccountedHolds(settled, theirs)

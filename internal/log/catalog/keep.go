@@ -61,6 +61,7 @@ func (in *Intent) DateKeep(now *Moment, b *Backup) {
 
 // extendKeep enacts a KEEP. The backup must not be scheduled.
 func (m *machine) extendKeep(b *Backup, in *Intent) {
+	b.Once = b.Once || in.Once
 	b.OpenEnded = b.OpenEnded || (b.Keep == nil) != (in.Keep == nil)
 	if in.Keep != nil {
 		b.Keep = m.extendedBy(in, b.Keep, in.Keep)
@@ -75,6 +76,7 @@ func (m *machine) keptLonger(b, other *Backup) bool {
 
 // adoptKeep gives a backup the extensions of the other site's record. The backup must not be scheduled.
 func (m *machine) adoptKeep(b, theirs *Backup) {
+	b.Once = b.Once || theirs.Once
 	if m.keptLonger(theirs, b) {
 		m.extendKeep(b, &Intent{Keep: theirs.Keep})
 		b.OpenEnded = b.OpenEnded || theirs.OpenEnded

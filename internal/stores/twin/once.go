@@ -107,7 +107,9 @@ func (s *Service) extensions(b *catalog.Backup, u *catalog.Upload, date int64) (
 		return &catalog.Intent{Action: action, By: u.By, AtLeast: atLeast}
 	}
 	keepFor := func(span *api.Span) {
-		changes = append(changes, &Change{Id: b.Id, Intent: intent(catalog.Action_KEEP), Keep: span})
+		keep := intent(catalog.Action_KEEP)
+		keep.Once = !b.Independent && s.config.Peers.Map().Level() >= vault.LineLevel
+		changes = append(changes, &Change{Id: b.Id, Intent: keep, Keep: span})
 	}
 	if catalog.NewPeriod(date, u.Keep) != nil {
 		keepFor(u.Keep)
