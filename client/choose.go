@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/client/snapshot"
@@ -50,6 +51,42 @@ func (c *Client) Choose(ctx context.Context, options NewestOptions) (*Choice, er
 		return &Choice{Backup: newest, OthersUnknown: err}, nil //nolint:nilerr // the backup can be read all the same
 	}
 	return s.choose(ctx)
+}
+
+// backupsOfJob yields the backups of one source that NewestOptions.Job takes in, oldest first.
+func (c *Client) backupsOfJob(ctx context.Context, source, job string) iter.Seq2[*Listing, error] {
+	return func(yield func(*Listing, error) bool) {
+		s := &survey{c: c, options: NewestOptions{Source: source, Job: job}}
+		newest, err := c.newestOfAnyJob(ctx, s.options)
+		if err == nil {
+			err = s.read(ctx, newest)
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for _, l := range s.backups {
+			switch has, err := s.hasBackup(ctx, l); {
+			case err != nil:
+				yield(nil, err)
+				return
+			case has && !yield(l, nil):
+				return
+			}
+		}
+	}
+}
+
+// hasBackup reports whether a backup is of the job that options.Job stands for.
+func (s *survey) hasBackup(ctx context.Context, l *Listing) (bool, error) {
+	line := s.lines.Of(l)
+	switch {
+	case s.name != "":
+		return l.Job == s.name || l.Job == "" && line.Job == s.name, nil
+	case s.saved != "":
+		return s.takesIn(ctx, line)
+	}
+	return line == s.line, nil
 }
 
 // FirstWith returns the first of some backups that has all of some paths, or nil. It serves only for advice,

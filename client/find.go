@@ -20,7 +20,9 @@ const (
 // FindOptions adjust Find.
 type FindOptions struct {
 	// Source, if set, chooses the backups to search, as in ListOptions.
-	Source     string
+	Source string
+	// Job, if set, leaves out the backups of other jobs. It is read as in NewestOptions, and needs one source.
+	Job        string
 	IgnoreCase bool
 }
 
@@ -50,6 +52,10 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 	if err != nil {
 		return err
 	}
+	backups := c.list(ctx, chosen)
+	if options.Job != "" {
+		backups = c.backupsOfJob(ctx, options.Source, options.Job)
+	}
 	request := &api.FindRequest{Pattern: []byte(pattern), IgnoreCase: options.IgnoreCase, Source: chosen.Source, Nonce: rand.Uint64()}
 	var searches []*search
 	var weight uint64
@@ -61,7 +67,7 @@ func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, 
 		}
 		return err
 	}
-	for backup, err := range c.list(ctx, chosen) {
+	for backup, err := range backups {
 		if err != nil {
 			return err
 		}

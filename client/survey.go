@@ -201,7 +201,7 @@ func (s *survey) takesIn(ctx context.Context, line *Line) (_ bool, err error) {
 	if details == nil {
 		details, err = s.c.detailsOf(ctx, line.Last)
 	}
-	if KindOf(err) == Damaged { // who says what he wants needs nothing of a series that is lost
+	if KindOf(err) == Damaged { // a choice by what was saved needs nothing of a series that is lost
 		details, err = s.c.siblingDetails(ctx, s.backups, line.Last), nil
 	}
 	return err == nil && details != nil && details.names(s.saved), err

@@ -34,6 +34,7 @@ A first "/" may also stand for the source's root. It shows no content, and the c
 		},
 	}
 	command.Flags().StringVar(&options.Source, "source", "", "search only the backups of the source with this `NAME`, or of those that match it as a glob")
+	jobFlag(command, &options.Job)
 	// Gains matches in either case (not measured). Off, since names that differ in case can be different files. Turn it on when the spelling
 	// is unsure. It has no journal entry.
 	command.Flags().BoolVarP(&options.IgnoreCase, "ignore-case", "i", false, "take capital and small letters as the same")

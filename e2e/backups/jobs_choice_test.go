@@ -60,6 +60,8 @@ func TestZ7_LatestOfTwoJobsNamesBoth(t *testing.T) {
 		require.Equal(t, "notes", c.OK(of("cat", "latest", "notes/notes.txt", "--job", job)...), job)
 	}
 	require.Equal(t, "rows\n", c.OK(of("cat", "last-normal", "dump.sql", "--job", "dump.sql")...))
+	require.Contains(t, c.OK(of("find", "*", "--job", share)...), files)
+	require.NotContains(t, c.OK(of("find", "*", "--job", share)...), dump)
 	require.Empty(t, c.OK(of("diff", files, "latest", "--job", share)...))
 	require.Contains(t, c.OK(of("hold", "latest", "--job", share, "--name", "n", "--reason", "r")...), files)
 	require.Contains(t, c.OK(of("erase", "latest", "--job", "dump.sql", "--yes")...), dump)
