@@ -166,10 +166,14 @@ func (u *User) OK(args ...string) string {
 }
 
 // Fails runs a command that must exit with the code and one line on standard error, which it returns.
+// The note on which job "latest" has taken may come before that line.
 func (u *User) Fails(code int, args ...string) string {
 	u.T.Helper()
 	r := u.Run(args...)
 	require.Equal(u.T, code, r.Code, "lockvault %q: %s", args, r.Stderr)
+	if strings.HasPrefix(r.Stderr, "lockvault: taking ") {
+		_, r.Stderr, _ = strings.Cut(r.Stderr, "\n")
+	}
 	require.Equal(u.T, 1, strings.Count(r.Stderr, "\n"), "lockvault %q should say one line: %s", args, r.Stderr)
 	return r.Stderr
 }

@@ -190,7 +190,7 @@ func TestThePostgreSQLRecipeStopsAtAClonesWALAndAtAGap(t *testing.T) {
 	r.run("lockvault backup --config client.json --source wal-records --stdin-name " + segments[0] + " < clone/pg_wal/" + segments[0])
 	r.requireRecoveryStops("doubled", "stored with two contents")
 	r.Fails(3, "cat", "latest", segments[0], "--once", "--source", "wal-records")
-	r.OK("erase", "latest", "--source", "wal-records", "--yes")
+	r.OK("erase", "latest", "--job", segments[0], "--source", "wal-records", "--yes")
 
 	r.OK("erase", saved[len(saved)-3].ID, "--yes")
 	r.requireRecoveryStops("gap", "the WAL has a gap")
