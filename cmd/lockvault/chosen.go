@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -115,11 +117,15 @@ func (a *app) noteOtherJobs(chosen *client.Choice) {
 	if chosen.OthersUnknown != nil {
 		a.note("the source may have other jobs, which could not be listed: %v", chosen.OthersUnknown)
 	}
+	var besides []string
 	if len(chosen.Others) > 0 {
-		a.note("taking %s; the source has other jobs, which --job chooses: %s", chosen.Backup.Describe(), client.DescribeAll(chosen.Others))
+		besides = append(besides, "the source has other jobs, which --job chooses: "+client.DescribeAll(chosen.Others))
 	}
 	if l := chosen.Fuller; l != nil && !slices.Contains(chosen.Others, l) {
-		a.note("backup %s leaves out files that backup %s of %s may have", chosen.Backup.ID, l.ID, human.Time(l.Created))
+		besides = append(besides, fmt.Sprintf("it leaves out files that backup %s of %s may have", l.ID, human.Time(l.Created)))
+	}
+	if besides != nil {
+		a.note("taking %s; %s", chosen.Backup.Describe(), strings.Join(besides, "; "))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
@@ -323,6 +324,7 @@ func TestR17_AMountForWhichNoDigestHadRoomIsMissedAfterOtherBackups(t *testing.T
 		unmounts[i] = mountMemory(t, home(i))
 		writeFiles(t, home(i), map[string]string{"f": "1"})
 	}
+	g.layout.Settings.FormatLevel = uint32(vault.GuardLevel) // at which the parent is the source's last backup
 	for i := range count {
 		add(i)
 	}

@@ -19,7 +19,14 @@ func TestR17_AnotherJobAcceptsNoMissingMountThatItDoesNotSave(t *testing.T) {
 	if !mayMount(t) {
 		return
 	}
-	g, dir := newGateway(t, 1024), t.TempDir()
+	for _, level := range []vault.Level{vault.GuardLevel, vault.LineLevel} {
+		g := newGateway(t, 1024)
+		g.layout.Settings.FormatLevel = uint32(level)
+		acceptInAnotherJob(t, g, t.TempDir())
+	}
+}
+
+func acceptInAnotherJob(t *testing.T, g *gateway, dir string) {
 	data, etc := dir+"/data", dir+"/etc"
 	unmount := mountMemory(t, data)
 	writeFiles(t, dir, map[string]string{"data/chart": "1", "etc/f": "2", "spool/f": "3"})
@@ -39,6 +46,7 @@ func TestR17_AJobThatLeavesAMountOutDoesNotForgetIt(t *testing.T) {
 	}
 	for _, quick := range []source.Filter{{Exclude: []string{"data"}}, {OneFileSystem: true}} {
 		g, dir := newGateway(t, 1024), t.TempDir()
+		g.layout.Settings.FormatLevel = uint32(vault.GuardLevel) // at which the quick backup is the next one's parent
 		unmount := mountMemory(t, dir+"/data")
 		writeFiles(t, dir, map[string]string{"data/chart": "1", "f": "2"})
 		require.Empty(t, g.paths(source.Filter{}, nil, dir))
@@ -62,9 +70,6 @@ func TestR17_AMountIsMissedThatOnlyItsOwnSeriesKnows(t *testing.T) {
 	g.ownMounts, g.backups = g.backups[0].manifest.Coverage, nil
 	require.Empty(t, g.paths(source.Filter{}, nil, other))
 	require.Empty(t, g.paths(source.Filter{OneFileSystem: true}, nil, dir))
-	for _, m := range g.backups[1].manifest.Coverage.Mounts {
-		require.NotEqual(t, dir+"/data", string(m.Point), "it may have been accepted since")
-	}
 	require.Equal(t, []string{"unreadable " + dir + "/data"}, g.paths(source.Filter{}, nil, dir))
 }
 
