@@ -204,7 +204,11 @@ func (s *survey) takesIn(ctx context.Context, line *Line) (_ bool, err error) {
 	if KindOf(err) == Damaged { // a choice by what was saved needs nothing of a series that is lost
 		details, err = s.c.siblingDetails(ctx, s.backups, line.Last), nil
 	}
-	return err == nil && details != nil && details.names(s.saved), err
+	if err != nil || details == nil || !details.names(s.saved) {
+		return false, err
+	}
+	err = s.c.dropKeptTop(ctx, line.Last, details)
+	return err == nil && details.names(s.saved), err
 }
 
 // current returns the other lines that are recent and have not plainly been replaced, the newest first.
