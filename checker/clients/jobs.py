@@ -56,6 +56,7 @@ class Machine(Solo):
                 files.write(f"{self.top}/{n}/n", n)
                 followed = not self.run.stop.is_set() and self.set_paths([f"{self.top}/{n}"]) and self.run_job(n)
                 if not followed:
+                    self.order("run")  # if a site is away, the other must take this alone
                     break
         finally:
             agent.send_signal(signal.SIGTERM)

@@ -1,4 +1,4 @@
-"""What one site does while the other is away: parked backups, holds and revocations, which all exit 9.
+"""What one site does while the other is away: parked backups, holds, revocations and "job run", which all exit 9.
 
 Once the cluster is healthy again, History counts a parked backup as saved, and such a hold as standing at both sites.
 The other checks then apply to them as to any.
@@ -13,7 +13,8 @@ PROMPT = 7  # seconds: half of the time for which a client tries before it gives
 
 
 def may_act_alone(e: Event) -> bool:
-    return e["op"] in ("hold", "hold-source", "revoke") or "--park" in e["argv"]
+    asks_for_run = e["op"] == "job" and "run" in e["argv"]
+    return e["op"] in ("hold", "hold-source", "revoke") or asks_for_run or "--park" in e["argv"]
 
 
 def exits(h: History) -> None:

@@ -169,7 +169,7 @@ func (j *judge) steps() (steps []string) {
 	step(j.heldBack() > 0, `Have a compliance officer run "lockvault reinstate" for each backup that is held back.`)
 	for _, s := range j.Sites {
 		step(!s.Reachable, `Restore the power and the link of %s, and start its nodes. If it is destroyed, follow "A site is lost" in the runbook.`, s.Name)
-		step(!s.Reachable, `To keep backups at the other site meanwhile, give them --park: see "A site is away" in the runbook.`)
+		step(!s.Reachable, `Central jobs park their backups at the other site meanwhile. Give other backups --park: see "A site is away" in the runbook.`)
 		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)
 	}
 	step(j.oldDisks, `Mount the right disks in the cells that serve nothing. If neither site has them any more, see "lockvault site accept-old --help".`)

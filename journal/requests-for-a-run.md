@@ -1,0 +1,41 @@
+# Requests for a run
+
+## The problem
+
+`job run` took one name, needed both sites, and stood for good, so a rebuilt machine carried it out and became `latest` ([Z8](bugs/Z8-rebuilt-machine-carried-out-an-old-request.md)).
+A request should reach a pattern, work while a site is away, and run once. Agents of 0.7.0 know only one ID, which they obey whenever it is new to their state file.
+
+## Where it is kept
+
+These options were reasoned about, and only the chosen ones were built.
+
+| Option | Verdict |
+| --- | --- |
+| A record for each machine | A pattern may stand for 40,000, and the cluster has no list of them. |
+| A record for each request | A removed record stays for good, so a script that asks each hour would fill cell 0. |
+| **A record for each pattern** | Chosen. Both sites replace it, and one alone adds beside it. A machine hears only of the newest request that matches it, which is all that old agents can take. |
+
+Requests are ordered by a counter. By dates, one made under a slow clock would hide behind an older one.
+
+## Running once
+
+| Rule | What it leaves open |
+| --- | --- |
+| It expires after 12 hours | A server that is rebuilt the same day. |
+| It passes over later credentials | A machine that gets its old config back, or shares a credential. A certificate has its token's date, so the registry now also keeps the date of enrolment. |
+| It passes over an agent that has lost its state | An agent that the nodes have never heard of, which is right. |
+
+All three apply. The nodes see a loss of state for themselves: an agent that named its jobs at its last call names none. That needs nothing new of the agent, so it covers those of 0.7.0.
+A node that gets such a call first asks the others, since its copy of their rosters may be five seconds old. The agent is told the spent ID, so a new one refuses it from any node. One of 0.7.0 that changes node within those seconds can still be given it.
+
+Our first rule was that an agent takes no request older than its state. It would have ignored `job run` followed by starting the agent, which is how people try a job.
+So a first agent takes any request that stands. After a loss of state, it takes one that is under a minute old and that no agent was given.
+
+A credential that was dated by a fast clock would miss the next request. So a request takes the date of the newest credential, if that is up to an hour ahead.
+
+## One site
+
+It exits 9, as a hold does, since machines that reach only the other site hear nothing until the link is back.
+A site that has restarted alone cannot vouch for its jobs, and used to refuse agents. It now passes requests on and sends no jobs. An agent of 0.7.0 would take that for the removal of all, so it is still refused there.
+
+A job parks by default because the nodes set `park` in the orders. So stored jobs and old agents follow, and no record is rewritten.
