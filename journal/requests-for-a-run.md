@@ -26,7 +26,10 @@ Requests are ordered by a counter. By dates, one made under a slow clock would h
 | It passes over an agent that has lost its state | An agent that the nodes have never heard of, which is right. |
 
 All three apply. The nodes see a loss of state for themselves: an agent that named its jobs at its last call names none. That needs nothing new of the agent, so it covers those of 0.7.0.
-A node that gets such a call first asks the others, since its copy of their rosters may be five seconds old. The agent is told the spent ID, so a new one refuses it from any node. One of 0.7.0 that changes node within those seconds can still be given it.
+A node that gets such a call first asks the others, since its copy of their rosters may be five seconds old.
+
+We guessed that this was enough, since an agent mostly calls one node. In a trial with the real agent of 0.7.0, its third call got the spent request from a node that had yet to copy the news.
+So the node now has the others copy it before it answers. A new agent is also told the spent ID. What is left is an agent of 0.7.0 that loses its state and then changes site while the link is cut.
 
 Our first rule was that an agent takes no request older than its state. It would have ignored `job run` followed by starting the agent, which is how people try a job.
 So a first agent takes any request that stands. After a loss of state, it takes one that is under a minute old and that no agent was given.

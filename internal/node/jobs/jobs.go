@@ -69,6 +69,7 @@ func Register(config Config) (keepRoster func(context.Context)) {
 	api.CheckIn.Handle(s.Server, s.checkIn)
 	api.ListMachines.Handle(s.Server, s.listMachines)
 	rosterCall.Handle(s.Server, s.serveRoster)
+	catchUpCall.Handle(s.Server, s.serveCatchUp)
 	return func(ctx context.Context) {
 		var copying sync.WaitGroup
 		if s.Peers.Self().Cell == 0 {

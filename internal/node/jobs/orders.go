@@ -52,13 +52,15 @@ func (s *service) checkIn(ctx context.Context, from *vault.Identity, said *api.M
 			c.jobs = append(c.jobs, job)
 		}
 	}
-	if len(said.Jobs) == 0 && len(c.jobs) > 0 && c.level >= vault.LineLevel { // another node may have heard it a moment ago, with its state
-		asked := time.Now()
-		for _, m := range s.gather(ctx, &api.MachinesRequest{Sources: said.Source}).Machines {
-			s.roster.takeCopy(m, asked)
-		}
+	// An agent may call another node each time, sooner than the nodes copy each other. That matters only if it has lost its state.
+	isFresh := c.level >= vault.LineLevel && len(said.Jobs) == 0 && slices.ContainsFunc(c.jobs, c.canRun)
+	if isFresh {
+		s.catchUpOn(ctx, said.Source)
 	}
 	reply := s.roster.answer(c)
+	if isFresh && len(reply.Spent) > 0 {
+		s.spread(ctx, said.Source)
+	}
 	switch {
 	case !compared:
 		reply.Jobs, reply.KeepJobs = nil, true

@@ -29,6 +29,8 @@ type call struct {
 	date  int64
 }
 
+func (c call) canRun(job *api.Job) bool { return !job.NeedsNewAgent() || !api.IsOldAgent(c.said.Release) }
+
 // answer keeps what a machine says of the jobs that it has, and returns its orders.
 func (r *roster) answer(c call) *api.Orders {
 	r.mu.Lock()
@@ -36,7 +38,7 @@ func (r *roster) answer(c call) *api.Orders {
 	last, _ := r.bySource.Get(c.said.Source)
 	kept, orders := &api.Machine{Source: strings.Clone(c.said.Source), Release: strings.Clone(c.said.Release)}, new(api.Orders)
 	for _, job := range c.jobs {
-		if job.NeedsNewAgent() && api.IsOldAgent(c.said.Release) {
+		if !c.canRun(job) {
 			kept.Jobs = append(kept.Jobs, &api.JobState{Job: job.Name, Cause: api.CauseOldAgent})
 			continue
 		}

@@ -140,17 +140,27 @@ func (s *service) keepers() []*site.Node {
 	return slices.Concat(s.Peers.Map().Members(0, 0), s.Peers.Map().Members(1, 0))
 }
 
-// gather asks all of cell 0, at both sites. The agents of a node that does not answer turn to another.
-func (s *service) gather(ctx context.Context, request *api.MachinesRequest) *api.Machines {
+// askKeepers calls all of cell 0 at once, at both sites, and does not wait long for any.
+func (s *service) askKeepers(ctx context.Context, ask func(context.Context, wire.Caller)) {
 	ctx, cancel := context.WithTimeout(ctx, rosterPatience)
 	defer cancel()
-	nodes := s.keepers()
-	pages := make([]*api.Machines, len(nodes))
 	var all sync.WaitGroup
-	for i, n := range nodes {
-		all.Go(func() { pages[i], _ = rosterCall.Call(ctx, s.Peers.Node(n.NodeID()), request) })
+	for _, n := range s.keepers() {
+		all.Go(func() { ask(ctx, s.Peers.Node(n.NodeID())) })
 	}
 	all.Wait()
+}
+
+// gather merges what the nodes know. The agents of one that does not answer turn to another.
+func (s *service) gather(ctx context.Context, request *api.MachinesRequest) *api.Machines {
+	var mu sync.Mutex
+	var pages []*api.Machines
+	s.askKeepers(ctx, func(ctx context.Context, node wire.Caller) {
+		page, _ := rosterCall.Call(ctx, node, request)
+		mu.Lock()
+		defer mu.Unlock()
+		pages = append(pages, page)
+	})
 	return merge(pages)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // An agent that has stopped must be reported even if the node that it called is lost. So each node of cell 0 asks the others,
@@ -77,6 +78,33 @@ func (s *service) copyRoster(ctx context.Context, from vault.NodeID, c *copier) 
 	if c.last = began; whole {
 		c.lastWhole = began
 	}
+}
+
+// catchUpCall has a node copy the caller's report of the sources that it names, at once. Level 4.
+var catchUpCall = wire.NewMethod[api.MachinesRequest, api.Empty]("jobs.catch-up", vault.RoleNode, wire.AnyMember)
+
+// catchUpOn takes the latest report of a machine that any node has.
+func (s *service) catchUpOn(ctx context.Context, source string) {
+	asked := time.Now()
+	for _, m := range s.gather(ctx, &api.MachinesRequest{Sources: source}).Machines {
+		s.roster.takeCopy(m, asked)
+	}
+}
+
+// spread returns once the nodes that answer have this one's report of a machine. The others copy it later.
+func (s *service) spread(ctx context.Context, source string) {
+	s.askKeepers(ctx, func(ctx context.Context, node wire.Caller) {
+		_, _ = catchUpCall.Call(ctx, node, &api.MachinesRequest{Sources: source})
+	})
+}
+
+func (s *service) serveCatchUp(ctx context.Context, from *vault.Identity, request *api.MachinesRequest) (*api.Empty, error) {
+	asked := time.Now()
+	page, err := rosterCall.Call(ctx, s.Peers.Node(from.Node), request)
+	for _, m := range page.GetMachines() {
+		s.roster.takeCopy(m, asked)
+	}
+	return new(api.Empty), err
 }
 
 // takeCopy dates another node's word from when it was asked for, so that copying never makes it seem fresher.

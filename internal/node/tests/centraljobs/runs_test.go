@@ -113,7 +113,7 @@ func TestZ8_ARequestPassesOverAMachineThatHasLostItsState(t *testing.T) {
 				m.said.Release = release
 				require.NoError(t, admin.SetJob(c.Ctx, filesJob()))
 				carriedOut := ask(t, admin, "db")
-				time.Sleep(time.Hour)
+				time.Sleep(2 * time.Minute)
 				require.Equal(t, carriedOut, m.request(), "it is the machine's first agent")
 				m.loseState()
 				require.Equal(t, carriedOut, m.request(), "the answer was lost")
@@ -122,10 +122,14 @@ func TestZ8_ARequestPassesOverAMachineThatHasLostItsState(t *testing.T) {
 				require.Equal(t, carriedOut, m.request())
 				m.loseState()
 				m.to = c.Client("west") // whose nodes have yet to copy the last call
-				require.Equal(t, []string{"", ""}, []string{m.request(), m.request()})
+				require.Empty(t, m.request())
+				m.to = c.Client("east") // and those this one
+				orders, err := m.to.CheckIn(c.Ctx, m.said)
+				require.NoError(t, err)
+				require.Empty(t, orders.Run)
 
 				ask(t, admin, "db") // while the machine is down
-				time.Sleep(5 * time.Minute)
+				time.Sleep(2 * time.Minute)
 				m.loseState()
 				require.Equal(t, []string{"", ""}, []string{m.request(), m.request()})
 				time.Sleep(10 * time.Second)
