@@ -29,7 +29,9 @@ type call struct {
 	date  int64
 }
 
-func (c call) canRun(job *api.Job) bool { return !job.NeedsNewAgent() || !api.IsOldAgent(c.said.Release) }
+func (c call) canRun(job *api.Job) bool {
+	return !job.NeedsNewAgent() || !api.IsOldAgent(c.said.Release)
+}
 
 // answer keeps what a machine says of the jobs that it has, and returns its orders.
 func (r *roster) answer(c call) *api.Orders {
