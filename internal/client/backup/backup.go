@@ -223,6 +223,7 @@ func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadPar
 	if r.parent = newParent(r, begun); r.review != nil {
 		r.expectMounts()
 	}
+	r.unread.parentRoot = begun.ParentManifest.GetRoot()
 	r.sender.init(r)
 	r.treeStore.run, r.last.run = r, r
 	r.builder, r.content = tree.NewBuilder(&r.treeStore), tree.NewContentWriter(&r.treeStore)

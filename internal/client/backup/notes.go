@@ -103,7 +103,7 @@ func (r *run) record(n *source.Node) error {
 		r.review.Vanished(n.Path)
 	} else if note.Kind != 0 {
 		r.tell(note)
-		r.unread.add(n, note.Kind)
+		r.noteUnread(n, note.Kind)
 	}
 	if r.review != nil {
 		r.review.Add(n)

@@ -119,6 +119,22 @@ func (r *Reader) Under(path string) iter.Seq2[*Entry, error] {
 	}
 }
 
+// FirstWorthKeeping returns the first file at or under a path that a later backup, which could not read that path, would
+// lack. It is nil if there is none. If that backup has the file torn, a torn one here is no better.
+func (r *Reader) FirstWorthKeeping(path string, torn bool) (*Entry, error) {
+	for entry, err := range r.Under(path) {
+		switch {
+		case vault.KindOf(err) == vault.NotFound:
+		case err != nil:
+			return nil, err
+		case entry.Kind == Dir, entry.Torn && torn, entry.Path == Join(path, "CACHEDIR.TAG"): // a cache that is skipped keeps its tag
+		default:
+			return entry, nil
+		}
+	}
+	return nil, nil
+}
+
 // FirstChunk returns the key of the first chunk of one of the tree's files, which is zero if it has none.
 func (r *Reader) FirstChunk(e *Entry) (key vault.ChunkKey, err error) {
 	for content := e.Content; err == nil; {

@@ -7,8 +7,11 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// Unshared visits, in order, the entries of a stored tree that are in no shared node.
+// Unshared visits, in order, the entries of a tree that are in no shared node.
 func (t Surveyed) Unshared(ctx context.Context, shared func(vault.Ref) bool, visit func(*Entry) error) error {
+	if t.Draft != nil {
+		return t.unsharedUnder(ctx, &node{entries: t.Draft.entries}, shared, visit)
+	}
 	root, err := loadRoot(ctx, t.Fetch, t.Root)
 	if err != nil {
 		return err

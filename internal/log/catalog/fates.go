@@ -114,7 +114,7 @@ func (b *Backup) facts(r rsm.Reader) policy.Backup {
 		Strand: b.Strand, Site: b.ID().Home(), Leeway: time.Duration(b.Placing.GetLeeway()) * time.Millisecond,
 		Omits: b.Omits(), OmitsUnknown: !b.Tracked, Lacks: b.Lacks, ReplacedSince: dateIfAny(b.Churn.ReplacedSince()),
 		SeriesRest: b.SeriesRest, Unidentified: b.awaitsIdentity(), Stream: len(b.NameHash) > 0, NamedDay: b.NamedDay, Filters: b.Filters,
-		Doubtful: b.Suspect && b.Place != nil, Cut: dateIfAny(b.Place.GetComparedWith()), Previous: dateIfAny(b.Place.GetPrevious()),
+		Doubtful: b.Doubtful, Cut: dateIfAny(b.Place.GetComparedWith()), Previous: dateIfAny(b.Place.GetPrevious()),
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.
 		Unsound: b.Damaged || b.Unconfirmed || b.Original(r) != nil,
 	}

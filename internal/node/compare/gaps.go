@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -55,12 +54,6 @@ func (s *Service) unread(n Newcomer) unreadPaths {
 	return unread
 }
 
-// isVague reports whether the backup may not have named all that it could not read. Clients up to 0.6.0 do not say.
-func (n Newcomer) isVague(gaps policy.Omissions) bool {
-	c := n.Manifest.Coverage
-	return n.Manifest.MoreUnread || len(gaps) > 0 && c != nil && c.Switches == nil
-}
-
 func (u unreadPaths) tags() (tags policy.Omissions) {
 	for _, p := range u {
 		tags = append(tags, p.tag)
@@ -93,12 +86,15 @@ func lossesAmong(ctx context.Context, n Newcomer, unread unreadPaths, earlier []
 	if len(l.lacks) > mostGaps/2 { // so do many that stay unread, which leaves the room to each night's
 		l.gaps, l.lacks = append(l.gaps, l.lacks[:standingTags]...), nil
 	}
+	if lacks = slices.Concat(l.smallFiles, l.torn, l.lacks, l.stillTorn); len(lacks) > mostGaps {
+		// So do too many for a record. Once that one is saved whole, the others are sought in the fuller backups again.
+		l.gaps, lacks = append(l.gaps, lacks[0]), nil
+	}
 	slices.Sort(l.gaps)
-	for ; len(l.gaps) > mostGaps; l.gaps = l.gaps[:len(l.gaps)-1] { // the last tag changes with any of the rest
+	for l.gaps = slices.Compact(l.gaps); len(l.gaps) > mostGaps; l.gaps = l.gaps[:len(l.gaps)-1] { // the last tag changes with any of the rest
 		l.gaps[mostGaps-1] += l.gaps[len(l.gaps)-1]
 	}
-	lacks = slices.Concat(l.lacks, l.stillTorn, l.smallFiles, l.torn)
-	return l.gaps, lacks[:min(len(lacks), mostGaps)], nil
+	return l.gaps, lacks, nil
 }
 
 // carryOn takes over a tag that an earlier backup has, and reports whether one does.
@@ -149,23 +145,16 @@ func (l *losses) weigh(reader *tree.Reader, path string) error {
 	if !isOpen {
 		return nil
 	}
-	for entry, err := range reader.Under(path) {
-		switch {
-		case vault.KindOf(err) == vault.NotFound:
-			continue
-		case err != nil:
-			return err
-		case entry.Kind == tree.Dir, entry.Torn && p.torn, entry.Path == tree.Join(path, "CACHEDIR.TAG"): // a cache that is skipped keeps its tag
-			continue
-		case p.torn:
-			l.torn = append(l.torn, p.tag)
-		case entry.Path == path && entry.Size < policy.LeastBytes:
-			l.smallFiles = append(l.smallFiles, p.tag)
-		default:
-			l.gaps = append(l.gaps, p.tag)
-		}
-		delete(l.open, digest)
-		break
+	switch entry, err := reader.FirstWorthKeeping(path, p.torn); {
+	case entry == nil:
+		return err
+	case p.torn:
+		l.torn = append(l.torn, p.tag)
+	case entry.Path == path && entry.Size < policy.LeastBytes:
+		l.smallFiles = append(l.smallFiles, p.tag)
+	default:
+		l.gaps = append(l.gaps, p.tag)
 	}
+	delete(l.open, digest)
 	return nil
 }

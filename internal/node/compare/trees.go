@@ -32,7 +32,7 @@ func (e emptiedError) Error() string { return e.refusal.Error() }
 func (s *Service) compareWith(ctx context.Context, p pairing) (catalog.Comparison, error) {
 	unread := s.unread(p.Newcomer)
 	state, release := s.Log.Snapshot()
-	fuller := catalog.FullerThan(state, p.last, slices.Concat(p.last.Filters, unread.tags()), p.stored.GetChurn().GetUnusual())
+	fuller := catalog.FullerThan(state, p.last, slices.Concat(p.last.Filters, unread.tags(), p.carriedOn(p.last)), p.stored.GetChurn().GetUnusual())
 	release()
 	compared, err := s.compareWithAll(ctx, p, unread, fuller)
 	if err != nil && refusalIn(err) == nil && len(fuller) > 0 {
@@ -120,6 +120,7 @@ func (s *Service) findLosses(ctx context.Context, p pairing, unread unreadPaths,
 	if p.last.Series != p.Line.Series {
 		earlier = nil
 	}
+	replaced := slices.Clone(earlier[:min(len(earlier), 1)])
 	if len(unread) > 0 {
 		for _, record := range s.displaced(p) {
 			b, err := s.openWhole(ctx, record)
@@ -127,11 +128,14 @@ func (s *Service) findLosses(ctx context.Context, p pairing, unread unreadPaths,
 				c.Suspect = true
 				continue
 			}
-			earlier = append(slices.Clip(earlier), b)
+			earlier, replaced = append(slices.Clip(earlier), b), append(replaced, b)
 		}
 	}
-	c.Gaps, c.Lacks, err = lossesAmong(ctx, p.Newcomer, unread, earlier)
+	if c.Gaps, c.Lacks, err = lossesAmong(ctx, p.Newcomer, unread, earlier); err != nil || len(replaced) == 0 {
+		return err
+	}
 	c.Vague = p.isVague(c.Gaps)
+	c.Gaps, err = s.withBlindGap(ctx, p, unread, c.Gaps, replaced)
 	return err
 }
 

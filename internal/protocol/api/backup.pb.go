@@ -694,9 +694,11 @@ type Manifest struct {
 	// Level 3: a PathDigest for each path that is torn, with TornBit, and for each unread one that the coverage does not list.
 	Unread []uint64 `protobuf:"fixed64,821,rep,packed,name=unread,proto3" json:"unread,omitempty"`
 	// Some of those had no room.
-	MoreUnread    bool `protobuf:"varint,822,opt,name=more_unread,json=moreUnread,proto3" json:"more_unread,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoreUnread bool `protobuf:"varint,822,opt,name=more_unread,json=moreUnread,proto3" json:"more_unread,omitempty"`
+	// Level 4, with more_unread: the ID, as text, of a backup that has none of those without room. That is the parent, or none.
+	UnlistedAbsentFrom string `protobuf:"bytes,1000,opt,name=unlisted_absent_from,json=unlistedAbsentFrom,proto3" json:"unlisted_absent_from,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -804,6 +806,13 @@ func (x *Manifest) GetMoreUnread() bool {
 		return x.MoreUnread
 	}
 	return false
+}
+
+func (x *Manifest) GetUnlistedAbsentFrom() string {
+	if x != nil {
+		return x.UnlistedAbsentFrom
+	}
+	return ""
 }
 
 // Coverage says what a backup of paths has left out, and which mounts it has files from.
@@ -1518,7 +1527,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
 	"\asources\x18\x05 \x01(\tR\asources\x12\x1b\n" +
-	"\bdistinct\x18\xc8\x06 \x01(\bR\bdistinct\"\xde\x03\n" +
+	"\bdistinct\x18\xc8\x06 \x01(\bR\bdistinct\"\x91\x04\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +
@@ -1534,7 +1543,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06object\x18\xea\x03 \x01(\v2\x15.lockvault.api.ObjectR\x06object\x12\x17\n" +
 	"\x06unread\x18\xb5\x06 \x03(\x06R\x06unread\x12 \n" +
 	"\vmore_unread\x18\xb6\x06 \x01(\bR\n" +
-	"moreUnread\x1a9\n" +
+	"moreUnread\x121\n" +
+	"\x14unlisted_absent_from\x18\xe8\a \x01(\tR\x12unlistedAbsentFrom\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x05\n" +

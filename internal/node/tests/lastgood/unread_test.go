@@ -13,8 +13,9 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -123,7 +124,7 @@ func TestR17_AGapCountsHoweverManyThereAreAlready(t *testing.T) {
 	})
 }
 
-func TestKnownBug_F205_AGapThatTheClientDoesNotListIsHiddenInItsFolder(t *testing.T) {
+func TestF205_AGapThatAnOldClientDoesNotListKeepsTheLastCopy(t *testing.T) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		h, done := nodetest.Office{T: t, Client: c.Client(""), Cluster: c.Cluster, Ctx: t.Context()}.ByHand(nodetest.MachineNamed("ward"))
 		defer done()
@@ -143,9 +144,113 @@ func TestKnownBug_F205_AGapThatTheClientDoesNotListIsHiddenInItsFolder(t *testin
 		}
 		save("srv/own", "srv/share")
 		good := save("srv/own", "srv/share")
+		lacking := save("srv/own")
 		save("srv/own")
-		age, expires := expiringAt(c, nodetest.East, "ward")[good]
-		require.False(t, expires && age < policy.AlarmWindow)
-		knowntest.Expect(t, !expires, "the last backup with the share stays")
+		require.NotContains(t, expiringAt(c, nodetest.East, "ward"), good)
+		require.Contains(t, expiringAt(c, nodetest.East, "ward"), lacking)
 	})
+}
+
+// crowded is a machine with more unreadable files than a manifest can list. Their names come before all others.
+type crowded struct{ client.FS }
+
+func (m crowded) ReadDir(folder string) ([]client.FileInfo, error) {
+	if folder != "-" {
+		infos, err := m.FS.ReadDir(folder)
+		if folder == "" {
+			infos = append([]client.FileInfo{{Name: "-", Mode: fs.ModeDir}}, infos...)
+		}
+		return infos, err
+	}
+	infos := make([]client.FileInfo, 4200)
+	for i := range infos {
+		infos[i] = client.FileInfo{Name: fmt.Sprintf("%05d", i), Size: 1}
+	}
+	return infos, nil
+}
+
+func (m crowded) Open(file string) (io.ReaderAt, error) {
+	if strings.HasPrefix(file, "-/") {
+		return nil, fs.ErrPermission
+	}
+	return m.FS.Open(file)
+}
+
+func TestF205_TheLastCopyOfAFileStaysHoweverManyOthersAreUnread(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		many := crowded{chartsFrom(0, 40)}
+		good := troubled{FS: many}.save(c)
+		m := troubled{FS: many, unread: []string{"00007"}}
+		m.save(c)
+		lacking := m.save(c)
+		m.save(c)
+		require.NotContains(t, expiringAt(c, nodetest.East, "ward"), good)
+		require.Contains(t, expiringAt(c, nodetest.East, "ward"), lacking)
+
+		troubled{FS: many.FS, unread: m.unread}.save(c)
+		require.NotContains(t, expiringAt(c, nodetest.East, "ward"), good, "the file is listed now, and still unread")
+		troubled{FS: many.FS}.save(c)
+		require.Contains(t, expiringAt(c, nodetest.East, "ward"), good)
+	})
+}
+
+// recovered is a crowded machine on which all of those files can be read.
+type recovered struct{ crowded }
+
+func (m recovered) Open(file string) (io.ReaderAt, error) {
+	if strings.HasPrefix(file, "-/") {
+		return strings.NewReader("x"), nil
+	}
+	return m.crowded.Open(file)
+}
+
+func TestF205_ABackupThatHasNoRoomToListWhatItsParentHasGetsAGapOfItsOwn(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		many := crowded{chartsFrom(0, 40)}
+		troubled{FS: recovered{many}}.save(c)
+		id := troubled{FS: many}.save(c)
+		c.ViewCurrent(c.At(nodetest.West)[0], func(r rsm.Reader) {
+			require.Less(t, slices.Min(catalog.GetBackup(r, id).Gaps), uint32(1<<20), "the tag of a blind gap")
+		})
+		troubled{FS: many}.save(c)
+		lacking := troubled{FS: many}.save(c)
+		troubled{FS: many}.save(c)
+		require.Contains(t, expiringAt(c, nodetest.East, "ward"), lacking, "later ones carry it, and make no new one")
+	})
+}
+
+func TestF205_DeletedAndTornFilesPinNoBackupOfAMachineWithManyUnreadFiles(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		var ids []client.BackupID
+		for night := range 6 {
+			m := troubled{FS: crowded{chartsFrom(0, 100+30*(night%2))}, torn: []string{fmt.Sprintf("%05d", 1+night)}}
+			ids = append(ids, m.save(c))
+		}
+		for _, id := range ids[:4] {
+			require.Contains(t, expiringAt(c, nodetest.East, "ward"), id)
+		}
+	})
+}
+
+func TestF205_TheLastWholeCopyStaysOfMoreTornFilesThanARecordHasRoomFor(t *testing.T) {
+	for _, last := range []int{1, 200, 450} { // tags are keyed, so no test knows which a record would leave out
+		t.Run(fmt.Sprint(last), func(t *testing.T) {
+			nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+				m := troubled{FS: chartsFrom(0, 1000)}
+				good := m.save(c)
+				for i := range 700 {
+					m.torn = append(m.torn, fmt.Sprintf("%05d", 1+i))
+				}
+				torn := m.save(c)
+				m.save(c)
+				require.Contains(t, expiringAt(c, nodetest.East, "ward"), torn)
+				m.torn = m.torn[last : last+1]
+				m.save(c)
+				require.NotContains(t, expiringAt(c, nodetest.East, "ward"), good)
+				m.torn = nil
+				m.save(c)
+				require.Contains(t, expiringAt(c, nodetest.East, "ward"), good)
+			})
+		})
+	}
 }
