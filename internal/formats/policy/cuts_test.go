@@ -41,7 +41,9 @@ func (w *ward) has(date time.Time) bool {
 
 const dumpJob, quickJob, fullJob = 0, 1, 2
 
-func ranAt(night, job int) time.Time { return march.AddDate(0, 0, night).Add(time.Duration(job) * time.Hour) }
+func ranAt(night, job int) time.Time {
+	return march.AddDate(0, 0, night).Add(time.Duration(job) * time.Hour)
+}
 
 // nights runs a dump, a quick job and a full one each night. Only the full one's backup gets marks, on the night of the attack.
 func nights(t *testing.T, r *Rules, count, attack int, marks Backup, check func(w *ward, night int)) *ward {

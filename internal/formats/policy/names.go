@@ -47,7 +47,9 @@ func isStart(date time.Time, written string, started time.Time) bool {
 // It leaves out the run's own date, so that "db-2027-01-08.sql" continues "db-2027-01-07.sql".
 // now is the servers' time. started is when the run began, by the client's clock and in its zone.
 func SeriesName(paths [][]byte, now, started time.Time) []byte {
-	return undatedName(paths, now, func(date time.Time, digits string) bool { return isMarkedAsTime(digits) || isStart(date, digits, started) })
+	return undatedName(paths, now, func(date time.Time, digits string) bool {
+		return isMarkedAsTime(digits) || isStart(date, digits, started)
+	})
 }
 
 // StrandName is SeriesName without its guess: it leaves out only the digits that are surely a time of day.
