@@ -30,7 +30,7 @@ func (n Newcomer) isVague(gaps policy.Omissions) bool {
 	return n.Manifest.MoreUnread || len(gaps) > 0 && n.mayHide()
 }
 
-// carriedOn returns the blind gap that the backup takes over from the last, if any.
+// carriedOn returns the blind gap that the backup may take over from the last, if any.
 func (n Newcomer) carriedOn(last *catalog.Backup) policy.Omissions {
 	if !n.mayHide() {
 		return nil
@@ -42,8 +42,11 @@ func (n Newcomer) carriedOn(last *catalog.Backup) policy.Omissions {
 func (s *Service) withBlindGap(
 	ctx context.Context, p pairing, unread unreadPaths, gaps policy.Omissions, replaced []*openBackup,
 ) (policy.Omissions, error) {
-	for i := 0; i < len(replaced) && p.isVague(gaps); i++ {
-		switch hides, err := s.mayHideFrom(ctx, p.Newcomer, unread, gaps, replaced[i]); {
+	if !p.isVague(gaps) {
+		return gaps, nil
+	}
+	for _, b := range replaced {
+		switch hides, err := s.mayHideFrom(ctx, p.Newcomer, unread, gaps, b); {
 		case err != nil:
 			return nil, err
 		case hides:
