@@ -1,6 +1,6 @@
 # F119: Among very many unreadable files, a missing share made no gap
 
-Fixed. It needs level 3 and a new client. [F205](F205-unlisted-gap-is-hidden.md) is what it leaves.
+Fixed. It needs level 3 and a new client. [F205](F205-unlisted-gap-is-hidden.md) is what it left.
 
 **Found by** a tester of the fixes (a model).
 
