@@ -119,6 +119,10 @@ type BackupOptions struct {
 	// It gains reading a thirtieth of the files after a restart, and not all. It is off, since a write to the unmounted disk
 	// leaves no trace. Turn it on where nothing else can reach the disk. See journal/bugs/I8-unchanged-without-proof.md.
 	TrustRestarts bool
+	// TrustSyncs takes files that are written while a Snapshot of btrfs is taken as they would be after a power cut, and not as torn.
+	// It gains a complete backup of a running database. It is off, since files that are written without a sync may then disagree.
+	// Turn it on where each busy file's program survives a power cut. See journal/bugs/F333-busy-files-in-a-btrfs-snapshot.md.
+	TrustSyncs bool
 	// TrustBitmap lets a ChangedImage use a bitmap whose name lacks the last backup's ID.
 	// It gains reading only the dirty ranges. It is off, since a clone in the disk's place would get the other disk's bytes.
 	// Turn it on if bitmaps cannot be named after backups, and disks are never exchanged. See journal/bugs/N37-bitmap-of-a-clone.md.
@@ -172,7 +176,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
 		Once: options.Once, Park: options.Park, Progress: options.Progress, Note: options.Note, FileSaved: options.FileSaved,
 	}
-	input, removeSnapshot, err := input.taken(options.Note)
+	input, removeSnapshot, err := input.taken(job, options.TrustSyncs)
 	if err != nil {
 		return nil, err
 	}

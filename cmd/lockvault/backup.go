@@ -103,6 +103,7 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed")
 	// Gains reading only the dirty ranges. Off, since a clone in the disk's place would get the other disk's bytes. Turn it on
 	// for a remote server whose bitmaps cannot be named after backups. See journal/bugs/I3-disk-no-longer-in-use.md.
+	flags.BoolVar(&f.TrustSyncs, "trust-syncs", false, "with --snapshot on btrfs, trust that programs which write meanwhile survive a power cut, as databases do")
 	flags.BoolVar(&f.TrustBitmap, "trust-bitmap", false, "use the dirty bitmap, though its name lacks the ID that --since gives")
 	trustRestartsFlag(command, &f.TrustRestarts)
 	// Gains reading a thirtieth of a share's unchanged files, and not all. Off, since a file server can show the

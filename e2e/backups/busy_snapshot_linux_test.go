@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 const counterFiles, busyBackups = 8, 5
@@ -45,9 +46,8 @@ func (m machine) countInFiles() *atomic.Uint64 {
 	return &written
 }
 
-// savedCounters makes a backup with --snapshot, and returns the numbers that it holds.
+// savedCounters restores the last backup, and returns the numbers that it holds.
 func (m machine) savedCounters() (counters []uint64) {
-	m.OK(append(m.backup("m/srv"), "--snapshot")...)
 	m.sh(`rm -rf out/restored`)
 	m.OK(m.restore("out/restored")...)
 	for i := range counterFiles {
@@ -61,18 +61,53 @@ func TestF333_ASnapshotHoldsWhatWasWrittenBeforeTheBackupBegan(t *testing.T) {
 	written := m.countInFiles()
 	for range busyBackups {
 		before := written.Load()
+		m.OK(append(m.backup("m/srv"), "--snapshot", "--trust-syncs")...)
 		require.GreaterOrEqual(t, slices.Min(m.savedCounters()), before)
 	}
 }
 
-func TestKnownBug_F333_BusyFilesInABtrfsSnapshotAreOfDifferentMoments(t *testing.T) {
-	m := newMachine(t, e2e.StartCluster(t), newBtrfs)
+func TestF333_ABtrfsSnapshotIsOfOneMomentOrNamesItsBusyFiles(t *testing.T) {
+	m := newMachine(t, e2e.StartCluster(t), newBtrfs+`echo still >m/srv/quiet`)
 	m.countInFiles()
-	oneMoment := true
 	for range busyBackups {
+		made := m.Run(append(m.backup("m/srv"), "--snapshot")...)
+		require.NotContains(t, made.Stderr, "quiet")
+		if strings.Contains(made.Stderr, "--trust-syncs") {
+			require.Equal(t, 7, made.Code, made.Stderr)
+			require.Contains(t, m.OK("ls", "latest", "--json", "--source", m.source()), `"torn"`)
+			continue
+		}
+		require.Zero(t, made.Code, made.Stderr)
 		counters := m.savedCounters()
 		slices.Reverse(counters)
-		oneMoment = oneMoment && slices.IsSorted(counters) && counters[counterFiles-1]-counters[0] <= 1
+		require.True(t, slices.IsSorted(counters) && counters[counterFiles-1]-counters[0] <= 1, counters)
 	}
-	knowntest.Expect(t, oneMoment, "a backup of a snapshot holds every file as it was at one moment")
+	require.Zero(t, m.snapshots())
+}
+
+// A stand-in for the btrfs program makes changes right after each snapshot, where they cannot be told from earlier ones that it lacks.
+func TestF333_EachKindOfChangeMakesAFileBusy(t *testing.T) {
+	m := newMachine(t, e2e.StartCluster(t), newBtrfs+`mkdir bin m/srv/in-place; chattr +C m/srv/in-place
+		printf '#!/bin/sh\n%s "$@" || exit\n[ "$2" != snapshot ] || { cd "$4" && . %s; }\n' "$(command -v btrfs)" "$PWD/meanwhile" >bin/btrfs; chmod +x bin/btrfs`)
+	backUp := func(meanwhile string) (e2e.Result, []string) {
+		m.sh(`cd m/srv; mkdir -p folder/deep; for f in written in-place/f cut replaced folder/deep/f renamed read; do head -c 64K /dev/urandom >$f; done`)
+		e2e.WriteFile(t, m.dir+"/meanwhile", []byte(meanwhile))
+		user := *m.User
+		user.Env = append(slices.Clone(user.Env), "PATH="+m.dir+"/bin:"+os.Getenv("PATH"))
+		made := user.Run(append(m.backup("m/srv"), "--snapshot")...)
+		var named []string
+		for _, match := range regexp.MustCompile(`torn: \S*/m/srv/(\S+):`).FindAllStringSubmatch(made.Stderr, -1) {
+			named = append(named, match[1])
+		}
+		return made, named
+	}
+	made, named := backUp(`for f in written in-place/f; do head -c 4K /dev/urandom | dd of=$f conv=notrunc status=none; done
+		truncate -s -8K cut; echo new >next; mv next replaced; rm -r folder; mkdir -p folder/deep; echo new >folder/deep/f
+		mv renamed other; mv other renamed; touch -a read; chmod 600 read`)
+	require.Equal(t, 7, made.Code, made.Stderr)
+	require.ElementsMatch(t, []string{"written", "in-place/f", "cut", "replaced", "folder/deep/f"}, named)
+
+	made, _ = backUp(`[ -e once ] || { touch once; echo more >>written; }`)
+	require.Zero(t, made.Code, "the second snapshot is quiet: %s", made.Stderr)
+	require.Zero(t, m.snapshots())
 }

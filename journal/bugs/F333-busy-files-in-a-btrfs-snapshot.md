@@ -1,6 +1,6 @@
 # F333: Busy files in a btrfs snapshot are old, and of different moments
 
-Half fixed. No file is older than the backup's start now. Open: files that are written without a sync while the snapshot is taken can be of different moments, with exit 0.
+Fixed in 0.8.0: such files are named as torn, and the backup exits 7, unless `--trust-syncs` is given. Since 0.7.0, no file is older than the backup's start.
 
 **Found by** a tester of the promises (a model).
 
@@ -24,11 +24,23 @@ A freeze that lasts would stop the writers, but the snapshot waits for the thaw 
 
 With the fix, the script that found this restored no file from before the start in 15 backups, and 13 were still mixed.
 
-**Weighed, not built.** Mark as torn each file that changed between the sync and the snapshot. That cannot tell a writer that syncs from one that does not, so a running database's sound backup would exit 7 night after night. It would also mend no backup.
+**`flushoncommit` does not give one moment.** It helps, but it stops no writer either. These are the mixed snapshots of 20, on Linux 7.3 with a loop device, without and with a `syncfs` before each:
 
-**Cost.** The backup waits until the whole file system, with its other subvolumes, is written out. The time was not measured.
+| Mount | A writer that never pauses | 1 ms between its rounds |
+| --- | --- | --- |
+| Default | 19, 20 | 3, 6 |
+| `flushoncommit` | 6, 13 | 0, 0 |
 
-**Tests.** `TestF333_ASnapshotHoldsWhatWasWrittenBeforeTheBackupBegan` and `TestKnownBug_F333_BusyFilesInABtrfsSnapshotAreOfDifferentMoments`. Both need root.
+**Fix of the mixing.** The backup syncs again after the snapshot. Each write that the snapshot lacks then has an extent of a later transaction in the origin, which btrfs lists. If there is none, the snapshot equals the origin, and so is of one moment.
+It tries three times for that, and then marks the listed files as torn. 0.7.0 had turned this down, since it cannot tell a writer that syncs from one that does not. `--trust-syncs` now lets the user say so.
+
+The plan was to list all that was written between the two syncs. That names too much, since a write that reached the snapshot does no harm. It also names too little: a file that is replaced again and again can be empty in the snapshot,
+and its inode gone by the second sync. So files that were cut or deleted count too. They are found by comparing the changed folders of the origin with the snapshot's.
+
+**Cost.** The backup waits until the whole file system, with its other subvolumes, is written out. It now does so twice, and up to six times on a busy subvolume, even if the busy files are excluded.
+A file that is first written between the snapshot and the end of the second sync is named, though it is sound. A snapshot that the caller takes is not checked.
+
+**Tests.** `TestF333_*` in `e2e/backups`, which need root. The test of the age now gives `--trust-syncs`, since its files are busy.
 
 **A bug of the fix.** A tester of the fix (a model) killed a backup during the sync, which left an empty holder until the next snapshot. The sync now comes before the holder is made. Only that tester's script shows this.
 In one run with 900 MB of other files unwritten, the sync took a small backup from 0.05 to 0.91 s.

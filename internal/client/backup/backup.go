@@ -49,6 +49,8 @@ type Job struct {
 	Tree       source.Tree
 	Stream     func() (io.Reader, error)
 	StreamName string
+	// Busy holds, in order, the inodes of a snapshot's files that may be of another moment than the rest. They count as torn.
+	Busy []uint64
 	// CheckStream, if set, is called at the end of the stream, and can still fail it.
 	CheckStream func() error
 	// CheckInput is the same for a tree or an image.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -13,7 +14,10 @@ import (
 // coverageBytes is what a manifest may grow to with its coverage: more than maxManifestBytes, less than the servers' limit.
 const coverageBytes = 63 << 10
 
-const whyVanished = "it was gone when its turn came"
+const (
+	whyVanished = "it was gone when its turn came"
+	whyBusy     = "it was written while the snapshot was taken, and is saved as after a power cut: if its program survives that, give --trust-syncs"
+)
 
 // NoteKind says what became of an entry that is not in the backup as it is in the source.
 type NoteKind int
@@ -71,6 +75,9 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 	case n.Err != nil:
 		c.Unreadable++
 		return Note{Unreadable, in.Locate(n.Path), n.Err.Error()}
+	case n.Busy:
+		c.Torn++
+		return Note{Torn, in.Locate(n.Path), whyBusy}
 	case n.Torn:
 		c.Torn++
 		return Note{Torn, in.Locate(n.Path), "it kept changing while it was read"}
@@ -86,6 +93,9 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 
 // record adds a finished node to the tree, if there is anything to save of it.
 func (r *run) record(n *source.Node) error {
+	if _, busy := slices.BinarySearch(r.Busy, n.Inode); busy && n.Kind == tree.File {
+		n.Busy, n.Torn = true, true
+	}
 	saved := *n
 	switch {
 	case r.review != nil && r.review.AtMount(n):

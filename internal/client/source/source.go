@@ -31,6 +31,8 @@ type Node struct {
 	XattrErr error
 	// Skipped says why the entry, or a folder's contents, are not for a backup.
 	Skipped string
+	// Busy marks a file that is torn because it was written while its snapshot was taken.
+	Busy bool
 	// Sparse marks a file that may have holes.
 	Sparse bool
 	// Unstamped marks a file that may change while its times do not. Opening it sets this.

@@ -3,6 +3,7 @@ package btrfs
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"time"
 	"unsafe"
@@ -132,7 +133,7 @@ func MaySearch(fd int) bool {
 // HasChecksums reports whether a write past the file system would make a file of the subvolume unreadable. It needs CAP_SYS_ADMIN.
 // Files with "chattr +C" have none, nor have those that were made under the mount option nodatasum.
 func HasChecksums(fd int, inode uint64) bool {
-	const inodeItemKey, flagsAt, noChecksumsFlag = 1, 64, 1 // of the kernel's struct btrfs_inode_item
+	const flagsAt, noChecksumsFlag = 64, 1 // of the kernel's struct btrfs_inode_item
 	s := search{minInode: inode, maxInode: inode, minType: inodeItemKey, maxType: inodeItemKey, maxGeneration: math.MaxUint64, items: 1}
 	if ioctl(fd, searchRequest, unsafe.Pointer(&s)) != nil || s.items == 0 {
 		return false
@@ -142,29 +143,61 @@ func HasChecksums(fd int, inode uint64) bool {
 
 // WrittenSince returns, in order, the inodes in a subvolume that have an extent of a later generation.
 // It visits only the parts of the tree that have changed. Writes that are still in memory do not show.
-func WrittenSince(fd int, generation uint64) (inodes []uint64, err error) {
-	s := search{
+func WrittenSince(fd int, generation uint64) (inodes []uint64, _ error) {
+	for found, err := range changedSince(generation).all(fd) {
+		if err != nil {
+			return nil, err
+		}
+		known := len(inodes) > 0 && inodes[len(inodes)-1] == found.inode
+		if known || found.kind != extentDataKey || binary.LittleEndian.Uint64(found.data) <= generation {
+			continue
+		}
+		if inodes = append(inodes, found.inode); len(inodes) >= maxWritten {
+			return nil, errors.New("too many files have been written to list them")
+		}
+	}
+	return inodes, nil
+}
+
+// changedSince finds all the items in the tree blocks of later generations.
+func changedSince(generation uint64) *search {
+	return &search{
 		maxInode: math.MaxUint64, maxType: math.MaxUint8, maxOffset: math.MaxUint64,
 		minGeneration: generation + 1, maxGeneration: math.MaxUint64,
 	}
-	order := binary.NativeEndian
-	for len(inodes) < maxWritten {
-		s.items = math.MaxUint16
-		if err := ioctl(fd, searchRequest, unsafe.Pointer(&s)); err != nil || s.items == 0 {
-			return inodes, err
-		}
-		item := s.found[:]
-		for range s.items {
-			s.minInode, s.minOffset, s.minType = order.Uint64(item[8:]), order.Uint64(item[16:]), order.Uint32(item[24:])
-			known := len(inodes) > 0 && inodes[len(inodes)-1] == s.minInode
-			if !known && s.minType == extentDataKey && order.Uint64(item[itemHeaderBytes:]) > generation {
-				inodes = append(inodes, s.minInode)
+}
+
+// item is one that a search has found. Its data is valid until the next.
+type item struct {
+	inode uint64
+	kind  uint32
+	data  []byte
+}
+
+// all yields what the search finds in a subvolume, in order, or ends with an error.
+func (s *search) all(fd int) iter.Seq2[item, error] {
+	return func(yield func(item, error) bool) {
+		order := binary.NativeEndian
+		for ; ; s.advance() {
+			s.items = math.MaxUint16
+			if err := ioctl(fd, searchRequest, unsafe.Pointer(s)); err != nil {
+				yield(item{}, err)
+				return
 			}
-			item = item[itemHeaderBytes+order.Uint32(item[28:]):]
+			if s.items == 0 {
+				return
+			}
+			rest := s.found[:]
+			for range s.items {
+				s.minInode, s.minOffset, s.minType = order.Uint64(rest[8:]), order.Uint64(rest[16:]), order.Uint32(rest[24:])
+				end := itemHeaderBytes + order.Uint32(rest[28:])
+				if !yield(item{s.minInode, s.minType, rest[itemHeaderBytes:end]}, nil) {
+					return
+				}
+				rest = rest[end:]
+			}
 		}
-		s.advance()
 	}
-	return nil, errors.New("too many files have been written to list them")
 }
 
 // advance moves the search's start to the next key.

@@ -12,6 +12,10 @@ const Prefix = ".lockvault-snapshot-"
 type Snapshot struct {
 	// Path is where it has that path.
 	Path string
+	// Busy holds, in order, the inodes of the files that may be of another moment than the rest. See Take.
+	Busy []uint64
 	// Remove removes it. Nothing in it may be open.
 	Remove func() error
+
+	top string
 }

@@ -13,14 +13,19 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lockvault/lockvault/internal/client/source/btrfs"
 )
 
 //go:embed keeper.sh
 var keeperScript string
 
+// maxTries is how many snapshots are taken in the hope of one without busy files.
+const maxTries = 3
+
 // Take takes a snapshot of the file system that holds a path. warn is told of earlier ones that cannot be removed,
-// and of writes that this one may lack.
-func Take(path string, warn func(error)) (*Snapshot, error) {
+// and of writes that this one may lack. On btrfs it lists the files that were busy meanwhile, unless trustSyncs is set.
+func Take(path string, trustSyncs bool, warn func(error)) (*Snapshot, error) {
 	o, err := originOf(path)
 	if err != nil {
 		return nil, err
@@ -29,10 +34,51 @@ func Take(path string, warn func(error)) (*Snapshot, error) {
 		return nil, errors.New("only root can")
 	}
 	o.removeLeftovers(warn)
-	if err := o.writeOut(); err != nil {
-		// The error may be any file's, and a disk that fails needs its backup most.
-		warn(fmt.Errorf("its file system could not write everything out, so the snapshot may lack recent writes: %w", err))
+	if o.kind != "btrfs" { // LVM freezes the file system
+		return o.take()
 	}
+	warned := false
+	writeOut := func() {
+		// The error may be any file's, and a disk that fails needs its backup most.
+		if err := o.writeOut(); err != nil && !warned {
+			warned = true
+			warn(fmt.Errorf("its file system could not write everything out, so the snapshot may lack recent writes: %w", err))
+		}
+	}
+	for tries := 1; ; tries++ {
+		writeOut()
+		snapshot, err := o.take()
+		if err != nil || trustSyncs {
+			return snapshot, err
+		}
+		writeOut()
+		if snapshot.Busy, err = o.busyIn(snapshot); err != nil {
+			return nil, errors.Join(fmt.Errorf("its busy files cannot be listed: %w", err), snapshot.Remove())
+		}
+		if len(snapshot.Busy) == 0 || tries == maxTries {
+			return snapshot, nil
+		}
+		if err := snapshot.Remove(); err != nil {
+			warn(fmt.Errorf("a snapshot with busy files could not be removed, so the next backup will try again: %w", err))
+		}
+	}
+}
+
+func (o origin) busyIn(s *Snapshot) ([]uint64, error) {
+	taken, err := os.Open(s.top)
+	if err != nil {
+		return nil, err
+	}
+	defer taken.Close()
+	live, err := os.Open(o.name)
+	if err != nil {
+		return nil, err
+	}
+	defer live.Close()
+	return btrfs.Busy(int(taken.Fd()), int(live.Fd()))
+}
+
+func (o origin) take() (*Snapshot, error) {
 	holder, err := o.newHolder()
 	if err != nil {
 		return nil, err
@@ -55,15 +101,13 @@ func Take(path string, warn func(error)) (*Snapshot, error) {
 		_ = remove() // its messages are kept
 		return nil, keeper.explain(err)
 	}
-	return &Snapshot{Path: filepath.Join(holder.Name(), "files", o.inside), Remove: remove}, nil
+	top := filepath.Join(holder.Name(), "files")
+	return &Snapshot{Path: filepath.Join(top, o.inside), Remove: remove, top: top}, nil
 }
 
 // writeOut puts all writes so far on the disk. A btrfs snapshot holds only what is there, and its own flush can pass
-// over a busy file time after time. LVM freezes the file system instead. On btrfs, the holders are on the origin's.
+// over a busy file time after time. The holders are on the origin's file system.
 func (o origin) writeOut() error {
-	if o.kind != "btrfs" {
-		return nil
-	}
 	folder, err := os.Open(o.holders)
 	if err != nil {
 		return err

@@ -5,4 +5,4 @@ package fssnap
 import "errors"
 
 // Take fails on this system.
-func Take(string, func(error)) (*Snapshot, error) { return nil, errors.New("that needs Linux") }
+func Take(string, bool, func(error)) (*Snapshot, error) { return nil, errors.New("that needs Linux") }
