@@ -45,9 +45,12 @@ func (e *endpoint) HeadBucket(ctx context.Context, in *s3.HeadBucketInput) (*s3.
 	return inBucket(ctx, e, *in.Bucket, func(*request) (*s3.HeadBucketOutput, error) { return new(s3.HeadBucketOutput), nil })
 }
 
-// GetBucketAcl is also the library's first call for every request in a bucket.
+// GetBucketAcl is also the library's first call for every request in a bucket, and its only one for a read of the lifecycle.
 func (e *endpoint) GetBucketAcl(ctx context.Context, in *s3.GetBucketAclInput) ([]byte, error) {
 	return inBucket(ctx, e, *in.Bucket, func(r *request) ([]byte, error) {
+		if r.http.QueryArgs().Has("lifecycle") {
+			return nil, errNoLifecycle
+		}
 		all := auth.Grantee{Permission: auth.PermissionFullControl, Access: r.owner(), Type: types.TypeCanonicalUser}
 		return json.Marshal(auth.ACL{Owner: r.owner(), Grantees: []auth.Grantee{all}})
 	})
@@ -55,7 +58,7 @@ func (e *endpoint) GetBucketAcl(ctx context.Context, in *s3.GetBucketAclInput) (
 
 // GetBucketPolicy is also the library's first call for a request that is not signed, which it refuses.
 func (e *endpoint) GetBucketPolicy(ctx context.Context, bucket string) ([]byte, error) {
-	return nil, doInBucket(ctx, e, bucket, func(*request) error { return notImplemented("Lockvault does not implement bucket policies.") })
+	return nil, doInBucket(ctx, e, bucket, func(*request) error { return apiError(s3err.ErrNoSuchBucketPolicy) })
 }
 
 func (e *endpoint) CreateBucket(ctx context.Context, in *s3.CreateBucketInput, _ []byte) error {

@@ -40,6 +40,8 @@ const (
 	listArguments = "prefix delimiter encoding-type "
 	readArguments = "versionId partNumber response-cache-control response-content-disposition response-content-encoding " +
 		"response-content-language response-content-type response-expires"
+	// With these, MinIO's clients offer to take metadata in a listing and tags in a read. They do without, as they must at Amazon.
+	minioArgument, minioHeader = "metadata", " x-amz-tagging-directive"
 
 	matchHeaders     = "if-match if-none-match "
 	readHeaders      = matchHeaders + "if-modified-since if-unmodified-since if-range"
@@ -73,13 +75,15 @@ var calls = []call{
 	{http.MethodGet, onBucket, "location", "", ""},
 	{http.MethodGet, onBucket, "versioning", "", ""},
 	{http.MethodGet, onBucket, "object-lock", "", ""},
+	{http.MethodGet, onBucket, "policy", "", ""},    // there is none
+	{http.MethodGet, onBucket, "lifecycle", "", ""}, // likewise
 	{http.MethodGet, onBucket, "", listArguments + "max-keys marker start-after continuation-token", ""}, // the library refuses the last two as S3 does
-	{http.MethodGet, onBucket, "list-type", listArguments + "max-keys continuation-token start-after fetch-owner", ""},
-	{http.MethodGet, onBucket, "versions", listArguments + "max-keys key-marker version-id-marker", ""},
+	{http.MethodGet, onBucket, "list-type", listArguments + "max-keys continuation-token start-after fetch-owner " + minioArgument, ""},
+	{http.MethodGet, onBucket, "versions", listArguments + "max-keys key-marker version-id-marker " + minioArgument, ""},
 	{http.MethodGet, onBucket, "uploads", listArguments + "max-uploads key-marker upload-id-marker", ""},
 
-	{http.MethodGet, onObject, "", readArguments, readHeaders},
-	{http.MethodHead, onObject, "", readArguments, readHeaders},
+	{http.MethodGet, onObject, "", readArguments, readHeaders + minioHeader},
+	{http.MethodHead, onObject, "", readArguments, readHeaders + minioHeader},
 	{http.MethodGet, onObject, "attributes", "versionId", "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"},
 	{http.MethodPut, onObject, "", "", matchHeaders + newObjectHeaders + bodyHeaders},
 	{http.MethodPut, onObject, "", "", copyHeaders + matchHeaders + newObjectHeaders + "x-amz-metadata-directive x-amz-tagging-directive"},

@@ -18,6 +18,10 @@ func notImplemented(why string) error {
 
 var errGovernance = notImplemented("Lockvault does not implement GOVERNANCE mode, since nobody can bypass its locks. Use COMPLIANCE mode.")
 
+var errNoLifecycle = s3err.APIError{
+	Code: "NoSuchLifecycleConfiguration", HTTPStatusCode: http.StatusNotFound, Description: "The lifecycle configuration does not exist.",
+}
+
 // answers says what each kind of the cluster's errors is in S3. Any other is an InternalError.
 var answers = map[vault.Kind]s3err.APIError{
 	vault.Invalid:     {Code: "InvalidArgument", HTTPStatusCode: http.StatusBadRequest},

@@ -36,6 +36,9 @@ func demandLastChunk(ctx fiber.Ctx) error {
 		if !streamed {
 			body = bytes.NewReader(ctx.Request().Body())
 		}
+		if strings.HasSuffix(ctx.Get(payloadHeader), "-TRAILER") {
+			body = mendTrailer(body)
+		}
 		utils.ContextKeyBodyReader.Set(ctx, io.MultiReader(clientBody{body}, cutShort{}))
 	}
 	return ctx.Next()

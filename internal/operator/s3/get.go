@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -147,6 +150,19 @@ func (e *endpoint) GetObjectAttributes(ctx context.Context, in *s3.GetObjectAttr
 		}
 		return out, err
 	})
+}
+
+// mendAttributesDate gives the date of an object's attributes in HTTP's usual form. The library writes it in that of
+// C's asctime, which MinIO's clients cannot read.
+func mendAttributesDate(ctx fiber.Ctx) error {
+	err := ctx.Next()
+	if !ctx.Request().URI().QueryArgs().Has("attributes") {
+		return err
+	}
+	if date, other := time.Parse(time.ANSIC, ctx.GetRespHeader(fiber.HeaderLastModified)); other == nil {
+		ctx.Set(fiber.HeaderLastModified, date.Format(http.TimeFormat))
+	}
+	return err
 }
 
 // countOf returns a count for a header that is left out for none.

@@ -61,7 +61,7 @@ func Serve(ctx context.Context, config Config) error {
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithMpMaxParts(maxParts), s3api.WithHostStyle(config.Domain),
 		s3api.WithConcurrencyLimiter(maxConnections, maxConnections), s3api.WithWrapListener(config.wrap),
 		s3api.WithMiddleware("/", endLastDownload), s3api.WithMiddleware("/", noteRoute), s3api.WithMiddleware("/", restoreKeys),
-		s3api.WithMiddleware("/", admitUnsized), s3api.WithMiddleware("/", demandLastChunk),
+		s3api.WithMiddleware("/", admitUnsized), s3api.WithMiddleware("/", demandLastChunk), s3api.WithMiddleware("/", mendAttributesDate),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			context.AfterFunc(ctx, func() { stopped <- server.ShutDown() })
 			config.Listening(addresses)
