@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
@@ -62,7 +65,47 @@ func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
 	return all, nil
 }
 
-// Usage returns what a source is charged for, and its quota.
+// usagesAtOnce bounds the calls of Usages, each of which may have a cell measure a source's backups.
+const usagesAtOnce = 8
+
+// SourceUsage is one source's Usage.
+type SourceUsage struct {
+	Source string `json:"source"`
+	Usage
+}
+
+// Usages returns, in order of name, the Usage of each source that has committed backups and matches a glob, as in ListOptions.
+// It fails as NotFound if there is none.
+func (c *Client) Usages(ctx context.Context, pattern string) ([]SourceUsage, error) {
+	sources := map[string]bool{}
+	for backup, err := range c.Backups(ctx, ListOptions{Source: pattern}) {
+		if err != nil {
+			return nil, err
+		}
+		sources[backup.Source] = true
+	}
+	if len(sources) == 0 {
+		return nil, vault.Errorf(NotFound, "no committed backup's source matches %q", pattern)
+	}
+	all := make([]SourceUsage, len(sources))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(usagesAtOnce)
+	for i, source := range slices.Sorted(maps.Keys(sources)) {
+		calls.Go(func() error {
+			used, err := c.Usage(ctx, source)
+			if err == nil {
+				all[i] = SourceUsage{source, *used}
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// Usage returns what the source with this very name is charged for, and its quota.
 func (c *Client) Usage(ctx context.Context, source string) (*Usage, error) {
 	m, err := c.cluster.Current(ctx)
 	if err != nil {

@@ -179,12 +179,17 @@ class Run:
         return self.ask("parked", "list", "--parked", **more)
 
     def find(self, pattern: str, site: str | None, source: str | None = None) -> Event:
-        def extract(out: Any) -> Any:
-            found = [f for f in out if not f["source"].startswith(SELF_JUDGED)]
-            return [[f["id"], f["source"], f["path"], f["size"]] for f in found]
+        def parse(event: Event, out: bytes) -> None:
+            if event["rc"] == 4 and "nothing was searched" in event["err"]:  # judged as an answer with no match
+                event["rc"], out = 0, b"[]"
+            try:
+                found = [f for f in json.loads(out) if not f["source"].startswith(SELF_JUDGED)]
+                event["out"] = [[f["id"], f["source"], f["path"], f["size"]] for f in found]
+            except ValueError:
+                event["out"], event["unparsed"] = None, True
 
         flags = ["--source", source] if source else []
-        return self.ask("find", "find", pattern, *flags, who="compliance", site=site, source=source, extract=extract)
+        return self.call("find", "--json", "find", pattern, *flags, who="compliance", site=site, source=source, parse=parse)
 
     def show_case(self, op: str, name: str, **more: Any) -> Event:
         """The event's "out" has the ID, the status and the lookalikes of each backup that keeps the case open."""

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
@@ -27,10 +28,15 @@ A first "/" may also stand for the source's root. It shows no content, and the c
 				return err
 			}
 			a.noteUnsearched(command.Context(), c, options.Source)
-			out := a.rows()
-			return out.end(c.Find(command.Context(), args[0], options, func(backup *client.Listing, e *client.Entry) error {
+			out, found := a.rows(), false
+			err = c.Find(command.Context(), args[0], options, func(backup *client.Listing, e *client.Entry) error {
+				found = true
 				return out.add(matchRow{backup.ID, human.Name(backup.Source), human.Exact{Time: backup.Created}, newEntryRow(e)})
-			}))
+			})
+			if err == nil && !found && options.Source != "" {
+				err = checkSearched(command.Context(), c, options.Source)
+			}
+			return out.end(err)
 		},
 	}
 	command.Flags().StringVar(&options.Source, "source", "", "search only the backups of the source with this `NAME`, or of those that match it as a glob")
@@ -39,6 +45,14 @@ A first "/" may also stand for the source's root. It shows no content, and the c
 	// is unsure. It has no journal entry.
 	command.Flags().BoolVarP(&options.IgnoreCase, "ignore-case", "i", false, "take capital and small letters as the same")
 	return command
+}
+
+// checkSearched keeps a mistyped source from passing for one that lacks the files.
+func checkSearched(ctx context.Context, c *client.Client, source string) error {
+	for _, err := range c.Backups(ctx, client.ListOptions{Source: source}) {
+		return err
+	}
+	return vault.Errorf(vault.NotFound, "nothing was searched, since no committed backup's source matches %q", source)
 }
 
 type matchRow struct {

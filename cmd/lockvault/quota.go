@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"io"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
@@ -38,7 +40,7 @@ func (a *app) quotaCommand() *cobra.Command {
 	add("set PATTERN SIZE", "Give each source that matches a quota of its own", "set 'laptop-*' 2TiB", 2, a.setQuota)
 	add("remove PATTERN", "Remove a quota", "remove 'laptop-*'", 1, a.removeQuota)
 	add("list", "List the quotas", "list", 0, a.listQuotas)
-	add("show SOURCE", "Show how much of its quota a source uses", "show laptop-0042", 1, a.showUsage)
+	add("show SOURCE", "Show how much of its quota a source uses, or each that matches a pattern", "show laptop-0042", 1, a.showUsage)
 	return command
 }
 
@@ -81,6 +83,9 @@ func (a *app) listQuotas(ctx context.Context, c *client.Client, _ []string) erro
 }
 
 func (a *app) showUsage(ctx context.Context, c *client.Client, args []string) error {
+	if api.IsSourcePattern(args[0]) {
+		return a.showUsages(ctx, c, args[0])
+	}
 	used, err := c.Usage(ctx, args[0])
 	if err != nil {
 		return err
@@ -91,5 +96,23 @@ func (a *app) showUsage(ctx context.Context, c *client.Client, args []string) er
 			quota = "a quota of " + human.Bytes(used.Quota)
 		}
 		human.Printf(w, "%s is charged %s for %s, and has %s.\n", human.Name(args[0]), human.Bytes(used.Bytes), human.Count(used.Backups, "backup"), quota)
+	})
+}
+
+func (a *app) showUsages(ctx context.Context, c *client.Client, pattern string) error {
+	all, err := c.Usages(ctx, pattern)
+	if err != nil {
+		return err
+	}
+	return a.print(all, func(w io.Writer) {
+		var rows [][]string
+		for _, used := range all {
+			quota := "none"
+			if used.Quota > 0 {
+				quota = human.Bytes(used.Quota)
+			}
+			rows = append(rows, []string{used.Source, human.Bytes(used.Bytes), strconv.FormatUint(used.Backups, 10), quota})
+		}
+		human.Table(w, []string{"SOURCE", "CHARGED", "BACKUPS", "QUOTA"}, rows)
 	})
 }

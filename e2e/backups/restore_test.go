@@ -171,7 +171,8 @@ func TestLookingInsideBackups(t *testing.T) {
 	require.Empty(t, rows("diff", second, "latest", "--source", "desk"))
 	require.Equal(t, []string{first + " docs/a.txt", second + " docs/a.txt"}, rows("find", "*.txt"))
 	require.Equal(t, []string{first + " docs/old/b.TXT", second + " docs/old/b.TXT"}, rows("find", "docs/**/B.*", "-i"))
-	require.Empty(t, rows("find", "*", "--source", "nobody"))
+	require.Empty(t, rows("find", "absent", "--source", "desk"))
+	c.Fails(4, "find", "*", "--source", "nobody")
 	require.Equal(t, "odd\nname\xfe", c.OK("cat", first, "odd\nname\xfe"))
 	require.Equal(t, "edited", c.OK("cat", second, "/docs/a.txt"))
 

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -90,6 +92,20 @@ func (p Pattern) fold(text string) string {
 	return text
 }
 
+// matchesEitherForm lets an accent be a part of its letter, or follow it as Macs often store it.
+func matchesEitherForm(glob, path string) bool {
+	if tree.MatchGlob(glob, path) {
+		return true
+	}
+	joinedGlob, joinedPath := norm.NFC.String(glob), norm.NFC.String(path)
+	return (joinedGlob != glob || joinedPath != path) && tree.MatchGlob(joinedGlob, joinedPath)
+}
+
+// isNotLiteral reports whether a letter of a glob may match other bytes than its own.
+func isNotLiteral(letter rune) bool {
+	return letter >= utf8.RuneSelf || strings.ContainsRune(`*?[{\`, letter)
+}
+
 // PlacedPattern is a pattern as it applies to one backup. A path is taken from the backup's top
 // and, if the pattern starts with a slash, from its source's root as well.
 type PlacedPattern struct {
@@ -104,7 +120,7 @@ func (p Pattern) In(o Origin) PlacedPattern {
 	placed, literal := PlacedPattern{Pattern: p}, ""
 	if p.whole && !p.ignoreCase {
 		literal = p.glob
-		if at := strings.IndexAny(literal, `*?[{\`); at >= 0 {
+		if at := strings.IndexFunc(literal, isNotLiteral); at >= 0 {
 			literal, _ = tree.Split(literal[:at])
 		}
 	}
@@ -136,8 +152,8 @@ func (p PlacedPattern) Matches(path string) bool {
 	if !p.whole {
 		_, path = tree.Split(path)
 	}
-	return path != "" && (tree.MatchGlob(p.glob, p.fold(path)) ||
-		p.top != "" && tree.MatchGlob(p.fromRoot, p.fold(tree.Join(p.top, path))))
+	return path != "" && (matchesEitherForm(p.glob, p.fold(path)) ||
+		p.top != "" && matchesEitherForm(p.fromRoot, p.fold(tree.Join(p.top, path))))
 }
 
 // MatchesTop reports whether the pattern names the backup's top or a folder above it, which the tree does not list.
@@ -147,7 +163,7 @@ func (p Pattern) MatchesTop(o Origin) bool {
 		return false
 	}
 	for folder := o.Top; folder != ""; folder, _ = tree.Split(folder) {
-		if _, name := tree.Split(folder); p.whole && tree.MatchGlob(p.fromRoot, p.fold(folder)) || !p.whole && tree.MatchGlob(p.glob, p.fold(name)) {
+		if _, name := tree.Split(folder); p.whole && matchesEitherForm(p.fromRoot, p.fold(folder)) || !p.whole && matchesEitherForm(p.glob, p.fold(name)) {
 			return true
 		}
 	}
