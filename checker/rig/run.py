@@ -189,7 +189,8 @@ class Run:
                 event["out"], event["unparsed"] = None, True
 
         flags = ["--source", source] if source else []
-        return self.call("find", "--json", "find", pattern, *flags, who="compliance", site=site, source=source, parse=parse)
+        argv = ("--json", "find", pattern, *flags)
+        return self.call("find", *argv, who="compliance", site=site, source=source, parse=parse)
 
     def show_case(self, op: str, name: str, **more: Any) -> Event:
         """The event's "out" has the ID, the status and the lookalikes of each backup that keeps the case open."""

@@ -200,6 +200,7 @@ type backupJSON struct {
 	Files        uint64           `json:"files"`
 	Folders      uint64           `json:"folders"`
 	Incomplete   bool             `json:"incomplete"`
+	Settled      bool             `json:"settled"`
 	Shrunk       bool             `json:"shrunk"`
 	Unusual      bool             `json:"unusual"`
 	Doubtful     bool             `json:"doubtful"`
@@ -226,6 +227,7 @@ func (j *backupJSON) noteTo(w io.Writer) func(client.Note) {
 func (j *backupJSON) setCounts(c client.Counts) {
 	j.LogicalBytes, j.Files, j.Folders, j.Incomplete = c.LogicalBytes, c.Files, c.Folders, c.Unreadable+c.Torn > 0
 	j.Unreadable, j.Torn, j.Vanished, j.Skipped = c.Unreadable, c.Torn, c.Vanished, c.Skipped
+	j.Settled = !c.Unsettled
 }
 
 func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {

@@ -15,8 +15,9 @@ import (
 const coverageBytes = 63 << 10
 
 const (
-	whyVanished = "it was gone when its turn came"
-	whyBusy     = "it was written while the snapshot was taken, and is saved as after a power cut: if its program survives that, give --trust-syncs"
+	whyVanished  = "it was gone when its turn came"
+	whyUnsettled = "it never stopped changing, so a file that kept moving may have been missed: to be sure, back up a snapshot"
+	whyBusy      = "it was written while the snapshot was taken, and is saved as after a power cut: if its program survives that, give --trust-syncs"
 )
 
 // NoteKind says what became of an entry that is not in the backup as it is in the source.
@@ -32,7 +33,7 @@ const (
 	Vanished
 	// Skipped is not for a backup, such as a socket or another file system.
 	Skipped
-	// Warning is about a name, or a pattern to exclude, that does not do what it seems meant to. That is then its Path.
+	// Warning leaves a backup complete. Its Path may be a name, or a pattern to exclude, that does not do what it seems meant to.
 	Warning
 )
 
@@ -54,6 +55,8 @@ type Counts struct {
 	// LogicalBytes is the sum of the regular files' sizes.
 	LogicalBytes                        uint64
 	Unreadable, Torn, Vanished, Skipped uint64
+	// Unsettled says that some folder never stopped changing, so a file that kept moving may be missing without being named.
+	Unsettled bool
 }
 
 // Count adds a node of a tree to the counts, and returns the note that it needs, if its Kind is not 0.
@@ -235,6 +238,10 @@ func (r *run) finishReview(manifest *api.Manifest) {
 		missed(path, why)
 	})
 	manifest.Coverage = r.review.Finish(r.ctx, expected, coverageBytes-manifest.SizeVT(), missed)
+	if folder, found := r.review.Unsettled(); found {
+		r.counts.Unsettled = true
+		r.tell(Note{Warning, folder, whyUnsettled})
+	}
 	if r.Cluster.Map().Level() >= vault.GuardLevel {
 		manifest.Coverage.Switches, manifest.Coverage.MountsOf = r.review.Switches(manifest.Coverage), r.mountsOf
 	}

@@ -148,7 +148,12 @@ func (s stepping) Err() error { s.step(); return nil }
 const roamedFolders = 300
 
 // namesRoamer reports whether a review names anything, if a file that the walk has missed is in another folder at each step.
-func namesRoamer(t *testing.T, rename func(from, to string) error, folderAt func(step int) int) (named bool) {
+func namesRoamer(t *testing.T, rename func(from, to string) error, folderAt func(step int) int) bool {
+	named, _ := reviewRoamer(t, rename, folderAt)
+	return named
+}
+
+func reviewRoamer(t *testing.T, rename func(from, to string) error, folderAt func(step int) int) (named, unsettled bool) {
 	dir := t.TempDir()
 	folder := func(number int) string { return fmt.Sprintf("%s/in/%03d", dir, number) }
 	for i := range roamedFolders {
@@ -172,7 +177,8 @@ func namesRoamer(t *testing.T, rename func(from, to string) error, folderAt func
 		steps++
 	}
 	r.Finish(stepping{t.Context(), move}, nil, 1000, func(string, error) { named = true })
-	return named
+	_, unsettled = r.Unsettled()
+	return named, unsettled
 }
 
 func TestC80_AFileThatKeepsMovingAmongManyFoldersIsNamed(t *testing.T) {
@@ -200,9 +206,17 @@ func TestC80_AFileThatMovesInStepWithEveryLookIsNamed(t *testing.T) {
 	require.True(t, namesRoamer(t, os.Rename, inStep))
 }
 
-// A new link and an unlink stand for every move of which the kernel tells no rename.
+// relink stands for every move of which the kernel tells no rename.
+func relink(from, to string) error { return errors.Join(os.Link(from, to), os.Remove(from)) }
+
+func TestC80a_AFileThatEludesEveryLookLeavesTheBackupUnsettled(t *testing.T) {
+	named, unsettled := reviewRoamer(t, relink, inStep)
+	require.True(t, named || unsettled)
+	_, unsettled = reviewRoamer(t, relink, func(int) int { return 0 })
+	require.False(t, unsettled, "the file has moved only once")
+}
+
 func TestKnownBug_C80a_AFileKeepsMovingWithoutARenameThatCanBeWatched(t *testing.T) {
-	relink := func(from, to string) error { return errors.Join(os.Link(from, to), os.Remove(from)) }
 	knowntest.Expect(t, namesRoamer(t, relink, inStep), "a file that moves during a backup is saved or named")
 }
 

@@ -26,13 +26,13 @@ type search struct {
 // recheck looks again at each folder, and searches those that have changed for what was missed.
 // A file can elude a search as it did the walk, so the looks go on until one finds no change, up to maxLooks.
 // If the tree is at rest in none of them, the folders that were restless in the last are named.
-// Otherwise a last look follows the renames.
-func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) {
+// Otherwise a last look follows the renames. Unless a look found no change, it returns the folders that changed in the last.
+func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string, why error)) (unsettled []string) {
 	l.leftBy = map[zone]time.Time{}
 	began := time.Now()
 	changed := l.findChanged(ctx, d, true, missed, func(string) {}) // nothing can be judged until leftBy is whole
 	if len(changed) == 0 {
-		return
+		return nil
 	}
 	slices.Sort(l.met)
 	l.isLikeUnmet = d.census.unmet(d)
@@ -46,7 +46,7 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 		changed = l.findChanged(ctx, d, false, missed, func(path string) { s.folder(path) })
 		losing, stirred := s.newFolders()
 		if len(changed) == 0 && !stirred {
-			return
+			return nil
 		}
 		further := without(changed, earlier)
 		hectic := time.Duration(len(further))*hecticGap > time.Since(earlierBegan)
@@ -64,6 +64,10 @@ func (l *walkLog) recheck(ctx context.Context, d *Disk, missed func(path string,
 			missed(path, errRestless)
 		}
 	}
+	if len(changed) == 0 { // only folders that the walk never met have changed
+		return []string{""}
+	}
+	return changed
 }
 
 func (l *walkLog) enter(folder *Node) {

@@ -29,14 +29,15 @@ var ErrMountGone = errors.New("an earlier backup saved files from a file system 
 // Review follows one walk of a Disk. It finds what the walk has missed without an error,
 // and describes all that the backup lacks.
 type Review struct {
-	disk     *Disk
-	leftOut  pathList
-	walked   walkLog
-	grounds  grounds
-	vanished []string
-	missed   []string
-	accounts []*api.Account // see noteACLs
-	inACLs   map[account]bool
+	disk      *Disk
+	leftOut   pathList
+	walked    walkLog
+	grounds   grounds
+	vanished  []string
+	missed    []string
+	unsettled []string       // see Unsettled
+	accounts  []*api.Account // see noteACLs
+	inACLs    map[account]bool
 
 	// mounts holds those that the walk was in, by their real paths.
 	mounts  map[string]*mountTally
@@ -138,6 +139,15 @@ func (r *Review) enter(n *Node, point string, identity uint32) {
 	r.entered = append(r.entered, enteredMount{n.Path, point})
 }
 
+// Unsettled follows Finish. If folders changed during every look for moved files, it returns one of them, as its user knows it.
+// A file that kept moving may then have been missed, since its listings are the same as those of files that come and go.
+func (r *Review) Unsettled() (osPath string, found bool) {
+	if len(r.unsettled) == 0 {
+		return "", false
+	}
+	return r.disk.Locate(r.unsettled[0]), true
+}
+
 // Finish is called once every file has been read. It tells missed of each file or folder that the backup
 // lacks though it was not deleted, and returns a record of about room bytes at most.
 // expected is the last backup's mounts.
@@ -148,7 +158,7 @@ func (r *Review) Finish(ctx context.Context, expected []*api.Mount, room int, mi
 	}
 	d.expected = expected
 	var late []string
-	r.walked.recheck(ctx, d, func(path string, why error) {
+	r.unsettled = r.walked.recheck(ctx, d, func(path string, why error) {
 		late = append(late, path)
 		missed(d.Locate(path), why)
 	})
