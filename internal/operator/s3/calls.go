@@ -75,8 +75,8 @@ var calls = []call{
 	{http.MethodGet, onBucket, "location", "", ""},
 	{http.MethodGet, onBucket, "versioning", "", ""},
 	{http.MethodGet, onBucket, "object-lock", "", ""},
-	{http.MethodGet, onBucket, "policy", "", ""},    // there is none
-	{http.MethodGet, onBucket, "lifecycle", "", ""}, // likewise
+	{http.MethodGet, onBucket, "policy", "", ""},                                                         // there is none
+	{http.MethodGet, onBucket, "lifecycle", "", ""},                                                      // likewise
 	{http.MethodGet, onBucket, "", listArguments + "max-keys marker start-after continuation-token", ""}, // the library refuses the last two as S3 does
 	{http.MethodGet, onBucket, "list-type", listArguments + "max-keys continuation-token start-after fetch-owner " + minioArgument, ""},
 	{http.MethodGet, onBucket, "versions", listArguments + "max-keys key-marker version-id-marker " + minioArgument, ""},

@@ -16,7 +16,7 @@ const (
 	trailerBufferBytes = 64 << 10
 )
 
-var extraNewline = regexp.MustCompile(`\n(\r\nx-amz-trailer-signature:[0-9a-f]{64}\r\n\r\n)$`)
+var extraNewline = regexp.MustCompile(`([A-Za-z0-9+/=])\n(\r\nx-amz-trailer-signature:[0-9a-f]{64}\r\n\r\n)$`)
 
 type trailerMender struct {
 	body *bufio.Reader
@@ -33,10 +33,10 @@ func (m *trailerMender) Read(into []byte) (int, error) {
 		if err == nil {
 			return m.body.Read(into[:min(len(into), m.body.Buffered()-trailerBytes)])
 		}
-		if err != io.EOF { //nolint:errorlint // only the bare EOF is a clean end
+		if err != io.EOF {
 			return 0, err
 		}
-		m.end = bytes.NewReader(extraNewline.ReplaceAll(last, []byte("$1")))
+		m.end = bytes.NewReader(extraNewline.ReplaceAll(last, []byte("$1$2")))
 	}
 	return m.end.Read(into)
 }
