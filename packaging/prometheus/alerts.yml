@@ -112,7 +112,7 @@ groups:
         expr: max by (site) (lockvault_rehearsal_met) == 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: 'The last rehearsal of a recovery from {{ $labels.site }} missed its deadline, or could not read every source.'}
+        annotations: {summary: 'A rehearsal of a recovery from {{ $labels.site }} has failed, and its plan has not passed since. Run lockvault status.'}
       - alert: LockvaultQuotaRefuses
         expr: max by (source) (lockvault_quota_refused) > 0
         for: 15m
@@ -133,8 +133,14 @@ groups:
         for: 15m
         labels: {severity: critical}
         annotations: {summary: '{{ $value | humanizePercentage }} of all sources missed the last window, and have not backed up since.'}
+      - alert: LockvaultBackupsNotKnown
+        expr: max(lockvault_report_unread) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: 'The report cannot tell whether every job was saved. The dashboard says why.'}
       - alert: LockvaultBackupsUnsound
-        expr: max by (kind) (lockvault_report_sources{kind=~"damaged|incomplete|shrunk"}) > 0
+        # As with missed sources, a job that has caught up raises no alert.
+        expr: max by (kind) (lockvault_report_sources{kind=~"damaged|shrunk"} or label_replace(lockvault_report_incomplete_sources, "kind", "incomplete", "", "")) > 0
         for: 15m
         labels: {severity: warning}
         annotations: {summary: '{{ $value }} sources have {{ $labels.kind }} backups. The dashboard names them.'}

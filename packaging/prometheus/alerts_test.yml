@@ -76,6 +76,8 @@ tests:
       - {series: lockvault_report_expected_sources, values: 100+0x70}
       - {series: 'lockvault_report_sources{kind="retired"}', values: 3+0x70}
       - {series: 'lockvault_report_sources{kind="incomplete"}', values: 1+0x70}
+      - {series: lockvault_report_incomplete_sources, values: 1+0x70}
+      - {series: lockvault_report_unread, values: 1+0x70}
       - {series: 'lockvault_report_sources{kind="unusual"}', values: 1+0x70}
       - {series: 'lockvault_report_erasure_requests{state="open"}', values: 2+0x70}
       - {series: 'lockvault_report_erasure_requests{state="retained"}', values: 2+0x70}
@@ -108,9 +110,22 @@ tests:
           - {labels: '{alertname="LockvaultBackupsMissed"}', value: 1}
           - {labels: '{alertname="LockvaultManyBackupsMissed"}', value: 1}
           - {labels: '{alertname="LockvaultBackupsUnsound"}', value: 1}
+          - {labels: '{alertname="LockvaultBackupsNotKnown"}', value: 1}
           - {labels: '{alertname="LockvaultUnusualBackups"}', value: 1}
           - {labels: '{alertname="LockvaultErasureDeadlineNear"}', value: 1}
           - {labels: '{alertname="LockvaultErasureOverdue"}', value: 1}
+  - name: a job that missed the window alerts until it has caught up
+    interval: 1m
+    input_series:
+      - {series: 'lockvault_report_sources{kind="incomplete"}', values: 1+0x40}
+      - {series: lockvault_report_incomplete_sources, values: 1+0x20 0+0x20}
+    promql_expr_test:
+      - expr: count by (kind) (ALERTS{alertname="LockvaultBackupsUnsound", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{kind="incomplete"}', value: 1}]
+      - expr: count by (kind) (ALERTS{alertname="LockvaultBackupsUnsound"})
+        eval_time: 30m
+        exp_samples: []
   - name: a misnamed job is noticed
     interval: 1m
     input_series:

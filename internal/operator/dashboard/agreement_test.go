@@ -106,7 +106,7 @@ func TestThePagesSayWhatTheCommandsWould(t *testing.T) {
 	t.Run("locks", func(t *testing.T) {
 		require.Equal(t, "1", b.textAt("/backups/locked", "#found"))
 		require.Regexp(t, "counting.*6 May 2031 08:00", b.text("table"))
-		require.Contains(t, b.textAt("/source?name=counting", "table"), "6 May 2031")
+		require.Contains(t, b.textAt("/source?name=counting", "#backups"), "6 May 2031")
 		require.NotContains(t, b.textAt("/source?name=freed", "table"), "07:00")
 	})
 	t.Run("cases", func(t *testing.T) {

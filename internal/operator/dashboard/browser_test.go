@@ -95,7 +95,7 @@ func TestInChromium(t *testing.T) {
 		handler.ServeHTTP(w, r)
 	}), "")
 	const clean = `!document.querySelector('script, .planted, img[onerror]') && document.title.endsWith('Lockvault')`
-	require.Contains(t, b.text("#night"), "51,740 of 52,001")
+	require.Contains(t, b.text("#night"), "51,722 of 52,001", "261 are missed, and 18 incomplete")
 	for _, section := range []css{"#missed", "#erasures", "#sites th:last-child", "#sites .notice"} {
 		require.Contains(t, b.text(section), odd)
 	}
@@ -114,7 +114,7 @@ func TestInChromium(t *testing.T) {
 	b.holds(clean)
 	for _, page := range []string{"/backups/held", "/erasures", "/source?name=lab-00007"} {
 		b.do(chromedp.Navigate(b.url + page))
-		require.Contains(t, b.text("table"), odd)
+		require.Contains(t, b.text("table:not(#jobs)"), odd)
 		b.holds(clean)
 	}
 	b.do(chromedp.Click(css("header button")), chromedp.WaitVisible(css("#password")))
@@ -133,8 +133,8 @@ func TestEverythingCanBeFoundAndFitsTheScreen(t *testing.T) {
 	require.Equal(t, "1", b.text("#found"))
 	b.follow("td a")
 	require.Equal(t, "7 backups", b.text("#found"))
-	require.Contains(t, b.text("table"), "4 May 2038")
-	require.Contains(t, b.text("table"), "shrunk")
+	require.Contains(t, b.text("#backups"), "4 May 2038")
+	require.Contains(t, b.text("#backups"), "shrunk")
 	b.follow(`header [href="/backups/held"]`)
 	require.Contains(t, b.text("table"), "lab-00007")
 	b.follow(`header [href="/backups/locked"]`)
@@ -176,6 +176,19 @@ func outage(down int, lostPacks uint64) *client.Status {
 	return health.Judge(reply, now)
 }
 
+// pin keeps a dashboard's readings for an hour. A page that waits for a new one reloads itself.
+func pin(t *testing.T, d *Dashboard) {
+	restUntil(t, &d.status, time.Now().Add(time.Hour))
+	restUntil(t, &d.report, time.Now().Add(time.Hour))
+}
+
+func restUntil[T any](t *testing.T, r *reading[T], due time.Time) {
+	r.get(t.Context()) // so that none is under way
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.due, r.soonest = due, due
+}
+
 func TestAnOutageIsExplained(t *testing.T) {
 	d := open(t, new(hospital))
 	b := browse(t, d.handler(), "")
@@ -189,9 +202,9 @@ func TestAnOutageIsExplained(t *testing.T) {
 		{"data-lost", outage(0, 3), []string{"Data lost", "neither site", "lockvault check"}},
 		{"all-down", nil, []string{"Not answering", "0 of 8 answer", "start their nodes"}},
 	} {
-		d.status.get(t.Context()) // so that none is under way
+		pin(t, d)
 		d.status.mu.Lock()
-		if d.status.due = time.Now().Add(time.Hour); test.status != nil {
+		if test.status != nil {
 			d.status.value = test.status
 		} else {
 			d.status.failure = vault.Errorf(vault.Unavailable, "no node of the cluster can be used")
@@ -202,6 +215,12 @@ func TestAnOutageIsExplained(t *testing.T) {
 			require.Contains(t, b.text("main"), words, test.name)
 		}
 		b.picture(test.name)
+		if test.name == "node-down" {
+			b.do(chromedp.EmulateViewport(360, 800))
+			require.Contains(t, b.text("#advice"), "Down at west", "on a phone")
+			b.picture(test.name + "-phone")
+			b.do(chromedp.EmulateViewport(1280, 800))
+		}
 	}
 	require.NotContains(t, b.text("main"), "8 of 8")
 	b.holds(`[...document.querySelectorAll('.good b')].every(b => getComputedStyle(b).color == getComputedStyle(b.parentNode).color)`)

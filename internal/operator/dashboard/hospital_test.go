@@ -94,6 +94,9 @@ func (h *hospital) List(_ context.Context, source string) iter.Seq2[*client.List
 					Source: name, LogicalBytes: size + uint64(night)*growth, Incomplete: i%3001 == 1,
 					Created: start.Add(time.Duration(random.Float64() * random.Float64() * float64(6*time.Hour))),
 				}
+				if i%3 == 0 {
+					l.Job = "wards"
+				}
 				if night == 6 && i == 7 {
 					l.ShrunkFrom, l.LogicalBytes = l.LogicalBytes, l.LogicalBytes/10
 				}

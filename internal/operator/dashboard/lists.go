@@ -63,11 +63,14 @@ type listPage struct {
 	Unheard []string
 }
 
+// Doubtful reports whether an empty list would prove nothing. A source's backups are listed afresh, so they are never outdated.
+func (page *listPage) Doubtful() bool { return page.Partial || page.Outdated && page.Name == "" }
+
 // narrowBy returns the value of a condition in the query, and names it in the title.
 func (page *listPage) narrowBy(r *http.Request, condition string) string {
 	value := r.FormValue(condition)
 	if value != "" {
-		page.Title, page.Filter = page.Title+": "+human.Name(value), map[string]string{condition: value}
+		page.Title, page.Filter[condition] = page.Title+": "+human.Name(value), value
 	}
 	return value
 }
@@ -127,6 +130,7 @@ func turn[T any](page *listPage, r *http.Request, items []T) []T {
 func (d *Dashboard) list(fill func(*listPage, *report.Report, *http.Request) (exists bool)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		page := &listPage{readings: d.read(r), Search: strings.TrimSpace(r.FormValue("q")), Focus: r.URL.Query().Has("find")}
+		page.Filter = map[string]string{}
 		if page.Report.Value == nil {
 			page.Title = "No figures yet"
 		} else if !fill(page, page.Report.Value, r) {
@@ -159,6 +163,10 @@ func sources(page *listPage, made *report.Report, r *http.Request) bool {
 		page.Title, all = findings[at].Title, summaries(made, findings[at].Sources)
 	}
 	page.SearchedBy = "source's name"
+	page.Partial = len(made.Partial) > 0 || made.Catalogue.Lacks.Jobs && (kind == report.Missed || kind == report.Incomplete)
+	if kind == "" {
+		all = withJob(page, r, all)
+	}
 	if kind == "missed" {
 		page.Causes = made.Causes
 		if cause := page.narrowBy(r, "cause"); cause != "" {
@@ -211,15 +219,6 @@ func protected(page *listPage, made *report.Report, r *http.Request) bool {
 func erasures(page *listPage, made *report.Report, r *http.Request) bool {
 	page.Title, page.SearchedBy = "Erasure requests", "case's reference"
 	page.Erasures = turn(page, r, search(page, made.Erasures, func(e report.Erasure) []string { return []string{e.Reference} }))
-	return true
-}
-
-func jobs(page *listPage, made *report.Report, r *http.Request) bool {
-	page.Title, page.SearchedBy = "Jobs", "job's name"
-	if page.Partial = made.Catalogue.Lacks.Jobs; made.Catalogue.Lacks.Machines {
-		page.Note = "The agents cannot be listed, so no job's machines are counted."
-	}
-	page.Jobs = turn(page, r, search(page, made.Catalogue.Jobs, func(j *report.JobSummary) []string { return []string{j.Name} }))
 	return true
 }
 

@@ -58,6 +58,21 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 		}
 	}
 	gauge("silent_sources", "Sources that missed the window, and have not backed up since.", float64(len(r.Missed)-r.CaughtUp))
+	for _, state := range report.JobStates {
+		gauge("jobs", "The jobs of all sources, by how they stand in the window.", float64(r.Jobs[state]), "state", state)
+	}
+	caughtUp := 0
+	for _, s := range r.Incomplete {
+		if s.CaughtUp {
+			caughtUp++
+		}
+	}
+	gauge("incomplete_sources", "Sources with a job that was not saved whole in the window, nor since.", float64(len(r.Incomplete)-caughtUp))
+	unread := len(r.Unread)
+	if last.Failure != nil {
+		unread++
+	}
+	gauge("unread", "How many things that the report needs could not be read at the last try.", float64(unread))
 	gauge("window_backups", "Backups in the window.", float64(r.Window.Backups))
 	gauge("window_used_seconds", "Time from the start of the first of them to the end of the last.", r.Window.Used().Seconds())
 	for _, state := range report.ErasureStates {

@@ -62,7 +62,7 @@ func TestV12_InAnOutageThePagesSayWhatTheyCannotKnow(t *testing.T) {
 	d.status.ctx, d.report.ctx = t.Context(), t.Context()
 	require.NoError(t, d.status.get(t.Context()).Failure)
 	require.NoError(t, d.report.get(t.Context()).Failure)
-	d.status.due, d.report.due = time.Now().Add(time.Hour), time.Now().Add(time.Hour) // a page that waits for a reading reloads itself
+	pin(t, d)
 
 	b := browse(t, d.handler(), "")
 	require.Regexp(t, `(?s)3 May 2031 20:00 to 4 May 2031 06:00.*2 backups.* in 5 h 30 min, from Sat 19:30 to Sun 01:00`, b.text("#window"))
@@ -87,7 +87,7 @@ func TestV12_InAnOutageThePagesSayWhatTheyCannotKnow(t *testing.T) {
 	require.Equal(t, "at least 2", b.text("#found"))
 	b.do(chromedp.Navigate(b.url + "/sources/missed?cause=quota-full"))
 	b.leave(chromedp.SendKeys(css("main [name=q]"), "ward\r"))
-	require.Equal(t, "1", b.text("#found"))
+	require.Equal(t, "at least 1", b.text("#found"))
 
 	for _, session := range d.door.sessions.Keys() {
 		ends, _ := d.door.sessions.Get(session)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/lockvault/lockvault/internal/operator/report"
 	"github.com/lockvault/lockvault/internal/protocol/health"
 	"github.com/lockvault/lockvault/internal/protocol/human"
+	"github.com/lockvault/lockvault/internal/protocol/jobfile"
 )
 
 const (
@@ -31,6 +33,8 @@ const (
 type readings struct {
 	Status view[client.Status]
 	Report view[report.Report]
+	// Outdated says that the report may no longer be true, since the cluster has changed or does not answer.
+	Outdated bool
 }
 
 // Unsure reports whether the last reading of the health may no longer be true.
@@ -55,12 +59,33 @@ func (d *Dashboard) read(r *http.Request) readings {
 	ctx, cancel := context.WithTimeout(r.Context(), pagePatience)
 	defer cancel()
 	d.report.freshen()
-	now := readings{d.status.get(ctx), d.report.get(ctx)}
+	now := d.compare(d.status.get(ctx), d.report.get(ctx))
+	if now.Outdated {
+		if now.Report.Age > now.Status.Age {
+			d.report.hurry()
+		} else {
+			d.status.hurry()
+		}
+		now = d.compare(d.status.get(ctx), d.report.get(ctx))
+	}
 	// Health is read more often, so it learns of a revocation first.
 	if errors.Is(now.Status.Failure, vault.Denied) {
-		now.Report = view[report.Report]{Failure: now.Status.Failure}
+		now.Report, now.Outdated = view[report.Report]{Failure: now.Status.Failure}, false
 	}
 	return now
+}
+
+// compare checks a report against the health that is to be shown beside it.
+func (d *Dashboard) compare(status view[client.Status], made view[report.Report]) readings {
+	r := readings{Status: status, Report: made}
+	switch {
+	case made.Value == nil:
+	case made.Failure != nil, status.Failure != nil:
+		r.Outdated = true
+	case status.Value != nil:
+		r.Outdated = made.Value.Situation != report.SituationOf(status.Value, d.config.Window, d.config.Zone)
+	}
+	return r
 }
 
 func (d *Dashboard) overview(w http.ResponseWriter, r *http.Request) {
@@ -68,10 +93,15 @@ func (d *Dashboard) overview(w http.ResponseWriter, r *http.Request) {
 }
 
 func (d *Dashboard) download(w http.ResponseWriter, r *http.Request) {
-	made := d.read(r).Report.Value
+	now := d.read(r)
+	made := now.Report.Value
 	if made == nil {
 		http.Error(w, "There is no report yet.", http.StatusServiceUnavailable)
 		return
+	}
+	if now.Outdated {
+		made = new(*made)
+		made.Unread = append(slices.Clone(made.Unread), "This report is out of date: the cluster has changed since, or does not answer")
 	}
 	sendAsCSV(w, "report")
 	_ = made.WriteCSV(w) // it fails only if the browser has gone
@@ -97,6 +127,7 @@ func (d *Dashboard) formats() template.FuncMap {
 	return template.FuncMap{
 		"name": human.Name, "line": human.Line, "bytes": human.Bytes[uint64], "count": human.Count[int], "date": d.date,
 		"length": report.Length, "sourceLink": sourceLink, "tone": tone, "flaws": flaws, "standing": d.standing,
+		"schedule": jobfile.ScheduleOf, "stateName": stateName, "took": took, "failedJobs": failedJobs, "agentState": agentState,
 		"windowChart": d.windowChart, "spaceChart": d.spaceChart,
 		"zone":    func(t time.Time) string { return t.In(d.config.Zone).Format("MST") },
 		"number":  func(n int) string { return humanize.Comma(int64(n)) },
@@ -125,7 +156,7 @@ func tone(state any) string {
 	switch fmt.Sprint(state) {
 	case "healthy", "ok":
 		return "good"
-	case "degraded", "missed", "incomplete", "unconfirmed", "parked", "shrunk", "near":
+	case "degraded", "missed", "incomplete", "unconfirmed", "parked", "shrunk", "near", "unknown", "doubtful":
 		return "warn"
 	case "impaired", "data-lost", "damaged", "overdue", "unusual":
 		return "bad"
@@ -138,7 +169,7 @@ func flaws(l report.Backup) (all []string) {
 		name string
 		is   bool
 	}{
-		{"unusual", l.Unusual}, {"damaged", l.Damaged},
+		{"unusual", l.Unusual}, {"doubtful", l.Doubtful}, {"damaged", l.Damaged}, {"delete marker", l.DeleteMarker},
 		{"incomplete", l.Incomplete}, {"shrunk", l.ShrunkFrom > 0}, {"unconfirmed", l.Unconfirmed}, {"parked", l.Parked},
 	} {
 		if flaw.is {

@@ -32,6 +32,7 @@ type reading[T any] struct {
 	failure error
 	taken   time.Time
 	due     time.Time
+	soonest time.Time     // to which hurry may bring due forward
 	taking  chan struct{} // closed when the attempt under way ends; nil if there is none
 }
 
@@ -54,6 +55,13 @@ func (r *reading[T]) freshen() (taking <-chan struct{}) {
 	return r.taking
 }
 
+// hurry has a value that is known to be out of date taken again as soon as the cluster can afford it.
+func (r *reading[T]) hurry() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.due = r.soonest
+}
+
 func (r *reading[T]) attempt() {
 	ctx, cancel := context.WithTimeout(r.ctx, takePatience)
 	defer cancel()
@@ -61,15 +69,15 @@ func (r *reading[T]) attempt() {
 	value, err := r.take(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	rest := retryAfter
+	rest, leastRest := retryAfter, retryAfter
 	if err == nil {
 		took := time.Since(began)
 		r.value, r.taken, rest = value, began, max(readingLife, min(restFactor*took, slowLife), slowRestFactor*took)
-		rest = min(rest, cmp.Or(r.oldest, rest))
+		rest, leastRest = min(rest, cmp.Or(r.oldest, rest)), slowRestFactor*took
 	} else if errors.Is(err, vault.Denied) {
 		r.value = nil // a revoked credential shows nothing more
 	}
-	r.failure, r.due = err, time.Now().Add(rest)
+	r.failure, r.due, r.soonest = err, time.Now().Add(rest), time.Now().Add(min(rest, leastRest))
 	close(r.taking)
 	r.taking = nil
 }

@@ -25,7 +25,7 @@ type Catalogue struct {
 	Jobs      []*JobSummary
 	// Machines has what each source's agent last said.
 	Machines map[string]*client.Machine
-	// Unread says which of those could not be read, and why.
+	// Unread says why the holds or the approvals could not be read.
 	Unread []string
 	Lacks  struct{ Holds, Approvals, Jobs, Machines bool }
 
@@ -35,11 +35,20 @@ type Catalogue struct {
 // Summary is one source with its standing.
 type Summary struct {
 	Source
-	// State is "ok", "new" or the kind of a finding.
+	// State is OK, New, Waiting or the kind of a finding.
 	State   string
 	Backups int
 	// Damaged is its newest damaged backup, if it has one.
 	Damaged Source
+}
+
+// JobSummary is a central job, and how it went on the sources that it covers.
+type JobSummary struct {
+	*client.Job
+	// Covered counts those sources, and Running those whose agents say that they are running it.
+	Covered, Running int
+	// States counts them by each of JobStates.
+	States map[string]int
 }
 
 // Protected is a backup that cannot be erased.
@@ -67,10 +76,35 @@ func (c *Catalogue) add(l Backup, source string) {
 	}
 }
 
-func (c *Catalogue) finish() {
+func (c *Catalogue) finish(p *plan) {
+	c.Machines = p.machines
+	c.sumUpJobs(p.jobs)
 	slices.SortFunc(c.Sources, func(a, b Summary) int { return cmp.Compare(a.Name, b.Name) })
 	slices.Reverse(c.Locked)
 	slices.Reverse(c.Held)
+}
+
+func (c *Catalogue) sumUpJobs(jobs []*client.Job) {
+	byName := map[string]*JobSummary{}
+	for _, job := range jobs {
+		byName[job.Name] = &JobSummary{Job: job, States: map[string]int{}}
+		c.Jobs = append(c.Jobs, byName[job.Name])
+	}
+	for _, source := range c.Sources {
+		for _, job := range source.Jobs {
+			if job.Central {
+				byName[job.Name].Covered++
+				byName[job.Name].States[job.State]++
+			}
+		}
+	}
+	for _, m := range c.Machines {
+		for _, state := range m.Jobs {
+			if job := byName[state.Job]; job != nil && state.Running && time.Since(m.LastContact) <= longestSilence {
+				job.Running++
+			}
+		}
+	}
 }
 
 // Source finds a source by its exact name.

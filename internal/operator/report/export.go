@@ -43,6 +43,9 @@ func export(ctx context.Context, w io.Writer, cluster Cluster, now time.Time, co
 			_ = out.Write(append([]string{cell(b.Source), b.ID.String(), stamp(b.Created), strconv.FormatUint(b.LogicalBytes, 10)}, row...))
 		}
 	})
+	if err != nil {
+		return nil, err // without a flush, so that a listing which fails at once writes nothing
+	}
 	out.Flush()
-	return unheard, cmp.Or(err, out.Error())
+	return unheard, out.Error()
 }

@@ -53,6 +53,8 @@ func (p *Period) String() string {
 // Type names the value in a command's help.
 func (*Period) Type() string { return "HOURS|DUR" }
 
+func (p *Period) isHours() bool { return p.last == 0 }
+
 func (p *Period) bounds(now time.Time) (from, to time.Time) {
 	if p.last != 0 {
 		return now.Add(-p.last), now

@@ -1,5 +1,5 @@
 // Package report sums up a cluster's backups for people. It only reads, keeps a few words
-// for each source however many backups there are, and fails rather than sum up a part of those that are saved.
+// for each job of each source however many backups there are, and fails rather than sum up a part of those that are saved.
 package report
 
 import (
@@ -34,6 +34,8 @@ type Cluster interface {
 	SourceHolds(context.Context) ([]client.Hold, error)
 	Approvals(context.Context) ([]client.Approval, error)
 	Jobs(context.Context) ([]*client.Job, error)
+	RemovedJobs(context.Context) ([]string, error)
+	BucketSources(context.Context) (map[string]time.Time, error)
 	Machines(context.Context) ([]*client.Machine, error)
 	LapsedSources(context.Context) (map[string]time.Time, error)
 	LocksLeft(context.Context, []client.BackupID) (map[client.BackupID]time.Duration, error)
@@ -46,18 +48,24 @@ type Report struct {
 	Window Window    `json:"window"`
 	// Sources is how many should have a backup in the window.
 	Sources int `json:"sources"`
-	// New is how many more first appeared after it. CaughtUp is how many of Missed have backed up after it.
-	New      int `json:"new_sources"`
+	// New is how many more first appeared after it, and Waiting how many more have only jobs whose time is not up.
+	New     int `json:"new_sources"`
+	Waiting int `json:"waiting_sources"`
+	// CaughtUp is how many of Missed have made up for it since.
 	CaughtUp int `json:"caught_up"`
-	// Missed have none, Incomplete have only ones that lack files or a job that has failed, and Damaged have a backup
+	// Missed have none, Incomplete have a job that was not saved whole, and Damaged have a backup
 	// of any age with lost data. Retired would have missed, but all their credentials are revoked.
 	Missed     []Source `json:"missed"`
 	Incomplete []Source `json:"incomplete"`
 	Damaged    []Source `json:"damaged"`
 	Retired    []Source `json:"retired"`
+	// Unknown have a backup, but whether each of their jobs was saved cannot be told.
+	Unknown []Source `json:"unknown"`
+	// Jobs counts the jobs of all sources, by each of JobStates.
+	Jobs map[string]int `json:"jobs"`
 	// Causes groups Missed, the commonest first.
 	Causes []Cause `json:"causes"`
-	// Shrunk are the sources whose newest backup, or a series' newest since the window began, has shrunk.
+	// Shrunk are the sources whose newest backup, or a job's newest since the window began, has shrunk.
 	Shrunk []Source `json:"shrunk"`
 	// Unusual are the sources with an unusual backup since the window began, or in the last three days. The row is the first.
 	Unusual []Source `json:"unusual"`
@@ -70,13 +78,18 @@ type Report struct {
 	// Rehearsal is nil if there has been none. Restores are under way.
 	Rehearsal *health.Rehearsal `json:"rehearsal"`
 	Restores  uint64            `json:"restores"`
+	// FailedRehearsals is as in a status.
+	FailedRehearsals []*health.Rehearsal `json:"failed_rehearsals"`
 	// HeldBack counts the backups that only one site keeps, until they are reinstated. No other figure includes them.
 	HeldBack uint64 `json:"held_back"`
 	// Parked counts those that one site keeps until the other is back. They are not saved, so their sources may be among Missed.
 	Parked uint64 `json:"parked"`
 	// Partial has a line for each site that could not be asked. It may have parked backups and holds that nothing here counts.
 	Partial []string `json:"partial"`
+	// Unread has a line for each other thing that the verdicts need, and that could not be read.
+	Unread []string `json:"unread"`
 
+	Situation Situation  `json:"-"`
 	Catalogue *Catalogue `json:"-"`
 }
 
@@ -106,10 +119,12 @@ type Source struct {
 	LogicalBytes uint64      `json:"logical_bytes"`
 	// GrowthBytes compares its size with that of the last backup before the window.
 	GrowthBytes int64 `json:"growth_bytes"`
-	// CaughtUp means that it missed the window, and has backed up since.
+	// CaughtUp means that all that missed the window has been saved since.
 	CaughtUp bool `json:"caught_up,omitempty"`
-	// Cause is set only for a source that missed the window, or is incomplete since one of its jobs has failed.
+	// Cause is set only for a source that missed the window, or is incomplete.
 	Cause string `json:"cause,omitempty"`
+	// Jobs are those that are missed, incomplete or unknown. A Summary has them all.
+	Jobs []Job `json:"jobs,omitempty"`
 	// Alarm is set only under Unusual.
 	Alarm *Alarm `json:"alarm,omitempty"`
 }
@@ -155,6 +170,9 @@ type Erasure struct {
 // ErasureStates are those that an Erasure can have.
 var ErasureStates = []string{"open", "near", "overdue", "retained"}
 
+// Saved counts the sources whose jobs were all saved whole.
+func (r *Report) Saved() int { return r.Sources - len(r.Missed) - len(r.Incomplete) - len(r.Unknown) }
+
 // ErasuresIn counts the erasure requests in a state.
 func (r *Report) ErasuresIn(state string) (count int) {
 	for _, e := range r.Erasures {
@@ -185,20 +203,22 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 		return nil, err
 	}
 	t := newTally(status.Time.In(zone), window)
-	t.Catalogue, t.Rehearsal = catalogue, status.Rehearsal
+	t.Catalogue, t.Situation = catalogue, SituationOf(status, window, zone)
+	t.Rehearsal, t.FailedRehearsals = status.Rehearsal, append([]*health.Rehearsal{}, status.FailedRehearsals...)
 	var parked uint64
 	for _, site := range status.Sites {
 		t.Restores += site.Restores
 		t.HeldBack += site.HeldBack
 		parked += site.Parked
 	}
-	t.expect(credentials)
+	t.readPlan(ctx, cluster)
+	t.expectCredited(credentials)
 	unheard, err := EachBackup(ctx, cluster, "", t.Made, t.add)
 	if err != nil {
 		return nil, fmt.Errorf("list the backups: %w", err)
 	}
 	t.Parked = max(t.Parked, parked) // the status or the listing may lack a site
-	t.Partial = append([]string{}, unheard...)
+	t.Partial, t.siteUnheard = append([]string{}, unheard...), len(unheard) > 0
 	lapsed, err := cluster.LapsedSources(ctx) // after the backups, so that one which expires meanwhile is in either
 	if err != nil {
 		return nil, fmt.Errorf("list the sources whose backups have expired: %w", err)
@@ -206,10 +226,12 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	t.expectLapsed(lapsed)
 	if catalogue != nil {
 		catalogue.readWaiting(ctx, cluster)
+		catalogue.Lacks.Jobs, catalogue.Lacks.Machines = t.jobsUnknown, t.agentsUnknown
 	}
-	t.readMachines(ctx, cluster)
 	r := t.finish()
-	t.explainMisses(r)
+	if r.Jobs[Unknown] > 0 && !t.jobsUnknown && !t.agentsUnknown {
+		r.Unread = append(r.Unread, `Some backups do not say which job made them. They will once "lockvault upgrade finish" has run`)
+	}
 	r.Space.compare(status)
 	if err := r.findLastNormals(ctx, cluster); err != nil {
 		return nil, err
@@ -265,10 +287,11 @@ func (r *Report) Findings() []Finding {
 	return []Finding{
 		{"unusual", "Unusual backups", r.Unusual},
 		{"damaged", "Damaged backups", r.Damaged},
-		{"missed", "Missed sources", r.Missed},
-		{"incomplete", "Incomplete backups", r.Incomplete},
+		{Missed, "Missed sources", r.Missed},
+		{Incomplete, "Incomplete backups", r.Incomplete},
+		{Unknown, "Not known to be saved", r.Unknown},
 		{"shrunk", "Shrunk backups", r.Shrunk},
 		{"grew", "Grew the most", r.Growers},
-		{"retired", "Retired sources", r.Retired},
+		{Retired, "Retired sources", r.Retired},
 	}
 }

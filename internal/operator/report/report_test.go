@@ -27,9 +27,14 @@ type fake struct {
 	cases       []*client.Case
 	listings    []*client.Listing
 	machines    []*client.Machine
-	listErr     error
-	unshared    client.Unshared
-	locksLeft   map[client.BackupID]time.Duration
+	jobs        []*client.Job
+	removed     []string
+	buckets     map[string]time.Time
+
+	listErr, jobsErr, machinesErr error
+
+	unshared  client.Unshared
+	locksLeft map[client.BackupID]time.Duration
 }
 
 func each[T any](items []*T, last error) iter.Seq2[*T, error] {
@@ -277,64 +282,12 @@ func (f *fake) Unshared(context.Context, string) (*client.Unshared, error) {
 	return &f.unshared, nil
 }
 
-func (*fake) Jobs(context.Context) ([]*client.Job, error) {
-	return []*client.Job{{Name: "files", Sources: []string{"db-*"}}, {Name: "dump", Sources: []string{"db-*"}}}, nil
-}
+func (f *fake) Jobs(context.Context) ([]*client.Job, error)   { return f.jobs, f.jobsErr }
+func (f *fake) RemovedJobs(context.Context) ([]string, error) { return f.removed, f.jobsErr }
 
-func (f *fake) Machines(context.Context) ([]*client.Machine, error) { return f.machines, nil }
+func (f *fake) BucketSources(context.Context) (map[string]time.Time, error) { return f.buckets, nil }
 
-func TestN63_AJobThatSavesDoesNotHideOneThatFails(t *testing.T) {
-	f := &fake{status: client.Status{Time: now}}
-	for source, cause := range map[string]string{"db-1": "command-failed", "db-2": "", "db-3": "parked"} {
-		jobs := []client.JobState{{Job: "files"}, {Job: "dump", Cause: cause}}
-		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-time.Hour)})
-		f.machines = append(f.machines, &client.Machine{Source: source, LastContact: time.Now(), Jobs: jobs})
-	}
-	r, err := MakeWithCatalogue(t.Context(), f, LastDay, time.UTC)
-	require.NoError(t, err)
-	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
-	require.Equal(t, "incomplete", r.Catalogue.Source("db-1").State)
-	var text strings.Builder
-	r.WriteText(&text, 10)
-	require.Regexp(t, `db-1 .* command-failed`, text.String())
-}
-
-func TestN63a_ATimersBackupDoesNotHideAnAgentThatHasStopped(t *testing.T) {
-	f := &fake{status: client.Status{Time: now}}
-	for source, silence := range map[string]time.Duration{"db-1": 2 * day, "db-asleep": time.Hour, "uncovered": 2 * day} {
-		jobs := []client.JobState{{Job: "dump"}}
-		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-2 * time.Hour)})
-		f.machines = append(f.machines, &client.Machine{Source: source, LastContact: time.Now().Add(-silence), Jobs: jobs})
-	}
-	r, err := Make(t.Context(), f, LastDay, time.UTC)
-	require.NoError(t, err)
-	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
-	require.Equal(t, "out-of-reach", r.Incomplete[0].Cause)
-}
-
-func TestI12_ATimersBackupDoesNotHideAJobThatNeverGetsItsTurn(t *testing.T) {
-	f := &fake{status: client.Status{Time: now}}
-	for source, ago := range map[string]time.Duration{"db-1": 3 * day, "db-2": day + time.Hour} {
-		jobs := []client.JobState{{Job: "dump", Ended: time.Now().Add(-ago)}}
-		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-2 * time.Hour)})
-		f.machines = append(f.machines, &client.Machine{Source: source, LastContact: time.Now(), Jobs: jobs})
-	}
-	r, err := Make(t.Context(), f, LastDay, time.UTC)
-	require.NoError(t, err)
-	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
-}
-
-func TestF141_ATimersBackupDoesNotHideAJobThatHasNeverEnded(t *testing.T) {
-	f := &fake{status: client.Status{Time: now}}
-	for source, ago := range map[string]time.Duration{"db-1": 3 * day, "db-2": time.Hour} {
-		f.listings = append(f.listings, &client.Listing{Source: source, Created: now.Add(-2 * time.Hour)})
-		job := client.JobState{Job: "dump", Given: time.Now().Add(-ago)}
-		f.machines = append(f.machines, &client.Machine{Source: source, LastContact: time.Now(), Jobs: []client.JobState{job}})
-	}
-	r, err := Make(t.Context(), f, LastDay, time.UTC)
-	require.NoError(t, err)
-	require.Equal(t, []string{"db-1"}, names(r.Incomplete))
-}
+func (f *fake) Machines(context.Context) ([]*client.Machine, error) { return f.machines, f.machinesErr }
 
 func TestF26_ACredentialThatOnlyRestoresNeitherRetiresNorAddsASource(t *testing.T) {
 	restore := []string{"restore"}
@@ -346,36 +299,4 @@ func TestF26_ACredentialThatOnlyRestoresNeitherRetiresNorAddsASource(t *testing.
 	require.NoError(t, err)
 	require.Equal(t, []string{"web-1"}, names(r.Missed))
 	require.Empty(t, r.Retired)
-}
-
-func TestV12_JobsAndCausesAreCountedByWhatHappened(t *testing.T) {
-	ran := func(source, cause string, ago time.Duration) *client.Machine {
-		return &client.Machine{Source: source, LastContact: time.Now(), Jobs: []client.JobState{{Job: "dump", Cause: cause, Ended: now.Add(-ago)}}}
-	}
-	f := &fake{
-		status:   client.Status{Time: now},
-		machines: []*client.Machine{ran("db-unparked", "parked", 5*time.Hour), ran("db-first", "command-failed", 5*time.Hour), ran("db-late", "", time.Hour)},
-		listings: []*client.Listing{
-			{Source: "db-late", Created: now.Add(-day)}, {Source: "db-unparked", Created: now.Add(-5 * time.Hour)}, {Source: "db-late", Created: now.Add(-time.Hour)},
-		},
-		unshared: client.Unshared{Parked: []*client.Listing{{ID: client.BackupID{1}, Source: "cron", Parked: true, Created: now.Add(-5 * time.Hour)}}},
-	}
-	r, err := MakeWithCatalogue(t.Context(), f, Night, time.UTC)
-	require.NoError(t, err)
-	causes := map[string]string{}
-	for _, missed := range r.Missed {
-		causes[missed.Name] = missed.Cause
-	}
-	require.Equal(t, map[string]string{"db-first": "command-failed", "cron": "parked", "db-late": "unknown"}, causes)
-	failed := 0
-	for _, job := range r.Catalogue.Jobs {
-		failed += job.Failed
-	}
-	require.Equal(t, 1, failed)
-
-	late := &f.machines[2].Jobs[0]
-	late.Failed, late.Failure = now.Add(-5*time.Hour), "command-failed"
-	r, err = Make(t.Context(), f, Night, time.UTC)
-	require.NoError(t, err)
-	require.Equal(t, Cause{"command-failed", 2}, r.Causes[0])
 }

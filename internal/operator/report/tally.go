@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
@@ -16,36 +16,39 @@ import (
 // that came from wrong clocks, and must not stand for every night until its date.
 const lateSlack = time.Hour
 
+// tally gathers the facts about every source, from one pass over the listings.
 type tally struct {
 	Report
-	sources map[string]*history
-	// machines has what each source's agent last said. It is nil if that cannot be had.
-	machines map[string]*client.Machine
-	// closed is the last moment that counts as in the window.
-	closed    time.Time
+	circumstances
+	plan
+	sources   map[string]*history
+	lines     map[*client.Line]*ownJob
 	dayStarts []time.Time // one more than Days
 }
 
 // history is all that is kept about a source.
 type history struct {
-	name                    string
-	backups                 int
-	since                   time.Time         // when it first had a backup or a credential, if that is known
-	newest, before, damaged *client.Listing   // before is the newest that is older than the window
-	inWindow                *client.Listing   // the newest of the window
-	shrunk                  []*client.Listing // since the window began, each the newest of its series so far
-	unusual                 *Source
-	complete                bool
-	parked                  bool // it has parked a backup since the window began
-	credited, revoked       bool // it has a credential that works; one that was revoked
+	facts
+	name            string
+	backups         int
+	allLines        client.Lines
+	before, damaged *client.Listing   // before is the newest that is older than the window
+	shrunk          []*client.Listing // since the window began, each the newest of its line so far
+	unusual         *Source
+	credited        bool // it has a credential that works
 }
 
 func newTally(now time.Time, window Period) *tally {
-	t := &tally{sources: map[string]*history{}}
+	t := &tally{sources: map[string]*history{}, lines: map[*client.Line]*ownJob{}}
+	t.plan = plan{
+		zone: now.Location(), centralNames: map[string]bool{}, machines: map[string]*client.Machine{}, schedules: map[scheduleKey]*schedule{},
+	}
 	from, to := window.bounds(now)
-	t.Made, t.Window.From, t.Window.To, t.closed = now.UTC(), from.UTC(), to.UTC(), to
-	if to.Equal(now) {
-		t.closed = now.Add(lateSlack)
+	t.Made, t.Window.From, t.Window.To, t.Unread = now.UTC(), from.UTC(), to.UTC(), []string{}
+	t.now, t.window = now, span{from, now.Add(lateSlack)}
+	if window.isHours() {
+		t.window.to = to
+		t.nightBefore.from, t.nightBefore.to = window.bounds(to.Add(-time.Second))
 	}
 	year, month, today := now.Date()
 	for day := today - growthDays + 1; day <= today+1; day++ {
@@ -63,41 +66,13 @@ func newTally(now time.Time, window Period) *tally {
 func (t *tally) source(name string) *history {
 	h := t.sources[name]
 	if h == nil {
-		h = &history{name: name}
+		h = &history{name: name, facts: t.startFacts(name)}
 		t.sources[name] = h
 	}
 	return h
 }
 
-// expect notes the sources that have credentials to back up with, so that one which has never backed up is missed too.
-func (t *tally) expect(credentials []client.Credential) {
-	for _, c := range credentials {
-		backsUp := slices.Contains(c.Roles, vault.RoleSource.Names()[0]) && c.RecoverySite == ""
-		if vault.OneSource(c.Source) && backsUp {
-			h, revoked := t.source(c.Source), c.State == "revoked"
-			h.credited, h.revoked = h.credited || !revoked, h.revoked || revoked
-			h.saw(c.Created)
-		}
-	}
-}
-
-// expectLapsed notes the sources that an expiry has left without a backup. One that has none now is
-// left out if its last was made since the window began.
-func (t *tally) expectLapsed(lapsed map[string]time.Time) {
-	for name, last := range lapsed {
-		if h := t.sources[name]; last.Before(t.Window.From) || h != nil && h.newest != nil {
-			t.source(name).saw(last)
-		}
-	}
-}
-
-func (h *history) saw(date time.Time) {
-	if h.since.IsZero() || date.Before(h.since) {
-		h.since = date.Add(time.Nanosecond) // not zero, even for a date that is not known
-	}
-}
-
-// lastShrunk returns the source's newest backup if that has shrunk, or else a recent one that is the newest of its series.
+// lastShrunk returns the source's newest backup if that has shrunk, or else a recent one that is the newest of its line.
 func (h *history) lastShrunk() *client.Listing {
 	switch {
 	case h.newest != nil && h.newest.ShrunkFrom > 0:
@@ -126,6 +101,7 @@ func (t *tally) add(b Backup) {
 		l.Created = l.Created.Add(l.DatedEarly)
 	}
 	h := t.source(l.Source)
+	h.named = false
 	t.Space.Backups++
 	t.Space.LogicalBytes = plus(t.Space.LogicalBytes, l.LogicalBytes)
 	t.Locks.add(b, t.Made)
@@ -136,14 +112,13 @@ func (t *tally) add(b Backup) {
 		h.damaged = later(h.damaged, l)
 	}
 	// An unconfirmed backup may not be at both sites.
-	if l.Unconfirmed || l.Created.After(t.Made.Add(lateSlack)) {
+	if l.Unconfirmed || savesNothing(l) || l.Created.After(t.Made.Add(lateSlack)) {
 		return
 	}
 	t.watch(h, l)
-	h.newest = later(h.newest, l)
-	h.saw(l.Created)
+	t.credit(h, l)
 	if !l.SourceSince.IsZero() {
-		h.saw(l.SourceSince)
+		h.heardOf(l.SourceSince)
 	}
 	if day := sort.Search(len(t.dayStarts), func(i int) bool { return t.dayStarts[i].After(l.Created) }) - 1; day >= 0 && day < growthDays {
 		t.Days[day].Backups++
@@ -153,19 +128,23 @@ func (t *tally) add(b Backup) {
 		h.before = later(h.before, l)
 		return
 	}
-	h.shrunk = slices.DeleteFunc(h.shrunk, func(earlier *client.Listing) bool { return earlier.Series == l.Series })
+	h.shrunk = slices.DeleteFunc(h.shrunk, l.SameLine)
 	if l.ShrunkFrom > 0 {
 		h.shrunk = append(h.shrunk, l)
 	}
-	if l.Created.Add(-l.Took).After(t.closed) {
+	if t.window.precedes(l) {
 		t.Window.Later++
 		return
 	}
-	if l.Created.After(t.closed) {
+	if l.Created.After(t.window.to) {
 		t.Window.Overran++
 	}
-	h.inWindow, h.complete = later(h.inWindow, l), h.complete || !l.Incomplete
 	t.Window.add(l)
+}
+
+// savesNothing reports whether a listing is a bucket's delete marker or empty object. Records below level 4 do not tell the two apart.
+func savesNothing(l *client.Listing) bool {
+	return l.DeleteMarker || api.IsBucket(l.Source) && l.LogicalBytes == 0
 }
 
 func (w *Window) add(l *client.Listing) {
@@ -218,41 +197,34 @@ func describe(name string, l *client.Listing) Source {
 func (t *tally) finish() *Report {
 	r := t.Report
 	r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Growers = []Source{}, []Source{}, []Source{}, []Source{}, []Source{}
-	r.Shrunk, r.Unusual = []Source{}, []Source{}
+	r.Shrunk, r.Unusual, r.Unknown, r.Jobs = []Source{}, []Source{}, []Source{}, map[string]int{}
+	for _, state := range JobStates {
+		r.Jobs[state] = 0
+	}
 	for name, h := range t.sources {
+		h.lines = t.ownJobs(h)
+		v := t.judge(&h.facts)
 		s := describe(name, h.newest)
-		if h.damaged != nil {
-			r.Damaged = append(r.Damaged, describe(name, h.damaged))
-		}
 		if h.before != nil {
 			s.GrowthBytes = int64(h.newest.LogicalBytes - h.before.LogicalBytes)
 		}
 		if s.GrowthBytes > 0 {
 			r.Growers = append(r.Growers, s)
 		}
-		state := t.judge(&r, h, &s)
-		if l := h.lastShrunk(); state != "retired" && l != nil {
-			shrunk := describe(name, l)
-			shrunk.GrowthBytes, shrunk.CaughtUp = int64(l.LogicalBytes-l.ShrunkFrom), s.CaughtUp
-			if r.Shrunk = append(r.Shrunk, shrunk); state == "ok" || state == "new" {
-				state = "shrunk"
-			}
-		}
-		if h.unusual != nil {
-			r.Unusual, state = append(r.Unusual, *h.unusual), "unusual"
-		}
-		if h.damaged != nil {
-			state = "damaged"
-		}
+		s.Cause, s.CaughtUp = v.cause, v.caughtUp
+		t.count(&r, h, s, v)
+		state := h.addAlarms(&r, v)
 		if r.Catalogue != nil {
+			s.Jobs = v.jobs
 			r.Catalogue.Sources = append(r.Catalogue.Sources, Summary{s, state, h.backups, describe(name, h.damaged)})
 		}
 	}
+	r.Causes = countCauses(r.Missed)
 	if r.Catalogue != nil {
-		r.Catalogue.finish()
+		r.Catalogue.finish(&t.plan)
 	}
 	// The longest without a backup comes first.
-	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Shrunk, r.Unusual} {
+	for _, list := range [][]Source{r.Missed, r.Incomplete, r.Damaged, r.Retired, r.Shrunk, r.Unusual, r.Unknown} {
 		slices.SortFunc(list, func(a, b Source) int { return cmp.Or(a.Created.Compare(b.Created.Time), cmp.Compare(a.Name, b.Name)) })
 	}
 	slices.SortFunc(r.Growers, func(a, b Source) int {
@@ -262,35 +234,58 @@ func (t *tally) finish() *Report {
 	return &r
 }
 
-// judge counts a source by its backups in the window, and returns its state.
-func (t *tally) judge(r *Report, h *history, s *Source) string {
-	switch {
-	case h.inWindow == nil && h.revoked && !h.credited:
-		r.Retired = append(r.Retired, *s)
-		return "retired"
-	case h.inWindow == nil && h.since.After(t.closed) && !h.since.After(t.Made.Add(lateSlack)):
-		r.New++
-		return "new"
+// count enters a source's verdict in the report. s is its row, with its newest backup.
+func (t *tally) count(r *Report, h *history, s Source, v verdict) {
+	for _, job := range v.jobs {
+		r.Jobs[job.State]++
+		if job.failed() || job.State == Unknown {
+			s.Jobs = append(s.Jobs, job)
+		}
 	}
-	r.Sources++
-	s.Cause = t.failureOf(s.Name)
-	switch {
-	case h.inWindow == nil:
-		if s.CaughtUp = s.Created.After(t.closed); s.CaughtUp {
+	switch v.state {
+	case Retired:
+		r.Retired = append(r.Retired, s)
+		return
+	case New:
+		r.New++
+		return
+	case Waiting:
+		r.Waiting++
+		return
+	case Missed:
+		r.Missed = append(r.Missed, s)
+		if s.CaughtUp {
 			r.CaughtUp++
 		}
-		r.Missed = append(r.Missed, *s)
-		return "missed"
-	case !h.complete || s.Cause != "":
-		incomplete := *s
-		if h.inWindow != h.newest { // the newest may be whole
-			incomplete = describe(s.Name, h.inWindow)
-			incomplete.Cause = s.Cause
+	case Incomplete:
+		if t.window.holds(h.last) && h.last != h.newest { // the newest may be whole
+			row := describe(s.Name, h.last)
+			s.Backup, s.Created, s.LogicalBytes, s.GrowthBytes = row.Backup, row.Created, row.LogicalBytes, 0
 		}
-		r.Incomplete = append(r.Incomplete, incomplete)
-		return "incomplete"
+		r.Incomplete = append(r.Incomplete, s)
+	case Unknown:
+		r.Unknown = append(r.Unknown, s)
 	}
-	return "ok"
+	r.Sources++
+}
+
+// addAlarms lists a source whose backups are shrunk, unusual or damaged. It returns the gravest of those and the verdict.
+func (h *history) addAlarms(r *Report, v verdict) (state string) {
+	state = v.state
+	if l := h.lastShrunk(); state != Retired && l != nil {
+		shrunk := describe(h.name, l)
+		shrunk.GrowthBytes, shrunk.CaughtUp = int64(l.LogicalBytes-l.ShrunkFrom), v.caughtUp && state == Missed
+		if r.Shrunk = append(r.Shrunk, shrunk); state != Missed && state != Incomplete {
+			state = "shrunk"
+		}
+	}
+	if h.unusual != nil {
+		r.Unusual, state = append(r.Unusual, *h.unusual), "unusual"
+	}
+	if h.damaged != nil {
+		r.Damaged, state = append(r.Damaged, describe(h.name, h.damaged)), "damaged"
+	}
+	return state
 }
 
 // plus stops at the largest size that every reader of a report takes: a few sparse files can add up to more.

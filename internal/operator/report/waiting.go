@@ -65,8 +65,7 @@ func (c *Catalogue) readWaiting(ctx context.Context, cluster Cluster) {
 func (t *tally) addParked(b Backup) {
 	t.Parked++
 	h := t.source(b.Source)
-	h.saw(b.Created)
-	h.parked = h.parked || !b.Created.Before(t.Window.From)
+	t.credit(h, b.Listing)
 	t.Locks.add(b, t.Made)
 	if c := t.Catalogue; c != nil {
 		c.add(b, h.name)

@@ -5,12 +5,14 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/lockvault/lockvault/internal/protocol/health"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
@@ -19,13 +21,14 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 	human.Printf(w, "From %s to %s (%s)\n", human.Time(r.Window.From), human.Time(r.Window.To), Length(r.Window.Length()))
 	rehearsal := "none"
 	if r.Rehearsal != nil {
-		rehearsal = human.Time(r.Rehearsal.Finished) + ", from " + human.Name(r.Rehearsal.Site) + ". " + r.Rehearsal.Verdict()
+		rehearsal = rehearsalText(r.Rehearsal)
 	}
 	overran := ""
 	if r.Window.Overran > 0 {
 		overran = fmt.Sprintf("; %s overran it, until %s", comma(r.Window.Overran), human.Time(r.Window.Last))
 	}
-	human.Table(w, []string{"Sources", fmt.Sprintf("%s: %s missed, %s incomplete", comma(r.Sources), comma(len(r.Missed)), comma(len(r.Incomplete)))}, [][]string{
+	human.Table(w, []string{"Sources", comma(r.Sources) + ": " + counts(len(r.Missed), len(r.Incomplete), len(r.Unknown))}, [][]string{
+		{"Jobs", comma(r.Jobs[OK]) + " saved, " + counts(r.Jobs[Missed], r.Jobs[Incomplete], r.Jobs[Unknown])},
 		{"In the window", human.Count(r.Window.Backups, "backup") + " of " + human.Bytes(r.Window.LogicalBytes) + " in " + Length(r.Window.Used()) + overran},
 		{"In all", human.Count(r.Space.Backups, "backup") + " of " + human.Bytes(r.Space.LogicalBytes)},
 		{"Deduplication", r.Space.Saving()},
@@ -33,6 +36,9 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		{"Restores running", comma(int(r.Restores))},
 		{"Last rehearsal", rehearsal},
 	})
+	for _, failed := range r.earlierFailures() {
+		human.Printf(w, "\nA failed rehearsal still stands: %s.\n", rehearsalText(failed))
+	}
 	if r.HeldBack > 0 {
 		human.Printf(w, "\nHeld back at one site, and not counted above: %s. Run \"lockvault status\" to see what to reinstate.\n",
 			human.Count(r.HeldBack, "backup"))
@@ -41,7 +47,7 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		human.Printf(w, "\nParked at one site, so neither saved nor counted above: %s. See \"lockvault list --parked\".\n",
 			human.Count(r.Parked, "backup"))
 	}
-	for _, line := range r.Partial {
+	for _, line := range slices.Concat(r.Partial, r.Unread) {
 		human.Printf(w, "\n%s.\n", human.Line(line))
 	}
 	var rows [][]string
@@ -79,10 +85,9 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 			}
 		}
 		section(w, finding.Title, header, rows)
-		if more := len(finding.Sources) - limit; more > 0 {
-			human.Printf(w, "and %s more: --all lists them\n", comma(more))
-		}
+		andMore(w, len(finding.Sources)-limit)
 	}
+	r.writeJobs(w, limit)
 	rows = nil
 	for _, day := range r.Days {
 		if day.Backups > 0 || len(rows) > 0 {
@@ -90,6 +95,47 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		}
 	}
 	section(w, "Backups kept, by day", []string{"DAY", "BACKUPS", "SIZE"}, rows)
+}
+
+// writeJobs lists the jobs that are to blame for the incomplete and the unknown sources.
+func (r *Report) writeJobs(w io.Writer, limit int) {
+	var rows [][]string
+	for _, s := range slices.Concat(r.Incomplete, r.Unknown) {
+		for _, job := range s.Jobs {
+			state, last := job.State, "-"
+			if job.CaughtUp {
+				state += ", caught up"
+			}
+			if job.Backup != "" {
+				last = human.Time(job.Created.Time)
+			}
+			rows = append(rows, []string{s.Name, cmp.Or(job.Name, "-"), state, cmp.Or(job.Cause, "-"), cmp.Or(job.Backup, "none"), last})
+		}
+	}
+	section(w, "Jobs of incomplete and unknown sources", []string{"SOURCE", "JOB", "STATE", "CAUSE", "NEWEST BACKUP", "CREATED"}, rows[:min(len(rows), limit)])
+	andMore(w, len(rows)-limit)
+}
+
+func andMore(w io.Writer, more int) {
+	if more > 0 {
+		human.Printf(w, "and %s more: --all lists them\n", comma(more))
+	}
+}
+
+func counts(missed, incomplete, unknown int) string {
+	text := fmt.Sprintf("%s missed, %s incomplete", comma(missed), comma(incomplete))
+	if unknown > 0 {
+		text += fmt.Sprintf(", %s not known", comma(unknown))
+	}
+	return text
+}
+
+func rehearsalText(r *health.Rehearsal) string {
+	return fmt.Sprintf("%s, of %s from %s. %s", human.Time(r.Finished), human.Name(r.Plan), human.Name(r.Site), r.Verdict())
+}
+
+func (r *Report) earlierFailures() []*health.Rehearsal {
+	return (&health.Cluster{Rehearsal: r.Rehearsal, FailedRehearsals: r.FailedRehearsals}).EarlierFailures()
 }
 
 func section(w io.Writer, title string, header []string, rows [][]string) {
@@ -137,14 +183,14 @@ func (s Source) Growth() string {
 
 // WriteCSV writes the whole report as one table, whose first column says what each row is.
 func (r *Report) WriteCSV(w io.Writer) error {
-	rows := [][]string{{"kind", "name", "date", "backup", "count", "bytes", "growth_bytes"}}
+	rows := [][]string{{"kind", "name", "date", "backup", "count", "bytes", "growth_bytes", "job", "cause"}}
 	total := func(kind, date string, count int, bytes any) {
-		rows = append(rows, []string{kind, "", date, "", strconv.Itoa(count), fmt.Sprint(bytes), ""})
+		rows = append(rows, []string{kind, "", date, "", strconv.Itoa(count), fmt.Sprint(bytes)})
 	}
 	total("window", stamp(r.Window.From), r.Window.Backups, r.Window.LogicalBytes)
 	total("sources", "", r.Sources, "")
 	total("backups", stamp(r.Made), r.Space.Backups, r.Space.LogicalBytes)
-	rows = append(rows, []string{"chunks", "", "", "", "", fmt.Sprint(r.Space.ChunkBytes), ""})
+	rows = append(rows, []string{"chunks", "", "", "", "", fmt.Sprint(r.Space.ChunkBytes)})
 	total("locked", stamp(r.Locks.LastEnds), r.Locks.Locked, "")
 	total("held", "", r.Locks.Held, "")
 	if r.HeldBack > 0 {
@@ -154,25 +200,38 @@ func (r *Report) WriteCSV(w io.Writer) error {
 		total("parked", "", int(r.Parked), "")
 	}
 	for _, line := range r.Partial {
-		rows = append(rows, []string{"partial", cell(line), "", "", "", "", ""})
+		rows = append(rows, []string{"partial", cell(line)})
 	}
-	if last := r.Rehearsal; last != nil {
+	for _, line := range r.Unread {
+		rows = append(rows, []string{"unread", cell(line)})
+	}
+	rehearsals := r.earlierFailures()
+	if r.Rehearsal != nil {
+		rehearsals = append(rehearsals, r.Rehearsal)
+	}
+	for _, last := range rehearsals {
 		kind := map[bool]string{true: "rehearsal-met", false: "rehearsal-missed"}[last.Met]
-		rows = append(rows, []string{kind, cell(last.Plan), stamp(last.Finished), "", fmt.Sprint(last.Sources), fmt.Sprint(last.Bytes), ""})
+		rows = append(rows, []string{kind, cell(last.Plan), stamp(last.Finished), "", fmt.Sprint(last.Sources), fmt.Sprint(last.Bytes)})
 	}
 	for _, e := range r.Erasures {
-		rows = append(rows, []string{"erasure-" + e.State, cell(e.Reference), stamp(cmp.Or(e.RetainedUntil, e.Deadline)), "", "", "", ""})
+		rows = append(rows, []string{"erasure-" + e.State, cell(e.Reference), stamp(cmp.Or(e.RetainedUntil, e.Deadline))})
 	}
 	for _, finding := range r.Findings() {
 		for _, s := range finding.Sources {
-			rows = append(rows, []string{finding.Kind, cell(s.Name), stamp(s.Created.Time), s.Backup, "", fmt.Sprint(s.LogicalBytes), fmt.Sprint(s.GrowthBytes)})
+			rows = append(rows, []string{finding.Kind, cell(s.Name), stamp(s.Created.Time), s.Backup, "", fmt.Sprint(s.LogicalBytes), fmt.Sprint(s.GrowthBytes), "", cell(s.Cause)})
+			for _, job := range s.Jobs {
+				rows = append(rows, []string{"job-" + job.State, cell(s.Name), stamp(job.Created.Time), job.Backup, "", "", "", cell(job.Name), cell(job.Cause)})
+			}
 		}
 	}
 	for _, c := range r.Causes {
-		rows = append(rows, []string{"cause", cell(c.Cause), "", "", strconv.Itoa(c.Sources), "", ""})
+		rows = append(rows, []string{"cause", cell(c.Cause), "", "", strconv.Itoa(c.Sources)})
 	}
 	for _, day := range r.Days {
 		total("day", day.Date, day.Backups, day.LogicalBytes)
+	}
+	for i, row := range rows {
+		rows[i] = append(row, make([]string, len(rows[0])-len(row))...)
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -72,11 +73,15 @@ func (j *judge) noteFailedRehearsals(reply *api.StatusReply) {
 	j.FailedRehearsals = []*Rehearsal{}
 	for report := range reply.Reports() {
 		for _, failure := range report.GetCell().GetRehearsal().Failures() {
-			r := RehearsalOf(failure)
-			j.FailedRehearsals = append(j.FailedRehearsals, r)
-			if *r != *j.Rehearsal {
-				j.Warnings = append(j.Warnings, fmt.Sprintf("for the plan %q, the last rehearsal that read %s failed. %s", r.Plan, r.Site, r.Verdict()))
-			}
+			j.FailedRehearsals = append(j.FailedRehearsals, RehearsalOf(failure))
 		}
 	}
+	for _, r := range j.EarlierFailures() {
+		j.Warnings = append(j.Warnings, fmt.Sprintf("for the plan %q, the last rehearsal that read %s failed. %s", r.Plan, r.Site, r.Verdict()))
+	}
+}
+
+// EarlierFailures returns the failed rehearsals that stand, but for the last rehearsal.
+func (s *Cluster) EarlierFailures() []*Rehearsal {
+	return slices.DeleteFunc(slices.Clone(s.FailedRehearsals), func(r *Rehearsal) bool { return *r == *s.Rehearsal })
 }
