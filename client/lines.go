@@ -148,6 +148,11 @@ func (line *Line) overlap(other *Listing) (overlap, known bool) {
 	return false, line.placed && other.Series != 0
 }
 
+// Overlaps reports whether the records of two lines of one source say that they have some path in common.
+func (line *Line) Overlaps(other *Line) bool {
+	return line.isRecordedToOverlap(other.Last) || other.isRecordedToOverlap(line.Last)
+}
+
 func (line *Line) isRecordedToOverlap(earlier *Listing) bool {
 	return line.Last.SameSeries(earlier) || slices.Contains(line.overlaps, earlier.Series)
 }

@@ -198,9 +198,10 @@ func (c *circumstances) scheduleIn(zone *time.Location, job *client.Job, source 
 
 // ownJobs returns a source's running lines, less those of central jobs.
 func (t *tally) ownJobs(h *history) (own []ownJob) {
-	for _, line := range h.allLines.Running(t.Made) {
+	running := h.allLines.Running(t.Made)
+	for i, line := range running {
 		formerlyCentral := t.centralNames[line.Job] && h.agent != nil
-		if h.centralJob(line.Job) != nil || formerlyCentral {
+		if h.centralJob(line.Job) != nil || formerlyCentral || h.stoodIn(line, running[i+1:]) {
 			continue
 		}
 		job := *t.lines[line]
@@ -214,6 +215,13 @@ func (t *tally) ownJobs(h *history) (own []ownJob) {
 		own = append(own, job)
 	}
 	return own
+}
+
+// stoodIn reports whether a line has no name, and a central job has saved some of its paths since its last backup.
+// The packaged timer makes such backups while the job fails, and then stands down.
+func (f *facts) stoodIn(line *client.Line, since []*client.Line) bool {
+	takesOver := func(other *client.Line) bool { return f.centralJob(other.Job) != nil && other.Overlaps(line) }
+	return line.Job == "" && slices.ContainsFunc(since, takesOver)
 }
 
 // credit counts a saved or parked backup for its source, and for its job.
