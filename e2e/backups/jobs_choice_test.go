@@ -4,8 +4,11 @@ package backups
 
 import (
 	"encoding/json"
+	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -134,4 +137,35 @@ func TestZ6_ARecoveryAsksWhetherTheFullJobOrTheQuickOneIsMeant(t *testing.T) {
 	out = t.TempDir()
 	c.OK("recover", writePlan(t, "{sources: '*', job: fullest, to: %s}", out), "--last-normal")
 	require.Equal(t, e2e.DescribeTree(t, live), e2e.DescribeTree(t, out))
+}
+
+func TestZ5_LastNormalAsksAboutAWipedDisk(t *testing.T) {
+	t.Parallel()
+	const size = 4 << 20
+	c, disk := e2e.StartCluster(t), t.TempDir()+"/disk.img"
+	save := func() (saved struct {
+		ID       string
+		Doubtful bool
+	}) {
+		require.NoError(t, json.Unmarshal([]byte(c.OK("backup", "--json", "--image", disk, "--name", "disk.img", "--source", "vm")), &saved))
+		return saved
+	}
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	e2e.WriteFile(t, disk, content)
+	save()
+	good := save()
+	require.NoError(t, errors.Join(os.Truncate(disk, 0), os.Truncate(disk, size)))
+	wiped := save()
+	require.True(t, wiped.Doubtful)
+	require.Contains(t, c.OK("list"), "doubtful")
+	require.Contains(t, c.Run("cat", "latest", "disk.img", "--source", "vm").Stderr, "is doubtful")
+	require.Contains(t, c.Run("restore", wiped.ID, t.TempDir()).Stderr, "is doubtful")
+
+	refusal := c.Fails(2, "restore", "last-normal", t.TempDir(), "--source", "vm")
+	require.Contains(t, refusal, "if it is bad, take "+good.ID)
+	require.Contains(t, refusal, "if it is sound, take "+wiped.ID)
+	require.Equal(t, 2, c.Run("recover", writePlan(t, "{sources: vm, to: %s}", t.TempDir()), "--last-normal").Code)
+	_, since, _ := strings.Cut(strings.TrimSpace(refusal), "--alarms-since ")
+	require.Contains(t, c.Run("ls", "last-normal", "--source", "vm", "--alarms-since", since).Stderr, "the last normal backup is "+wiped.ID)
 }

@@ -205,3 +205,14 @@ func TestF132_LatestFollowsARedactionAndNoNewerBackup(t *testing.T) {
 	require.Len(t, namesIn(t, ward), 3)
 	require.Equal(t, []string{"monday"}, namesIn(t, ward+"/latest"))
 }
+
+func TestLatestLeadsToTheJobThatIsAskedFor(t *testing.T) {
+	needFUSE(t)
+	t.Parallel()
+	c, files := e2e.StartCluster(t), t.TempDir()
+	e2e.WriteFile(t, files+"/chart", nil)
+	c.Backup(files, "ward", "--job", "files")
+	c.OK("backup", "--source", "ward", "--stdin-name", "rows.sql", "--", "echo", "rows")
+	require.Equal(t, []string{"rows.sql"}, namesIn(t, mount(t, c.User).path+"/ward/latest"))
+	require.Equal(t, []string{"chart"}, namesIn(t, mount(t, c.User, "--job", "files").path+"/ward/latest"))
+}

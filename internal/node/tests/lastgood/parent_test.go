@@ -7,11 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-func TestKnownBug_N60_AnotherJobInBetweenHasEveryFileReadAgain(t *testing.T) {
+func TestN60_AnotherJobInBetweenHasNoFileReadAgain(t *testing.T) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		read := func() uint64 {
 			result, err := c.Client("east").Backup(c.Ctx, client.FromFS(ownCharts), client.BackupOptions{Source: "ward"})
@@ -22,6 +21,6 @@ func TestKnownBug_N60_AnotherJobInBetweenHasEveryFileReadAgain(t *testing.T) {
 		time.Sleep(time.Second) // for every replica to know of it
 		require.Zero(t, read())
 		save(c, "east", nodetest.Text("dump"))
-		knowntest.Expect(t, read() == 0, "files that have not changed are not read")
+		require.Zero(t, read())
 	})
 }

@@ -1,0 +1,56 @@
+package lastgood_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestJobsAreChosenByTheirLabelsAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	atLevel3 := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel) }
+	nodetest.WithSteeredMap(t, 1, atLevel3, func(t *testing.T, s *nodetest.Steered) {
+		c, ctx, newest := s.Client("east"), t.Context(), map[string]client.BackupID{}
+		dump := func(job string) {
+			time.Sleep(time.Second)
+			saved, err := c.Backup(ctx, client.Stream("dump.sql", strings.NewReader(job)), client.BackupOptions{Source: "db", Job: job})
+			require.NoError(t, err)
+			newest[job] = saved.ID
+		}
+		check := func() {
+			for _, normal := range []bool{false, true} {
+				for job, id := range newest {
+					chosen, err := c.Newest(ctx, client.NewestOptions{Source: "db", Job: job, Normal: normal})
+					require.NoError(t, err)
+					require.Equal(t, id, chosen.ID, job)
+				}
+				_, err := c.Newest(ctx, client.NewestOptions{Source: "db", OneJob: true, Normal: normal})
+				several, _ := errors.AsType[*client.JobsError](err)
+				require.NotNil(t, several, "%v", err)
+				require.Len(t, several.Jobs, 2)
+				require.ElementsMatch(t, []client.BackupID{newest["orders"], newest["payroll"]},
+					[]client.BackupID{several.Jobs[0].Backup.ID, several.Jobs[1].Backup.ID})
+			}
+		}
+		for range 2 {
+			dump("orders")
+			dump("payroll")
+		}
+		check()
+		_, err := c.FinishUpgrade(ctx)
+		require.NoError(t, err)
+		check()
+		dump("orders")
+		check()
+		time.Sleep(time.Hour) // for the stored records to get their jobs
+		check()
+	})
+}
