@@ -1,6 +1,6 @@
 # F210: One of many mounts goes unnoticed while jobs overlap
 
-Partly fixed. It is open where the mounts lie under more than 16 named paths, and in the cases of [F355](F355-sums-brought-back-a-retired-mount.md). It needs level 3 and a new client. It is what [F209](F209-overlapping-jobs-forgot-one-of-many-mounts.md) left.
+Fixed in 0.8.0. It is what [F209](F209-overlapping-jobs-forgot-one-of-many-mounts.md) left. Release 0.7.0 fixed a part, as follows.
 
 **Found by** a developer (a model), while fixing that.
 
@@ -12,8 +12,10 @@ Partly fixed. It is open where the mounts lie under more than 16 named paths, an
 
 **Fix.** No new sum was needed. A series' sums come with its digests, and the client takes those whose folders lie in its named paths, since it walks all that they stand for. One that the present mounts do not explain gives exit 7 for its folder.
 
-**Open.** A record has sums for 16 folders, so with more named paths among its jobs a sum's folder may lie above them. Such a sum may cover another job's mounts, and is not taken: after one job had accepted a retired mount, the other would hand it back.
+**What that left.** A record has sums for 16 folders, so with more named paths among its jobs a sum's folder may lie above them. Such a sum may cover another job's mounts, and is not taken: after one job had accepted a retired mount, the other would hand it back.
 
 **Cost.** The sums in the answer to a `Begin`, at under a byte for each mount.
 
-**Tests.** `TestF210_OneOfManyMountsIsMissedThatGoesWithItsFolderWhileJobsOverlap` for the client, and `TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey` for the nodes. With the real programs and 60 mounts, exit 0 became exit 7. `TestKnownBug_F210_OneOfManyMountsUnderManyPathsGoesWithItsFolderWhileJobsOverlap` shows the rest.
+**Fix in 0.8.0.** A backup expects one record of mounts, that of its job's last backup, and takes all of its sums. Nothing is [handed back](F358-jobs-hand-a-retired-mount-back.md), so no sum has to be distrusted. The code that merged two records is gone.
+
+**Tests.** `TestF210_OneOfManyMountsIsMissedThatGoesWithItsFolderWhileJobsOverlap` for the client, and `TestR24_AMachineWithMountsParksWithoutItsLastBackupsKey` for the nodes. With the real programs and 60 mounts, exit 0 became exit 7. `TestF210_OneOfManyMountsUnderManyPathsIsMissedThatGoesWithItsFolderWhileJobsOverlap` has the rest.

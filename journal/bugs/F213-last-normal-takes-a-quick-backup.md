@@ -1,6 +1,6 @@
 # F213: `last-normal` took a quick backup if other files were added
 
-Fixed, but for two narrow cases. It needs format level 3 and a new client.
+Fixed in 0.8.0. Release 0.7.0 fixed all but two narrow cases, as follows.
 
 **Found by** a tester of the fixes (a model).
 
@@ -12,6 +12,8 @@ Fixed, but for two narrow cases. It needs format level 3 and a new client.
 
 **Cost.** One more reading of the changed part of the tree, only for a backup that follows a quick one and has much that is new. Its time was not measured. If that reading fails, the totals decide as before.
 
-**What is open.** A tester of the fixes (a model) still got the quick backup if the attack added two extensions to each name, or if the quick job saw it first and it had also deleted files. In the second case the node leaves it to the totals, which show the difference only against the attacked backup. Counting every time would read all that a quick job leaves out at each full backup. No fix was tried: `TestKnownBug_F213_AnAttackThatAlsoDeletesHidesWhatAQuickBackupLeftOut`.
+**What that left.** A tester of the fixes (a model) still got the quick backup if the attack added two extensions to each name, or if the quick job saw it first and it had also deleted files. In the second case the node leaves it to the totals, which show the difference only against the attacked backup. Counting every time would read all that a quick job leaves out at each full backup.
 
-**Test.** `TestF213_GrowthElsewhereDoesNotHideWhatAQuickBackupLeftOut`, on whole nodes. It replaces the expected failure, which gave the client only totals.
+**Fix in 0.8.0.** Totals no longer decide. `last-normal` gives a backup [of one job](../choosing-between-jobs.md), and exits 2 if several are running.
+
+**Tests.** `TestF213_GrowthElsewhereDoesNotHideWhatAQuickBackupLeftOut` and `TestF213_AnAttackThatAlsoDeletesDoesNotHideWhatAQuickBackupLeftOut`.

@@ -1,6 +1,6 @@
 # F240: An erased trial of new paths failed a recovery
 
-Fixed.
+Fixed for a job that has a name. Since 0.8.0, one without a name is refused again, on purpose.
 
 **Found by** a tester of the clients (a model), as a lead. Release 0.6.0 lacks it.
 
@@ -14,4 +14,6 @@ Fixed.
 
 **Cost.** Two real jobs look the same if one runs several times between the other's runs, and is kept for less than the other's interval. They get the note, and exit 0.
 
-**Test.** `TestF240_AnErasedTrialOfNewPathsFailsNoRecovery`.
+**Since 0.8.0.** That fix was a guess, and its cost was a wrong answer, so it is gone. If both lists of paths have one job's name, the later has [replaced the earlier](../choosing-between-jobs.md). Otherwise `recover` exits 2 with an ID for each, and `--job` settles it.
+
+**Test.** `TestF240_ATrialOfNewPathsFailsNoRecoveryOfANamedJob`.

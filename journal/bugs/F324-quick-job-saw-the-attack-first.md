@@ -1,6 +1,6 @@
 # F324: `last-normal` was a quick backup if the quick job saw the attack first
 
-Fixed once the full job has run again. It needs format level 3 and a new client.
+Fixed in 0.8.0. Release 0.7.0 fixed it only once the full job had run again, as follows.
 
 **Found by** a tester of the fixes (a model), with a script.
 
@@ -12,6 +12,8 @@ Fixed once the full job has run again. It needs format level 3 and a new client.
 
 **Cost.** The client lists the source's backups past the alarm. The answer can move back when the full job runs.
 
-**What is open.** Until then it is still the quick backup. Always taking the fuller one would go back by days for a source that has added an exclude for good. Earlier quick backups could tell the two apart, but policies expire those.
+**What that left.** Until then it is still the quick backup. Always taking the fuller one would go back by days for a source that has added an exclude for good. Earlier quick backups could tell the two apart, but policies expire those.
 
-**Tests.** `TestF324_LastNormalIsAFullBackupWhicheverJobSawTheAttackFirst`, and `TestKnownBug_F324_LastNormalIsAQuickBackupUntilTheFullJobHasRunAgain`.
+**Fix in 0.8.0.** `last-normal` [no longer picks a job](../choosing-between-jobs.md). It exits 2 with an ID for each, and `--job` chooses. The code of the first fix is gone.
+
+**Tests.** `TestF324_LastNormalIsAFullBackupWhicheverJobSawTheAttackFirst` and `TestF324_LastNormalAsksWhichJobBeforeTheFullOneHasRunAgain`.

@@ -15,3 +15,5 @@ The silence is fixed. A recovery still restores one backup, so the excluded file
 **Weighed.** A refusal would leave such a source with no plan that passes, since a step cannot ask for one job, and two steps cannot share a folder. The full backup alone would lack the newest files.
 
 **Test.** `TestF347_ARecoveryOfAQuickBackupNamesTheFullOne`.
+
+Since 0.8.0 the note is only for a quick job that cannot yet be told from an added exclude. Otherwise `recover` exits 2: see [Z6](Z6-recover-took-the-quick-backup.md).

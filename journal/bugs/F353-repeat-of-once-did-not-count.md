@@ -1,6 +1,6 @@
 # F353: A recovery overlooked names that only a repeat had saved with `--once`
 
-Partly fixed. It stays open where both the backup and its repeat had `--keep`, which needs a new sign in the catalog. That was not tried.
+Fixed in 0.8.0, at format level 4. Release 0.7.0 left the case in which both the backup and its repeat had `--keep`.
 
 **Found by** a tester of the fixes (a model).
 
@@ -10,6 +10,8 @@ Partly fixed. It stays open where both the backup and its repeat had `--keep`, w
 
 **Fix.** A listing says `independent` for an open-ended keep too. If both the backup and its repeat had `--keep`, the catalog has no sign of the repeat, and the name counts as it was first saved.
 
-**Cost.** None.
+**Fix in 0.8.0.** A repeat always logs a `KEEP`. That now sets `once` in the record, even if it extends nothing, and the listing says `independent`. A repeat from before the upgrade has left no sign: repeat it once more.
 
-**Test.** `TestF353_ANameThatARepeatHasSavedOnceCountsToo`, and `TestKnownBug_F353_ARepeatWithAKeepLeavesNoSign` for the rest.
+**Cost.** None: no entry is added.
+
+**Tests.** `TestF353_ANameThatARepeatHasSavedOnceCountsToo` and `TestF353_ARepeatWithAKeepCountsToo`.

@@ -12,4 +12,6 @@ Fixed. No release had it.
 
 **Cost.** F210 stays open where the parent's paths are nested with the folder, or the job excludes some of the mounts.
 
-**Test.** `TestF355_NoSumBringsBackAMountThatAnotherJobHasAccepted`. The tester's script passes too.
+**Since 0.8.0** a job goes by its own record alone, so this fix and its cost are gone. One job's acceptance no longer serves another.
+
+**Test.** `TestF355_EachJobAcceptsARetiredMountOnce`.

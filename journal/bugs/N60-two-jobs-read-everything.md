@@ -1,6 +1,6 @@
 # N60: A source that saves two things in turn reads all its files each time
 
-Open. No fix was built. Only time is lost.
+Fixed in 0.8.0, at format level 4. Only time was lost.
 
 **Found by** a tester of the jobs (a model).
 
@@ -10,4 +10,6 @@ Open. No fix was built. Only time is lost.
 
 **Weighed.** No mark rests on the parent now, and a `Begin` names its series. But the log picks the parent itself, for uploads, groups and parked backups, and a quota charges a backup for what its parent lacks. Only the source's last backup hands on the mounts that its other jobs have seen, and a stream names no series. [The design of jobs](../jobs.md#what-a-tester-found) has the options.
 
-**Test.** `TestKnownBug_N60_AnotherJobInBetweenHasEveryFileReadAgain`.
+**Fix.** A backup names its paths, filters and job as it begins, a stream too. The nodes give it that job's last backup as its parent.
+
+**Test.** `TestN60_AnotherJobInBetweenHasNoFileReadAgain`.

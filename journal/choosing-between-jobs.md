@@ -1,0 +1,46 @@
+# Choosing between a source's jobs
+
+## The problem
+
+`latest`, `last-normal` and `recover` each had to name one backup of a source that may have several jobs. Release 0.7.0 guessed from totals and from the order of backups. Each guess had a case in which it gave the wrong files with exit 0: [F213](bugs/F213-last-normal-takes-a-quick-backup.md), [F324](bugs/F324-quick-job-saw-the-attack-first.md), [Z6](bugs/Z6-recover-took-the-quick-backup.md) and [Z7](bugs/Z7-latest-of-two-jobs.md).
+
+## The decision
+
+A command never picks between jobs in silence. The client groups a source's listing into lines, which are its backups of the same paths and filters (`client/lines.go`). The report uses the same code.
+
+- A read of `latest` takes the newest backup, and names the other jobs.
+- `last-normal`, `recover`, and a hold, lock or erasure of `latest` exit 2 if another job is running, with an ID for each.
+- `last-normal` is the job's last whole backup up to the earliest cut of any alarm of the source, or else its donor's. A cut is the backup that the alarm was compared with. It works out the answer twice, with and without the doubts, and exits 2 if the two differ.
+
+## What counts as running
+
+The first rule was: two backups, the last within 65 days, and no overlapping line begun since. The report uses that. Writing out histories showed four that it gets wrong. The first changed the shared rule, and the rest only make a choice refuse more often.
+
+| History | The first rule | Now |
+| --- | --- | --- |
+| A named job is edited, and the edit is taken back | Both lines run for 65 days, and even `--job NAME` is refused. | One name and overlapping paths are one job. Two names are two jobs. |
+| Two named jobs have each run once | Neither runs, so `hold latest` takes one. | A name declares a job. |
+| A job beside a dump was edited yesterday | The old line has stopped, and the new one has one backup, so `recover` takes the dump. | A line that carries on from another counts at once. |
+| A full job and a quick one run in turn, and the quick one is edited | The new line replaces both until the full job runs again. | The full line stays a rival of any line that leaves out more. |
+
+One case stays a note: a new quick job without a name looks like an added exclude until the full job has run again. Refusing there would refuse every recovery for 65 days after any added exclude.
+
+## Options that were not taken
+
+| Option | Why not |
+| --- | --- |
+| Refuse only for jobs of the same paths, and otherwise take the job that raised the alarm | That is what 0.7.0 did. An attack on the files also counts for the dump, and a script would get now one and now the other. |
+| Count every line with one backup as a job | A backup by hand, or a dump whose name has the time of day, would block `erase latest` and every recovery. Those get a note. |
+| Keep the test for series that are "saved in turn" in `recover` | It passed a weekly job beside a newly added dump, and needed a second guess for [F240](bugs/F240-erased-trial-failed-a-recovery.md). A job without a name that moves to wholly other paths now needs `saved` or `job` in its plan for 65 days. A rehearsal shows that. Only the guard against overwriting the wrong folder still uses the test. |
+| Only names after `--job` | Jobs from cron have none, and outage day is too late to add them. An ID always works, a path is stable in a script, and `fullest` serves a fleet. An ID needs eight digits there, since a mistyped name such as `db01` is hexadecimal too. |
+| Show each job's patterns in the message | The nodes' details leave them out, and they can take 24 KiB a backup. The message counts them, and gives each backup's files and size. |
+| Let the report find `last-normal` as it streams | A cut lies before its alarm, so it would have to keep every listing. It lists each source that has an alarm once more. |
+
+## Older records
+
+A record of 0.7.0 has its line, but no job, cut or overlaps. The client reads the job from the label, and keeps streams of different labels apart by itself. It takes the line's last backup that had read as much for the cut. Where it cannot read the paths, a later line is taken to replace an earlier one, as in 0.7.0. Each series of 0.6.0 is one line.
+
+## Wrong guesses
+
+- The refusal first had a line for each job. Every other error is one line, and the tests hold the program to that.
+- A copy from which 0.6.0 had redacted every named path passed for a second job of its top. `TestF7` caught it.
