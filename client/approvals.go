@@ -26,7 +26,8 @@ type Approval struct {
 }
 
 // Approvals lists the requests that wait for an officer, or to be repeated, oldest first.
-func (c *Client) Approvals(ctx context.Context) ([]Approval, error) {
+func (c *Client) Approvals(ctx context.Context) (_ []Approval, failure error) {
+	defer giveKind(&failure)
 	all, err := c.approvals(ctx)
 	if err != nil {
 		return nil, err
@@ -56,7 +57,8 @@ func (c *Client) approvals(ctx context.Context) (all []*api.Approval, err error)
 
 // Approve lets the requester repeat a request once. It needs RoleCompliance, and another person than the requester.
 // It needs both sites, unless the request is for recovery credentials and was made while one was away.
-func (c *Client) Approve(ctx context.Context, id string) (*Approval, error) {
+func (c *Client) Approve(ctx context.Context, id string) (_ *Approval, failure error) {
+	defer giveKind(&failure)
 	waiting, err := c.approvals(ctx)
 	if err != nil {
 		return nil, err
@@ -78,6 +80,7 @@ func (c *Client) Approve(ctx context.Context, id string) (*Approval, error) {
 // PlanErasures announces that this credential will erase or redact some backups, for a case if reference is not empty.
 // If they pass the day's limit it fails as Denied, and one approval then covers up to 50,000. It erases nothing.
 func (c *Client) PlanErasures(ctx context.Context, backups []BackupID, reference string) (refusal error) {
+	defer giveKind(&refusal)
 	for some := range slices.Chunk(backups, api.MaxPlannedErasures) {
 		plan := &api.ErasurePlan{Reference: reference}
 		for _, id := range some {

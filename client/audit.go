@@ -176,7 +176,8 @@ func (c *Client) trails(ctx context.Context, earlier []AuditTrail) (all []*trail
 }
 
 // Audit yields the events of all trails, merged by date. A broken trail ends it with Damaged.
-func (c *Client) Audit(ctx context.Context) iter.Seq2[*AuditEvent, error] {
+func (c *Client) Audit(ctx context.Context) (results iter.Seq2[*AuditEvent, error]) {
+	defer giveKinds(&results)
 	return func(yield func(*AuditEvent, error) bool) {
 		trails, err := c.trails(ctx, nil)
 		for i := 0; err == nil && i < len(trails); i++ {
@@ -209,7 +210,8 @@ func (c *Client) Audit(ctx context.Context) iter.Seq2[*AuditEvent, error] {
 // which is catching up, or a copy that lags, would explain.
 //
 // A trail that records a rewrite fails too, unless the earlier call saw that. Only then do the ends come with the error.
-func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) ([]AuditTrail, error) {
+func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) (_ []AuditTrail, failure error) {
+	defer giveKind(&failure)
 	ends, err := c.verifyAudit(ctx, earlier)
 	if ends == nil && KindOf(err) == Damaged { // a site may have gone back and caught up between two reads
 		return c.verifyAudit(ctx, earlier)

@@ -92,7 +92,8 @@ func (c *Client) revokeAlone(ctx context.Context, first vault.Site, match string
 }
 
 // Resume lets a suspended credential work again. It takes the name or the serial that Revoke was given, and needs RoleAdmin and both sites.
-func (c *Client) Resume(ctx context.Context, nameOrSerial string) ([]Credential, error) {
+func (c *Client) Resume(ctx context.Context, nameOrSerial string) (_ []Credential, failure error) {
+	defer giveKind(&failure)
 	request := &api.RevokeRequest{Match: nameOrSerial, Resume: true}
 	list, err := judged(ctx, c.anywhere(0), mapJudge, api.RevokeCredential, request, &request.Ticket)
 	if err != nil {

@@ -83,7 +83,10 @@ func (in Input) Checked(check func() error) Input {
 func FromFS(files FS) Input { return Input{files: files} }
 
 // ReadExcludeFile returns the patterns in a text file, for Filter.Exclude.
-func ReadExcludeFile(path string) ([]string, error) { return source.ReadPatternFile(path) }
+func ReadExcludeFile(path string) (_ []string, failure error) {
+	defer giveKind(&failure)
+	return source.ReadPatternFile(path)
+}
 
 // BackupOptions adjust a backup. Only Source is needed.
 type BackupOptions struct {
@@ -166,7 +169,8 @@ type BackupResult struct {
 // If files were unreadable or torn, the backup is committed all the same: Backup
 // returns its result and an error of kind Incomplete. After an error of kind
 // Unknown it may have been committed. After any other, it was not.
-func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions) (*BackupResult, error) {
+func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions) (_ *BackupResult, failure error) {
+	defer giveKind(&failure)
 	if err := options.check(input); err != nil {
 		return nil, err
 	}
@@ -295,11 +299,13 @@ func (in Input) open(ctx context.Context, job *backup.Job, options *BackupOption
 // Preview lists what a backup of the paths would hold, without reading a file or
 // calling a cluster. visit gets each entry with its path in the backup; it and note may be nil.
 func Preview(ctx context.Context, paths []string, filter Filter, visit func(*Entry) error, note func(Note)) (counts Counts, err error) {
+	defer giveKind(&err)
 	return Paths(paths...).Preview(ctx, filter, visit, note)
 }
 
 // Preview is the function of that name for Paths or SnapshotAs. For a Snapshot it lists the live path.
 func (in Input) Preview(ctx context.Context, filter Filter, visit func(*Entry) error, note func(Note)) (counts Counts, err error) {
+	defer giveKind(&err)
 	disk, err := in.openDisk(filter)
 	if err != nil {
 		return counts, err

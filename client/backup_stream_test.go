@@ -3,8 +3,6 @@
 package client_test
 
 import (
-	"context"
-	"errors"
 	"os"
 	"os/exec"
 	"sync"
@@ -14,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 func TestI6a_AFileThatIsCutShortUnderAStreamCommitsNothing(t *testing.T) {
@@ -55,17 +52,4 @@ func TestF150_ACheckCanFailAnyInput(t *testing.T) {
 		_, err = c.Backup(t.Context(), input.Checked(func() error { return os.ErrClosed }), client.BackupOptions{Source: "checked"})
 		require.ErrorContains(t, err, os.ErrClosed.Error())
 	}
-}
-
-func TestKnownBug_F252_ACancelledCallsErrorLacksItsKind(t *testing.T) {
-	c, err := client.Open(configPath(), client.Options{})
-	require.NoError(t, err)
-	defer c.Close()
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, saving := c.Backup(ctx, client.Paths(folderWith("file", "rows")), client.BackupOptions{Source: "cancelled"})
-	_, asking := c.Newest(ctx, client.NewestOptions{Source: "cancelled"})
-	require.Error(t, saving)
-	require.Error(t, asking)
-	knowntest.Expect(t, errors.Is(saving, client.KindOf(saving)) && errors.Is(asking, client.KindOf(asking)), "errors.Is finds every error's kind")
 }

@@ -250,7 +250,8 @@ func yieldsAny[T any](all iter.Seq2[T, error], wanted func(T) bool) (bool, error
 }
 
 // OpenCase records a request at both sites. A zero received means now. Each of the sources but * must have a backup.
-func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources []string, received time.Time) (*Case, error) {
+func (c *Client) OpenCase(ctx context.Context, reference string, paths, sources []string, received time.Time) (_ *Case, failure error) {
+	defer giveKind(&failure)
 	return c.OpenCaseAllowing(ctx, RelativeMayBeAbsent, reference, paths, sources, received)
 }
 
@@ -265,7 +266,8 @@ const (
 )
 
 // OpenCaseAllowing is OpenCase, which takes RelativeMayBeAbsent, with another choice.
-func (c *Client) OpenCaseAllowing(ctx context.Context, absent Absent, reference string, paths, sources []string, received time.Time) (*Case, error) {
+func (c *Client) OpenCaseAllowing(ctx context.Context, absent Absent, reference string, paths, sources []string, received time.Time) (_ *Case, failure error) {
+	defer giveKind(&failure)
 	if err := c.checkSources(ctx, sources); err != nil {
 		return nil, err
 	}
@@ -291,7 +293,8 @@ func (c *Client) OpenCaseAllowing(ctx context.Context, absent Absent, reference 
 }
 
 // Case returns one case.
-func (c *Client) Case(ctx context.Context, reference string) (*Case, error) {
+func (c *Client) Case(ctx context.Context, reference string) (_ *Case, failure error) {
+	defer giveKind(&failure)
 	if reference == "" {
 		return nil, vault.Errorf(Invalid, "the case's reference is empty")
 	}
@@ -316,7 +319,8 @@ func (c *Client) Case(ctx context.Context, reference string) (*Case, error) {
 }
 
 // Cases yields every case in the order of their references, without paths and backups.
-func (c *Client) Cases(ctx context.Context) iter.Seq2[*Case, error] {
+func (c *Client) Cases(ctx context.Context) (results iter.Seq2[*Case, error]) {
+	defer giveKinds(&results)
 	return func(yield func(*Case, error) bool) {
 		request := new(api.CasesRequest)
 		for more := true; more; {
@@ -338,12 +342,14 @@ func (c *Client) Cases(ctx context.Context) iter.Seq2[*Case, error] {
 
 // AddToCase notes a backup in a case. Call it before erasing or redacting that, so that the
 // case has the receipt whatever happens to the caller.
-func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) error {
+func (c *Client) AddToCase(ctx context.Context, reference string, id BackupID) (failure error) {
+	defer giveKind(&failure)
 	return c.changeCase(ctx, &api.CaseChange{Reference: reference, Backups: [][]byte{id[:]}})
 }
 
 // AddPathsToCase gives an open case more paths, or a reopened one its paths again. It checks them as OpenCaseAllowing does.
-func (c *Client) AddPathsToCase(ctx context.Context, absent Absent, open *Case, paths []string) error {
+func (c *Client) AddPathsToCase(ctx context.Context, absent Absent, open *Case, paths []string) (failure error) {
+	defer giveKind(&failure)
 	paths = withDrives(paths)
 	if _, err := c.survey(ctx, paths, open.Sources, absent); err != nil {
 		return err
@@ -352,12 +358,14 @@ func (c *Client) AddPathsToCase(ctx context.Context, absent Absent, open *Case, 
 }
 
 // IncludeInCase says that a finding's lookalikes are the case's files. They then count as its paths in that backup.
-func (c *Client) IncludeInCase(ctx context.Context, reference string, found *Finding) error {
+func (c *Client) IncludeInCase(ctx context.Context, reference string, found *Finding) (failure error) {
+	defer giveKind(&failure)
 	return c.ruleOn(ctx, reference, found, &api.Ruling{Include: true})
 }
 
 // RuleOutOfCase says that they are other files. The reason goes into the audit trail.
-func (c *Client) RuleOutOfCase(ctx context.Context, reference string, found *Finding, reason string) error {
+func (c *Client) RuleOutOfCase(ctx context.Context, reference string, found *Finding, reason string) (failure error) {
+	defer giveKind(&failure)
 	return c.ruleOn(ctx, reference, found, &api.Ruling{Reason: reason})
 }
 
@@ -374,12 +382,14 @@ func (c *Client) changeCase(ctx context.Context, change *api.CaseChange) error {
 
 // CloseCase has the servers close a case and drop its paths. They first wait for the backups of its sources that are
 // being made. It fails while any backup may still hold the paths, as Locked if all of those are locked or held.
-func (c *Client) CloseCase(ctx context.Context, open *Case) error {
+func (c *Client) CloseCase(ctx context.Context, open *Case) (failure error) {
+	defer giveKind(&failure)
 	return c.CloseCaseWaiting(ctx, open, func(int) {})
 }
 
 // CloseCaseWaiting is CloseCase that tells, about every second, how many running backups it waits for.
-func (c *Client) CloseCaseWaiting(ctx context.Context, open *Case, waiting func(backups int)) error {
+func (c *Client) CloseCaseWaiting(ctx context.Context, open *Case, waiting func(backups int)) (failure error) {
+	defer giveKind(&failure)
 	change := &api.CaseChange{Reference: open.Reference, Close: true}
 	return c.anywhere(0).With(twoSiteChange).Change(ctx, casesJudge, func(to wire.Caller, ticket *api.Ticket) error {
 		change.Ticket = ticket
@@ -388,7 +398,8 @@ func (c *Client) CloseCaseWaiting(ctx context.Context, open *Case, waiting func(
 }
 
 // ReviewCase has the servers search for a case's paths, and bring its RetainedUntil up to date.
-func (c *Client) ReviewCase(ctx context.Context, reference string) error {
+func (c *Client) ReviewCase(ctx context.Context, reference string) (failure error) {
+	defer giveKind(&failure)
 	return review(ctx, c.anywhere(0).With(twoSiteChange), &api.CaseChange{Reference: reference, Review: true}, func(int) {})
 }
 
@@ -406,7 +417,8 @@ func review(ctx context.Context, to wire.Caller, change *api.CaseChange, waiting
 
 // OpenCasesIn returns the references of the open cases whose files a backup holds, under some paths or, with none, anywhere.
 // It needs the right to restore the backup. It gives up after a few seconds, so that a restore can go on without it.
-func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) ([]string, error) {
+func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) (_ []string, failure error) {
+	defer giveKind(&failure)
 	ctx, cancel := context.WithTimeoutCause(ctx, casesPatience, vault.Errorf(Unavailable, "the sites did not answer within %v", casesPatience))
 	defer cancel()
 	if err := c.cluster.KnowCell(ctx, id); err != nil {
@@ -418,12 +430,14 @@ func (c *Client) OpenCasesIn(ctx context.Context, id BackupID, paths ...string) 
 
 // Search yields the backups of the sources that hold any of the paths, cell by cell.
 // The servers read the backups' lists of files, so it needs no right to restore.
-func (c *Client) Search(ctx context.Context, paths, sources []string) iter.Seq2[*Finding, error] {
+func (c *Client) Search(ctx context.Context, paths, sources []string) (results iter.Seq2[*Finding, error]) {
+	defer giveKinds(&results)
 	return c.SearchCase(ctx, &Case{Paths: withDrives(paths), Sources: sources})
 }
 
 // SearchCase is Search for an open case's paths and other names.
-func (c *Client) SearchCase(ctx context.Context, of *Case) iter.Seq2[*Finding, error] {
+func (c *Client) SearchCase(ctx context.Context, of *Case) (results iter.Seq2[*Finding, error]) {
+	defer giveKinds(&results)
 	return func(yield func(*Finding, error) bool) {
 		if of.NeedsPaths {
 			yield(nil, vault.Errorf(Failed, "case %q was reopened, and needs its paths again: see lockvault case include --help", of.Reference))
@@ -478,11 +492,13 @@ func (c *Client) search(ctx context.Context, request *api.SearchRequest) iter.Se
 // retention. It fails as Locked under a lock or a hold, and as NotFound if the backup holds
 // none of the paths. Of a symlink it takes the link alone. The replacement is nil if it has gone already.
 func (c *Client) Redact(ctx context.Context, id BackupID, paths []string) (replacement *Listing, erased *Receipt, err error) {
+	defer giveKind(&err)
 	return c.RedactCase(ctx, id, &Case{Paths: withDrives(paths)})
 }
 
 // RedactCase is Redact for an open case's paths and other names.
 func (c *Client) RedactCase(ctx context.Context, id BackupID, of *Case) (replacement *Listing, erased *Receipt, err error) {
+	defer giveKind(&err)
 	request := &api.RedactRequest{Backup: id[:], Paths: cleanPaths(of.Paths), Links: of.links}
 	reply, err := finalAnswer(ctx, c, api.Redact, id, request, &request.Ticket)
 	if err != nil {

@@ -24,13 +24,15 @@ type Receipt = receipt.Receipt
 
 // Lock locks a backup until span from now. It fails as Locked if that would shorten the lock.
 // Like the other changes, it returns the backup as it now is, or nil if it has gone since.
-func (c *Client) Lock(ctx context.Context, id BackupID, span Span) (*Listing, error) {
+func (c *Client) Lock(ctx context.Context, id BackupID, span Span) (_ *Listing, failure error) {
+	defer giveKind(&failure)
 	return changed(c.change(ctx, api.Lock, id, &api.ChangeRequest{Lock: span.API()}))
 }
 
 // Hold places a legal hold. Several can stand on one backup, under different names.
 // While a site is away the other takes it alone, and the listing comes with an error of kind OneSite.
-func (c *Client) Hold(ctx context.Context, id BackupID, name, reason string) (held *Listing, _ error) {
+func (c *Client) Hold(ctx context.Context, id BackupID, name, reason string) (held *Listing, failure error) {
+	defer giveKind(&failure)
 	if err := c.cluster.KnowCell(ctx, id); err != nil {
 		return nil, err
 	}
@@ -46,7 +48,8 @@ func (c *Client) Hold(ctx context.Context, id BackupID, name, reason string) (he
 }
 
 // Release lifts the named hold.
-func (c *Client) Release(ctx context.Context, id BackupID, name, reason string) (*Listing, error) {
+func (c *Client) Release(ctx context.Context, id BackupID, name, reason string) (_ *Listing, failure error) {
+	defer giveKind(&failure)
 	if err := c.cluster.KnowCell(ctx, id); err != nil {
 		return nil, err
 	}
@@ -68,7 +71,8 @@ func (c *Client) Release(ctx context.Context, id BackupID, name, reason string) 
 
 // Erase destroys a backup's key at both sites. Once it returns nil, no restore of
 // the backup succeeds, not even one that is running. It fails as Locked under a lock or a hold.
-func (c *Client) Erase(ctx context.Context, id BackupID) (*Receipt, error) {
+func (c *Client) Erase(ctx context.Context, id BackupID) (_ *Receipt, failure error) {
+	defer giveKind(&failure)
 	reply, err := c.change(ctx, api.Erase, id, &api.ChangeRequest{})
 	if err != nil {
 		return nil, err
@@ -77,7 +81,8 @@ func (c *Client) Erase(ctx context.Context, id BackupID) (*Receipt, error) {
 }
 
 // Receipt returns the receipt of an earlier erasure.
-func (c *Client) Receipt(ctx context.Context, id BackupID) (*Receipt, error) {
+func (c *Client) Receipt(ctx context.Context, id BackupID) (_ *Receipt, failure error) {
+	defer giveKind(&failure)
 	if err := c.cluster.KnowCell(ctx, id); err != nil {
 		return nil, err
 	}

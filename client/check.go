@@ -35,7 +35,8 @@ type Damage struct {
 // Check checks that every backup is whole at each site that the client talks to.
 // With readData it reads every shard. Finding damage is no error, and nor is a
 // site that cannot be checked: see each SiteCheck.
-func (c *Client) Check(ctx context.Context, readData bool) ([]SiteCheck, error) {
+func (c *Client) Check(ctx context.Context, readData bool) (_ []SiteCheck, failure error) {
+	defer giveKind(&failure)
 	current, err := c.cluster.Current(ctx)
 	if err != nil {
 		return nil, err

@@ -30,7 +30,8 @@ type Choice struct {
 }
 
 // Choose is Newest, and also says which other jobs the source has.
-func (c *Client) Choose(ctx context.Context, options NewestOptions) (*Choice, error) {
+func (c *Client) Choose(ctx context.Context, options NewestOptions) (_ *Choice, failure error) {
+	defer giveKind(&failure)
 	newest, err := c.newestOfAnyJob(ctx, options)
 	if err != nil {
 		return nil, err

@@ -45,7 +45,8 @@ type Client struct {
 }
 
 // Open makes a client from a config file.
-func Open(configPath string, options Options) (*Client, error) {
+func Open(configPath string, options Options) (_ *Client, failure error) {
+	defer giveKind(&failure)
 	loaded, err := config.LoadClient(configPath)
 	if err != nil {
 		return nil, err
@@ -54,7 +55,8 @@ func Open(configPath string, options Options) (*Client, error) {
 }
 
 // New makes a client from a config, which many clients may share and none may change.
-func New(cfg *Config, options Options) (*Client, error) {
+func New(cfg *Config, options Options) (_ *Client, failure error) {
+	defer giveKind(&failure)
 	c := &Client{config: cfg, codec: chunk.NewCodec(cfg.DedupSecret), cache: options.Cache, browsed: new(browse.Cache)}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	if c.cache == nil {

@@ -65,7 +65,8 @@ type Credential struct {
 
 // Issue makes a credential for each grant, in order. The keys are made here, and the
 // configs share all else. It needs RoleAdmin and, but for recovery credentials, both sites.
-func (c *Client) Issue(ctx context.Context, grants []Grant) ([]*Config, error) {
+func (c *Client) Issue(ctx context.Context, grants []Grant) (_ []*Config, failure error) {
+	defer giveKind(&failure)
 	credentials, err := c.issue(ctx, grants, 0)
 	if err != nil {
 		return nil, err
@@ -79,7 +80,8 @@ func (c *Client) Issue(ctx context.Context, grants []Grant) ([]*Config, error) {
 
 // Invite makes a token for each grant, in order, which Enrol turns into a credential
 // once, within validFor. It needs what Issue does.
-func (c *Client) Invite(ctx context.Context, grants []Grant, validFor time.Duration) ([]string, error) {
+func (c *Client) Invite(ctx context.Context, grants []Grant, validFor time.Duration) (_ []string, failure error) {
+	defer giveKind(&failure)
 	if validFor < time.Second {
 		return nil, vault.Errorf(Invalid, "a token must last at least a second")
 	}
@@ -144,13 +146,15 @@ func (c *Client) issue(ctx context.Context, grants []Grant, tokenSeconds int64) 
 
 // LeastMade returns what a credential that is made from the secrets file must have as its Made, so
 // that the revocations of its name so far leave it in force. It is 0 for a name that was never revoked.
-func (c *Client) LeastMade(ctx context.Context, name string) (int64, error) {
+func (c *Client) LeastMade(ctx context.Context, name string) (_ int64, failure error) {
+	defer giveKind(&failure)
 	reply, err := api.LeastMade.Call(ctx, c.cluster.Anywhere(0).With(remote.BestEffort), &api.LeastMadeRequest{Name: name})
 	return reply.GetMade(), vault.NoEffect(err)
 }
 
 // Register has the cluster record this client's credential, which it may not know if it was made from the secrets file.
-func (c *Client) Register(ctx context.Context) error {
+func (c *Client) Register(ctx context.Context) (failure error) {
+	defer giveKind(&failure)
 	_, err := api.RegisterCredential.Call(ctx, c.cluster.Anywhere(0).With(remote.BestEffort), new(api.Empty))
 	return err
 }
@@ -158,7 +162,8 @@ func (c *Client) Register(ctx context.Context) error {
 // Credentials lists the credentials that the cluster has a record of, by name. If match is
 // not empty, it lists those with that name or serial. It needs RoleAdmin or RoleAuditor.
 // The recovery credentials that a site issued while it was cut off are listed only if it answers.
-func (c *Client) Credentials(ctx context.Context, match string) ([]Credential, error) {
+func (c *Client) Credentials(ctx context.Context, match string) (_ []Credential, failure error) {
+	defer giveKind(&failure)
 	records, failures := c.atEachSite(true, func(_ vault.Site, at remote.Route) ([]*api.Credential, error) { return listAt(ctx, at, match) })
 	if len(failures) == vault.Sites && remote.IsBehind(failures[0]) && remote.IsBehind(failures[1]) {
 		// Each lacks what the other has revoked alone, and the two lists together lack nothing.
@@ -202,7 +207,8 @@ func listAt(ctx context.Context, at wire.Caller, match string) (records []*api.C
 //
 // While a site is away the other takes it alone, and the records come with an error of kind OneSite.
 // A person's credential is then only suspended, until Revoke or Resume is called with both sites up.
-func (c *Client) Revoke(ctx context.Context, nameOrSerial string) ([]Credential, error) {
+func (c *Client) Revoke(ctx context.Context, nameOrSerial string) (_ []Credential, failure error) {
+	defer giveKind(&failure)
 	return c.RevokeWith(ctx, nameOrSerial, RevokeOptions{})
 }
 
@@ -215,7 +221,8 @@ type RevokeOptions struct {
 }
 
 // RevokeWith is Revoke with options.
-func (c *Client) RevokeWith(ctx context.Context, nameOrSerial string, options RevokeOptions) ([]Credential, error) {
+func (c *Client) RevokeWith(ctx context.Context, nameOrSerial string, options RevokeOptions) (_ []Credential, failure error) {
+	defer giveKind(&failure)
 	var list *api.CredentialList
 	err := c.orAlone(ctx, c.anywhere(0), 0, func() (err error) {
 		request := &api.RevokeRequest{Match: nameOrSerial, KeepS3Keys: options.KeepS3Keys}
@@ -242,7 +249,8 @@ func (c *Client) RevokeWith(ctx context.Context, nameOrSerial string, options Re
 
 // RevokeRecovery ends the recovery credentials with a name or serial that the sites in reach have issued. It needs RoleAdmin.
 // With a site out of reach, it fails if one of that site's is known to be live, or if it has ended no live one of the name.
-func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) ([]Credential, error) {
+func (c *Client) RevokeRecovery(ctx context.Context, nameOrSerial string) (_ []Credential, failure error) {
+	defer giveKind(&failure)
 	var live []*api.Credential // beforehand, as any site knew them
 	var answered [vault.Sites]bool
 	records, failures := c.atEachSite(false, func(issuer vault.Site, at remote.Route) ([]*api.Credential, error) {

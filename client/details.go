@@ -47,7 +47,8 @@ type ListOptions struct {
 }
 
 // Backups is List with filters.
-func (c *Client) Backups(ctx context.Context, options ListOptions) iter.Seq2[*Listing, error] {
+func (c *Client) Backups(ctx context.Context, options ListOptions) (results iter.Seq2[*Listing, error]) {
+	defer giveKinds(&results)
 	if options.Parked {
 		return c.fromEachSite(ctx, func(there *Client) iter.Seq2[*Listing, error] { return there.backups(ctx, options) })
 	}

@@ -24,7 +24,8 @@ import (
 // Enrol spends a token on a credential whose key is made here, and saves its config
 // at a path, in place of any file there. If it fails or is interrupted, a second call
 // with the same token and path carries on.
-func Enrol(ctx context.Context, token, configPath string, options Options) (*Config, error) {
+func Enrol(ctx context.Context, token, configPath string, options Options) (_ *Config, failure error) {
+	defer giveKind(&failure)
 	invited, err := config.ParseToken(token)
 	if err != nil {
 		return nil, err
@@ -77,6 +78,7 @@ func pendingKey(path string) (ed25519.PrivateKey, error) {
 // for the cluster's map, and keeps the config's list of nodes usable. It leaves a file that has
 // been given another credential. The command line does this after each command that does its work.
 func (c *Client) RenewIfDue(ctx context.Context, configPath string) (renewed bool, err error) {
+	defer giveKind(&err)
 	if renewed, err = c.renewIfDue(ctx, configPath); errors.Is(err, config.ErrReplaced) {
 		return false, nil
 	}

@@ -14,7 +14,8 @@ import (
 type CaseExport = receipt.Export
 
 // ExportCase returns a case as it is now, with the receipts of those of its backups that have been erased. It needs both sites.
-func (c *Client) ExportCase(ctx context.Context, of *Case) (*CaseExport, error) {
+func (c *Client) ExportCase(ctx context.Context, of *Case) (_ *CaseExport, failure error) {
+	defer giveKind(&failure)
 	var receipts []*Receipt
 	for _, id := range of.Backups {
 		if r, err := c.Receipt(ctx, id); err == nil {

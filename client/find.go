@@ -42,7 +42,8 @@ type search struct {
 // The servers search, so the compliance role is enough, and entries come without content, inode numbers or
 // extended attributes. Backups that go meanwhile are passed over, and one that is redacted has its copy searched. The audit trail gets one entry.
 // A damaged backup holds up no other: Find searches the rest, and then fails as Damaged.
-func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, found func(*Listing, *Entry) error) error {
+func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, found func(*Listing, *Entry) error) (failure error) {
+	defer giveKind(&failure)
 	if _, err := api.ParsePattern(pattern, options.IgnoreCase); err != nil {
 		return err
 	}

@@ -26,7 +26,8 @@ type Cleanup struct {
 }
 
 // GC is CleanUp for a caller that only wants to know what was freed.
-func (c *Client) GC(ctx context.Context) ([]Reclaimed, error) {
+func (c *Client) GC(ctx context.Context) (_ []Reclaimed, failure error) {
+	defer giveKind(&failure)
 	done, err := c.CleanUp(ctx)
 	if err != nil {
 		return nil, err
@@ -37,7 +38,8 @@ func (c *Client) GC(ctx context.Context) ([]Reclaimed, error) {
 // CleanUp expires the backups that are due, then takes every chunk that was unreachable
 // at the call off the disks of both sites. It waits for open uploads to move on or
 // time out. It needs every cell at both sites, and fails as Unavailable without them.
-func (c *Client) CleanUp(ctx context.Context) (*Cleanup, error) {
+func (c *Client) CleanUp(ctx context.Context) (_ *Cleanup, failure error) {
+	defer giveKind(&failure)
 	reply, err := c.gc(ctx, true)
 	if err != nil {
 		return nil, err
@@ -53,7 +55,8 @@ func (c *Client) CleanUp(ctx context.Context) (*Cleanup, error) {
 }
 
 // StartGC starts the work of GC, and does not wait for it.
-func (c *Client) StartGC(ctx context.Context) error {
+func (c *Client) StartGC(ctx context.Context) (failure error) {
+	defer giveKind(&failure)
 	_, err := c.gc(ctx, false)
 	return err
 }

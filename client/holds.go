@@ -12,7 +12,8 @@ import (
 // HoldSources places a legal hold on every backup of a source, future ones included. sources is a name, or the
 // start of several followed by *, and must have a backup. It returns all the holds on sources.
 // While a site is away the other takes it alone, and they come with an error of kind OneSite.
-func (c *Client) HoldSources(ctx context.Context, sources, name, reason string) ([]Hold, error) {
+func (c *Client) HoldSources(ctx context.Context, sources, name, reason string) (_ []Hold, failure error) {
+	defer giveKind(&failure)
 	unchecked := c.checkSources(ctx, []string{sources})
 	if unchecked != nil && KindOf(unchecked) != Unavailable {
 		return nil, unchecked
@@ -48,7 +49,8 @@ func (c *Client) holdSources(ctx context.Context, sources, name, reason string) 
 }
 
 // ReleaseSources lifts a hold that HoldSources placed.
-func (c *Client) ReleaseSources(ctx context.Context, sources, name, reason string) ([]Hold, error) {
+func (c *Client) ReleaseSources(ctx context.Context, sources, name, reason string) (_ []Hold, failure error) {
+	defer giveKind(&failure)
 	standing, err := api.SourceHolds.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
 	if err != nil && KindOf(err) != Denied { // the release's own refusal belongs in the audit trail
 		return nil, err
@@ -80,7 +82,8 @@ func (c *Client) changeHolds(ctx context.Context, change *api.SourceHoldChange) 
 
 // SourceHolds returns the holds on whole sources, oldest first.
 // While the sites are apart, that includes the holds which either has taken alone, if this client can reach it.
-func (c *Client) SourceHolds(ctx context.Context) ([]Hold, error) {
+func (c *Client) SourceHolds(ctx context.Context) (_ []Hold, failure error) {
+	defer giveKind(&failure)
 	watched, alone := remote.WatchAlone(ctx)
 	holds, err := holdsOf(api.SourceHolds.Call(watched, c.anywhere(0).With(remote.Query), new(api.Empty)))
 	if err != nil || !alone.Load() || len(c.cluster.Sites()) < vault.Sites {

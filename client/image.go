@@ -72,6 +72,7 @@ func diskError(what, name string, err error) error {
 //
 // Unlike Restore it stages nothing, so after an error the disk may hold a part of the file.
 func (c *Client) RestoreImage(ctx context.Context, id BackupID, dest string, options RestoreOptions) (size int64, err error) {
+	defer giveKind(&err)
 	if options.Delete || options.DryRun || options.NumericOwners {
 		return 0, vault.Errorf(Invalid, "--delete, --dry-run and --numeric-owner are for a restore to a folder")
 	}

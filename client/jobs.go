@@ -18,10 +18,14 @@ import (
 type Job = api.Job
 
 // ReadJob returns the job that a file describes, under a name.
-func ReadJob(name, file string) (*Job, error) { return jobfile.Read(name, file) }
+func ReadJob(name, file string) (_ *Job, failure error) {
+	defer giveKind(&failure)
+	return jobfile.Read(name, file)
+}
 
 // SetJob adds a job, or replaces the one of its name.
-func (c *Client) SetJob(ctx context.Context, job *Job) error {
+func (c *Client) SetJob(ctx context.Context, job *Job) (failure error) {
+	defer giveKind(&failure)
 	if err := checkExclusions(job); err != nil {
 		return err
 	}
@@ -44,12 +48,14 @@ func checkExclusions(job *Job) error {
 }
 
 // RemoveJob removes a job, and none of its backups.
-func (c *Client) RemoveJob(ctx context.Context, name string) error {
+func (c *Client) RemoveJob(ctx context.Context, name string) (failure error) {
+	defer giveKind(&failure)
 	return c.changeJob(ctx, &api.JobChange{Remove: name})
 }
 
 // RunJobs is RequestRun without its result.
-func (c *Client) RunJobs(ctx context.Context, sources string) error {
+func (c *Client) RunJobs(ctx context.Context, sources string) (failure error) {
+	defer giveKind(&failure)
 	_, err := c.RequestRun(ctx, sources)
 	return err
 }
@@ -63,7 +69,8 @@ type RunRequest struct {
 
 // RequestRun has the agents of a source, or of all that match a pattern, run their jobs once when they next call. It does not
 // wait for that, and passes over machines that enrol later. With a site away, it returns the request and an error of kind OneSite.
-func (c *Client) RequestRun(ctx context.Context, sources string) (*RunRequest, error) {
+func (c *Client) RequestRun(ctx context.Context, sources string) (_ *RunRequest, failure error) {
+	defer giveKind(&failure)
 	if err := c.checkNotGlobs(ctx, sources); err != nil {
 		return nil, err
 	}
@@ -96,13 +103,15 @@ func (c *Client) changeJob(ctx context.Context, change *api.JobChange) error {
 }
 
 // Jobs returns all jobs, in order of name.
-func (c *Client) Jobs(ctx context.Context) ([]*Job, error) {
+func (c *Client) Jobs(ctx context.Context) (_ []*Job, failure error) {
+	defer giveKind(&failure)
 	list, err := c.listJobs(ctx)
 	return append([]*Job{}, list.GetJobs()...), err
 }
 
 // RemovedJobs returns the names of the jobs that have been removed, in order.
-func (c *Client) RemovedJobs(ctx context.Context) ([]string, error) {
+func (c *Client) RemovedJobs(ctx context.Context) (_ []string, failure error) {
+	defer giveKind(&failure)
 	list, err := c.listJobs(ctx)
 	return list.GetRemoved(), err
 }
@@ -112,7 +121,8 @@ func (c *Client) listJobs(ctx context.Context) (*api.JobList, error) {
 }
 
 // CheckIn is an agent's call. It tells the cluster how the machine's jobs stand, and returns what they now are.
-func (c *Client) CheckIn(ctx context.Context, machine *api.Machine) (*api.Orders, error) {
+func (c *Client) CheckIn(ctx context.Context, machine *api.Machine) (_ *api.Orders, failure error) {
+	defer giveKind(&failure)
 	return api.CheckIn.Call(ctx, c.anywhere(0).With(remote.Query).Usual(machine.Source), machine)
 }
 
@@ -183,7 +193,8 @@ func (m *Machine) Cause() string {
 }
 
 // Machines returns the machines whose agents have called, in order of source.
-func (c *Client) Machines(ctx context.Context) ([]*Machine, error) {
+func (c *Client) Machines(ctx context.Context) (_ []*Machine, failure error) {
+	defer giveKind(&failure)
 	all, request := []*Machine{}, new(api.MachinesRequest)
 	for more := true; more; {
 		page, err := api.ListMachines.Call(ctx, c.anywhere(0).With(remote.Query), request)

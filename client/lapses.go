@@ -10,7 +10,8 @@ import (
 
 // LapsedSources returns the sources that an expiry has ever left without a backup, each with the date of the last such backup.
 // It needs the right to list every source.
-func (c *Client) LapsedSources(ctx context.Context) (map[string]time.Time, error) {
+func (c *Client) LapsedSources(ctx context.Context) (_ map[string]time.Time, failure error) {
+	defer giveKind(&failure)
 	lapsed := map[string]time.Time{}
 	for _, cell := range c.cluster.Map().OpenCells() {
 		for request, more := (&api.ListRequest{Lapsed: true}), true; more; {

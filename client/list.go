@@ -131,7 +131,8 @@ func listingOf(b *api.Backup) (*Listing, error) {
 
 // List yields a source's backups, or with no source all that the credential may see,
 // oldest first. It holds one page for each cell in memory. An error comes last.
-func (c *Client) List(ctx context.Context, source string) iter.Seq2[*Listing, error] {
+func (c *Client) List(ctx context.Context, source string) (results iter.Seq2[*Listing, error]) {
+	defer giveKinds(&results)
 	return c.list(ctx, &api.ListRequest{Source: source})
 }
 
@@ -236,7 +237,8 @@ func (c *Client) listAll(ctx context.Context, request *api.ListRequest) (all []*
 }
 
 // Describe returns one backup's listing.
-func (c *Client) Describe(ctx context.Context, id BackupID) (*Listing, error) {
+func (c *Client) Describe(ctx context.Context, id BackupID) (_ *Listing, failure error) {
+	defer giveKind(&failure)
 	for listing, err := range c.list(ctx, &api.ListRequest{IdPrefix: id.String()}) {
 		return listing, err
 	}

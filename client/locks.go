@@ -12,7 +12,8 @@ import (
 
 // LocksLeft returns for how long each backup's lock will yet refuse an erasure, if the cluster runs without a break. That
 // can be past LockedUntil: each site counts only the time that it has run. It needs the compliance, auditor or administrator role.
-func (c *Client) LocksLeft(ctx context.Context, ids []BackupID) (map[BackupID]time.Duration, error) {
+func (c *Client) LocksLeft(ctx context.Context, ids []BackupID) (_ map[BackupID]time.Duration, failure error) {
+	defer giveKind(&failure)
 	byCell, left := map[vault.CellID][][]byte{}, map[BackupID]time.Duration{}
 	for _, id := range ids {
 		byCell[id.Cell()] = append(byCell[id.Cell()], id[:])

@@ -19,6 +19,7 @@ const maxLooks = 3
 // records the reason in its audit trail, and clients no longer refuse it for a backup that they remember.
 // It fails as Unknown if some cells have taken it and others are out of reach.
 func (c *Client) AcceptOld(ctx context.Context, siteName, reason string) (forgotten uint64, err error) {
+	defer giveKind(&err)
 	replies, err := c.acceptOld(ctx, siteName, &api.AcceptOldRequest{Reason: reason})
 	for _, reply := range replies {
 		forgotten += reply.GetForgotten()
@@ -29,6 +30,7 @@ func (c *Client) AcceptOld(ctx context.Context, siteName, reason string) (forgot
 // StartAfresh is AcceptOld for the cells that have served before, and are now empty at both sites. They start
 // again with nothing, and cleanup then frees the data of their backups in all other cells. It returns their numbers.
 func (c *Client) StartAfresh(ctx context.Context, siteName, reason string) (cells []int, err error) {
+	defer giveKind(&err)
 	replies, err := c.acceptOld(ctx, siteName, &api.AcceptOldRequest{Reason: reason, Afresh: true})
 	for cell, reply := range replies {
 		if reply.GetAfresh() {

@@ -22,7 +22,8 @@ import (
 const reachPatience = 2 * time.Second
 
 // Admit lets a parked backup that awaits an officer be committed. It needs both sites.
-func (c *Client) Admit(ctx context.Context, id BackupID) error {
+func (c *Client) Admit(ctx context.Context, id BackupID) (failure error) {
+	defer giveKind(&failure)
 	_, err := c.change(ctx, api.AdmitParked, id, new(api.ChangeRequest))
 	return err
 }

@@ -28,7 +28,8 @@ type PolicyEffect struct {
 }
 
 // Policies returns the retention policies, which the caller may change as a draft.
-func (c *Client) Policies(ctx context.Context) (*Policies, error) {
+func (c *Client) Policies(ctx context.Context) (_ *Policies, failure error) {
+	defer giveKind(&failure)
 	// The cell that orders changes has the newest; any other is asked only if it is away.
 	m, err := c.cluster.Settings(ctx, c.anywhere(0).Prefer(0))
 	if err != nil {
@@ -42,7 +43,8 @@ func (c *Client) Policies(ctx context.Context) (*Policies, error) {
 
 // SetPolicy gives a policy new rules, or with nil removes it, after the cluster's policy delay.
 // It fails if someone has changed the policies since they were seen.
-func (c *Client) SetPolicy(ctx context.Context, seen *Policies, name string, rules *PolicyRules) (*Policies, error) {
+func (c *Client) SetPolicy(ctx context.Context, seen *Policies, name string, rules *PolicyRules) (_ *Policies, failure error) {
+	defer giveKind(&failure)
 	if err := c.checkNotGlobs(ctx, rules.GetSources()...); err != nil {
 		return nil, err
 	}
@@ -50,7 +52,8 @@ func (c *Client) SetPolicy(ctx context.Context, seen *Policies, name string, rul
 }
 
 // UndoPolicy withdraws a change that has not yet taken effect.
-func (c *Client) UndoPolicy(ctx context.Context, seen *Policies, name string) (*Policies, error) {
+func (c *Client) UndoPolicy(ctx context.Context, seen *Policies, name string) (_ *Policies, failure error) {
+	defer giveKind(&failure)
 	return c.changePolicy(ctx, seen, &api.PolicyChange{Name: name, Undo: true})
 }
 
@@ -60,7 +63,8 @@ func (c *Client) changePolicy(ctx context.Context, seen *Policies, change *api.P
 }
 
 // PreviewPolicies yields what a set of policies would expire and lock, once all its changes took effect.
-func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*PolicyEffect, error] {
+func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) (results iter.Seq2[*PolicyEffect, error]) {
+	defer giveKinds(&results)
 	return c.ExplainPolicies(ctx, set, func(*Unthinned) {})
 }
 
@@ -68,7 +72,8 @@ func (c *Client) PreviewPolicies(ctx context.Context, set *Policies) iter.Seq2[*
 type Unthinned = api.Unthinned
 
 // ExplainPolicies is PreviewPolicies, and also tells of each source that has backups which the policies cannot thin.
-func (c *Client) ExplainPolicies(ctx context.Context, set *Policies, tell func(*Unthinned)) iter.Seq2[*PolicyEffect, error] {
+func (c *Client) ExplainPolicies(ctx context.Context, set *Policies, tell func(*Unthinned)) (results iter.Seq2[*PolicyEffect, error]) {
+	defer giveKinds(&results)
 	return func(yield func(*PolicyEffect, error) bool) {
 		for _, p := range set.GetPolicies() {
 			if p.Pending.GetNotBefore() != 0 { // not a draft

@@ -29,7 +29,8 @@ type Usage struct {
 }
 
 // SetQuota sets a quota, or with 0 bytes removes it. It removes no backup.
-func (c *Client) SetQuota(ctx context.Context, quota Quota) error {
+func (c *Client) SetQuota(ctx context.Context, quota Quota) (failure error) {
+	defer giveKind(&failure)
 	if quota.Bytes > 0 {
 		if err := c.checkNotGlobs(ctx, quota.Sources); err != nil {
 			return err
@@ -41,7 +42,8 @@ func (c *Client) SetQuota(ctx context.Context, quota Quota) error {
 }
 
 // RemoveQuota removes a quota. It fails as NotFound only once no cell has it, so a repeat finishes an earlier removal.
-func (c *Client) RemoveQuota(ctx context.Context, sources string) error {
+func (c *Client) RemoveQuota(ctx context.Context, sources string) (failure error) {
+	defer giveKind(&failure)
 	quotas, err := c.Quotas(ctx)
 	if err == nil {
 		err = c.SetQuota(ctx, Quota{Sources: sources})
@@ -53,7 +55,8 @@ func (c *Client) RemoveQuota(ctx context.Context, sources string) error {
 }
 
 // Quotas returns all quotas.
-func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
+func (c *Client) Quotas(ctx context.Context) (_ []Quota, failure error) {
+	defer giveKind(&failure)
 	list, err := remote.ListRecords(ctx, c.anywhere(0).Prefer(0), record.Quota, api.ListQuotas)
 	if err != nil {
 		return nil, err
@@ -76,7 +79,8 @@ type SourceUsage struct {
 
 // Usages returns, in order of name, the Usage of each source that has committed backups and matches a glob, as in ListOptions.
 // It fails as NotFound if there is none.
-func (c *Client) Usages(ctx context.Context, pattern string) ([]SourceUsage, error) {
+func (c *Client) Usages(ctx context.Context, pattern string) (_ []SourceUsage, failure error) {
+	defer giveKind(&failure)
 	sources := map[string]bool{}
 	for backup, err := range c.Backups(ctx, ListOptions{Source: pattern}) {
 		if err != nil {
@@ -106,7 +110,8 @@ func (c *Client) Usages(ctx context.Context, pattern string) ([]SourceUsage, err
 }
 
 // Usage returns what the source with this very name is charged for, and its quota.
-func (c *Client) Usage(ctx context.Context, source string) (*Usage, error) {
+func (c *Client) Usage(ctx context.Context, source string) (_ *Usage, failure error) {
+	defer giveKind(&failure)
 	m, err := c.cluster.Current(ctx)
 	if err != nil {
 		return nil, err

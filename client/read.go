@@ -60,7 +60,8 @@ type ReadOptions struct {
 // Read gives each entry of a backup to visit, in path order, with a file's verified
 // content. That can be read only during the call, and need not be. It reads ahead.
 // If the backup is erased meanwhile, Read stops with NotFound.
-func (c *Client) Read(ctx context.Context, id BackupID, options ReadOptions, visit func(e *Entry, content io.Reader) error) error {
+func (c *Client) Read(ctx context.Context, id BackupID, options ReadOptions, visit func(e *Entry, content io.Reader) error) (failure error) {
+	defer giveKind(&failure)
 	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
 		return s.Stream(s.Entries(selection, false), visit)
 	})
@@ -68,7 +69,8 @@ func (c *Client) Read(ctx context.Context, id BackupID, options ReadOptions, vis
 
 // WriteFile writes one file of a backup to w. The paths in options are not used.
 // Each write begins before any erasure is acknowledged. One to an *os.File also ends by then, but on Windows.
-func (c *Client) WriteFile(ctx context.Context, w io.Writer, id BackupID, path string, options ReadOptions) error {
+func (c *Client) WriteFile(ctx context.Context, w io.Writer, id BackupID, path string, options ReadOptions) (failure error) {
+	defer giveKind(&failure)
 	options.Paths = []string{path}
 	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
 		out := s.Output(w)
@@ -104,7 +106,8 @@ func onlyFiles(entries iter.Seq2[*Entry, error]) iter.Seq2[*Entry, error] {
 }
 
 // WriteTar writes a backup to w as a POSIX (pax) archive. progress may be nil.
-func (c *Client) WriteTar(ctx context.Context, w io.Writer, id BackupID, options ReadOptions, progress func(done, total uint64)) error {
+func (c *Client) WriteTar(ctx context.Context, w io.Writer, id BackupID, options ReadOptions, progress func(done, total uint64)) (failure error) {
+	defer giveKind(&failure)
 	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
 		return withKind(s.WriteTar(w, selection, progress))
 	})
@@ -112,7 +115,8 @@ func (c *Client) WriteTar(ctx context.Context, w io.Writer, id BackupID, options
 
 // Walk gives visit the entry at path and all that lies under it, in path order, and
 // reads no content. If visit returns fs.SkipDir for a folder, it skips what is in it.
-func (c *Client) Walk(ctx context.Context, id BackupID, path string, visit func(*Entry) error) error {
+func (c *Client) Walk(ctx context.Context, id BackupID, path string, visit func(*Entry) error) (failure error) {
+	defer giveKind(&failure)
 	s, err := c.openBackup(ctx, id, ReadOptions{})
 	if err != nil {
 		return err
@@ -122,7 +126,8 @@ func (c *Client) Walk(ctx context.Context, id BackupID, path string, visit func(
 }
 
 // Diff reports each path at which two backups differ, in order. It reads content only of files with holes.
-func (c *Client) Diff(ctx context.Context, from, to BackupID, report func(Change) error) error {
+func (c *Client) Diff(ctx context.Context, from, to BackupID, report func(Change) error) (failure error) {
+	defer giveKind(&failure)
 	before, err := c.openBackup(ctx, from, ReadOptions{})
 	if err != nil {
 		return err

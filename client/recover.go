@@ -35,7 +35,10 @@ type (
 )
 
 // ReadRecoveryPlan reads a plan's YAML file.
-func ReadRecoveryPlan(file string) (*RecoveryPlan, error) { return recovery.Read(file) }
+func ReadRecoveryPlan(file string) (_ *RecoveryPlan, failure error) {
+	defer giveKind(&failure)
+	return recovery.Read(file)
+}
 
 // RecoveryState is how far one source has come.
 type RecoveryState string
@@ -125,7 +128,8 @@ type recoverer struct {
 // Recover restores all that a plan names, the critical sources first. One source's failure
 // stops no other. Unless the plan itself is refused, it returns the state of each, and an error
 // if any is not back: of the failures' kind if they share one.
-func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options RecoverOptions) (*Recovery, error) {
+func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options RecoverOptions) (_ *Recovery, failure error) {
+	defer giveKind(&failure)
 	r, err := c.newRecoverer(ctx, plan, options)
 	if err == nil {
 		err = checkApart(r.tasks)

@@ -42,7 +42,8 @@ type Rehearsed struct {
 // Rehearse reads and verifies all that Recover would restore, in the same order, and writes nothing. It
 // reads one site: the client's own, or the first that answers. If a source fails, or the deadline
 // would be missed, it returns an error with its result.
-func (c *Client) Rehearse(ctx context.Context, plan *RecoveryPlan, options RecoverOptions) (*Rehearsed, error) {
+func (c *Client) Rehearse(ctx context.Context, plan *RecoveryPlan, options RecoverOptions) (_ *Rehearsed, failure error) {
+	defer giveKind(&failure)
 	alone, site, err := c.atOneSite(ctx)
 	if err != nil {
 		return nil, err

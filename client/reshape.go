@@ -19,17 +19,22 @@ type (
 )
 
 // Shape returns the cluster's present shape.
-func (c *Client) Shape(ctx context.Context) (*Shape, error) { return c.cluster.Refresh(ctx) }
+func (c *Client) Shape(ctx context.Context) (_ *Shape, failure error) {
+	defer giveKind(&failure)
+	return c.cluster.Refresh(ctx)
+}
 
 // Reshape adds, drains or replaces nodes, and returns the new shape. The cluster finishes
 // the change by itself once the new nodes run, and is not healthy until then.
 // A replacement of a cell 0 first claims the turn that Shape last showed, at the cluster's tiebreaker.
-func (c *Client) Reshape(ctx context.Context, change *Reshaping) (*Shape, error) {
+func (c *Client) Reshape(ctx context.Context, change *Reshaping) (_ *Shape, failure error) {
+	defer giveKind(&failure)
 	return c.ReshapeWith(ctx, change, TiebreakerOptions{})
 }
 
 // ReshapeWith is Reshape for a machine that has the tiebreaker at a path of its own.
-func (c *Client) ReshapeWith(ctx context.Context, change *Reshaping, at TiebreakerOptions) (*Shape, error) {
+func (c *Client) ReshapeWith(ctx context.Context, change *Reshaping, at TiebreakerOptions) (_ *Shape, failure error) {
+	defer giveKind(&failure)
 	change = change.CloneVT()
 	return c.inTurn(ctx, change, at, func() (*Shape, error) { return c.sendReshape(ctx, change) })
 }
@@ -60,7 +65,8 @@ func isStillCopying(cell *api.CellReport) bool {
 
 // ConfirmLost fails if this client can reach the cells that a change gives up for lost, and they work or have the only
 // copy of something. Call it before Reshape: the surviving site cannot tell a lost twin from one behind a cut link.
-func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) error {
+func (c *Client) ConfirmLost(ctx context.Context, change *Reshaping) (failure error) {
+	defer giveKind(&failure)
 	if !change.Lost || len(change.Add) == 0 {
 		return nil
 	}

@@ -67,7 +67,8 @@ const (
 // and the error is NotFound. If some paths cannot be restored, the rest are, and the
 // error says so; it is Damaged if their data is lost, and Unavailable if a site that is
 // out of reach may have all of it.
-func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options RestoreOptions) (Restored, error) {
+func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options RestoreOptions) (_ Restored, failure error) {
+	defer giveKind(&failure)
 	s, err := c.openBackup(ctx, id, options.ReadOptions)
 	if KindOf(err) == NotFound && !options.DryRun {
 		err = restore.Discard(dest, id, err)
@@ -93,6 +94,7 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 // DiscardErased removes from dest what interrupted restores have left of backups that
 // are now gone. It returns nil if there is nothing of the kind, and else says which.
 func (c *Client) DiscardErased(ctx context.Context, dest string) (gone error) {
+	defer giveKind(&gone)
 	for _, id := range restore.Staged(dest) {
 		if s, err := c.openBackup(ctx, id, ReadOptions{}); err == nil {
 			s.Close()

@@ -17,7 +17,8 @@ import (
 // CheckRollback is for a backup that was chosen only by its date, and is to overwrite dest. It fails if that is not the
 // backup's own place, and the caller may have meant another of the things that the source has saved, before or since.
 // It takes the paths to be restored, if those are not all.
-func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, paths ...string) error {
+func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, paths ...string) (failure error) {
+	defer giveKind(&failure)
 	// The parked ones come first, so that none is missed for being saved meanwhile.
 	parked, err := c.listAll(ctx, &api.ListRequest{Source: l.Source, Parked: true})
 	if err != nil {

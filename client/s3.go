@@ -29,7 +29,8 @@ type S3Key struct {
 const accessKeyLength, secretKeyLength = 20, 40
 
 // IssueS3Key makes a key for the buckets that match a pattern. No other key may have its name.
-func (c *Client) IssueS3Key(ctx context.Context, name, buckets string) (*S3Key, error) {
+func (c *Client) IssueS3Key(ctx context.Context, name, buckets string) (_ *S3Key, failure error) {
+	defer giveKind(&failure)
 	key := &api.S3Key{
 		Name: name, Buckets: buckets,
 		AccessKey: ("LV" + rand.Text())[:accessKeyLength], SecretKey: (rand.Text() + rand.Text())[:secretKeyLength],
@@ -41,7 +42,8 @@ func (c *Client) IssueS3Key(ctx context.Context, name, buckets string) (*S3Key, 
 }
 
 // RevokeS3Key returns once no endpoint takes a new request with the key.
-func (c *Client) RevokeS3Key(ctx context.Context, name string) error {
+func (c *Client) RevokeS3Key(ctx context.Context, name string) (failure error) {
+	defer giveKind(&failure)
 	return c.changeS3Key(ctx, &api.S3KeyChange{Revoke: name})
 }
 
@@ -51,7 +53,8 @@ func (c *Client) changeS3Key(ctx context.Context, change *api.S3KeyChange) error
 }
 
 // S3Keys returns all keys, without their secrets, in the order of their names.
-func (c *Client) S3Keys(ctx context.Context) ([]S3Key, error) {
+func (c *Client) S3Keys(ctx context.Context) (_ []S3Key, failure error) {
+	defer giveKind(&failure)
 	reply, err := api.ListS3Keys.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
 	if err != nil {
 		return nil, err
@@ -65,7 +68,8 @@ func (c *Client) S3Keys(ctx context.Context) ([]S3Key, error) {
 }
 
 // BucketSources returns the source of each bucket, with the date on which the bucket was made. Nodes of 0.7.0 list none.
-func (c *Client) BucketSources(ctx context.Context) (map[string]time.Time, error) {
+func (c *Client) BucketSources(ctx context.Context) (_ map[string]time.Time, failure error) {
+	defer giveKind(&failure)
 	reply, err := api.ListS3Keys.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
 	if err != nil {
 		return nil, err

@@ -27,18 +27,21 @@ var statusRetry = remote.RetryPolicy{Patience: statusPatience, NoEffect: true}
 
 // Status asks every node how it is. Nodes or a site being down is a result, and no
 // error: it fails only if no node answers.
-func (c *Client) Status(ctx context.Context) (*Status, error) {
+func (c *Client) Status(ctx context.Context) (_ *Status, failure error) {
+	defer giveKind(&failure)
 	return health.Ask(ctx, new(api.StatusRequest), c.statusRoutes()...)
 }
 
 // QuickStatus is Status for callers that ask often. It leaves DiskBytes as last measured.
-func (c *Client) QuickStatus(ctx context.Context) (*Status, error) {
+func (c *Client) QuickStatus(ctx context.Context) (_ *Status, failure error) {
+	defer giveKind(&failure)
 	return health.Ask(ctx, &api.StatusRequest{Quick: true}, c.statusRoutes()...)
 }
 
 // WaitHealthy returns once every node is up and caught up and all data is at full
 // redundancy. It fails as Unavailable if that takes longer than patience.
-func (c *Client) WaitHealthy(ctx context.Context, patience time.Duration) error {
+func (c *Client) WaitHealthy(ctx context.Context, patience time.Duration) (failure error) {
+	defer giveKind(&failure)
 	return health.Wait(ctx, patience, func(s *Status) bool { return s != nil && s.Healthy }, c.statusRoutes()...)
 }
 

@@ -26,7 +26,8 @@ func (o TiebreakerOptions) log(m *Shape) tiebreaker.Log {
 
 // SetTiebreaker makes a folder outside both sites the cluster's tiebreaker, and returns its absolute path. Both sites must be up.
 // It closes the old one, and so ends the claim of a replacement that was abandoned.
-func (c *Client) SetTiebreaker(ctx context.Context, folder string, old TiebreakerOptions) (string, error) {
+func (c *Client) SetTiebreaker(ctx context.Context, folder string, old TiebreakerOptions) (_ string, failure error) {
+	defer giveKind(&failure)
 	m, err := c.Shape(ctx)
 	if err != nil {
 		return "", err
@@ -66,7 +67,8 @@ func (c *Client) SetTiebreaker(ctx context.Context, folder string, old Tiebreake
 }
 
 // CheckTiebreaker fails unless this machine could claim a turn for either site. It returns the tiebreaker's folder.
-func (c *Client) CheckTiebreaker(ctx context.Context, at TiebreakerOptions) (string, error) {
+func (c *Client) CheckTiebreaker(ctx context.Context, at TiebreakerOptions) (_ string, failure error) {
+	defer giveKind(&failure)
 	m, err := c.Shape(ctx)
 	if err != nil {
 		return "", err

@@ -48,10 +48,19 @@ const (
 func KindOf(err error) Kind { return vault.KindOf(err) }
 
 // ParseBackupID reads a backup's whole ID.
-func ParseBackupID(text string) (BackupID, error) { return vault.ParseBackupID(text) }
+func ParseBackupID(text string) (_ BackupID, failure error) {
+	defer giveKind(&failure)
+	return vault.ParseBackupID(text)
+}
 
 // ParseSpan reads a length of time such as "90s", "10min", "36h", "30d", "6mo" or "7y". It refuses "6m".
-func ParseSpan(text string) (Span, error) { return human.ParseSpan(text) }
+func ParseSpan(text string) (_ Span, failure error) {
+	defer giveKind(&failure)
+	return human.ParseSpan(text)
+}
 
 // LoadConfig reads a config file.
-func LoadConfig(path string) (*Config, error) { return config.LoadClient(path) }
+func LoadConfig(path string) (_ *Config, failure error) {
+	defer giveKind(&failure)
+	return config.LoadClient(path)
+}

@@ -25,7 +25,8 @@ type Unshared struct {
 
 // Unshared asks both sites, even one that the client may not read from, about a source or with no source about all.
 // Call it before List, or a backup that is committed in between is in neither.
-func (c *Client) Unshared(ctx context.Context, source string) (*Unshared, error) {
+func (c *Client) Unshared(ctx context.Context, source string) (_ *Unshared, failure error) {
+	defer giveKind(&failure)
 	all, reached := &Unshared{Holds: map[BackupID][]Hold{}}, c.inReach(ctx, 0, 1)
 	for at := range vault.Site(vault.Sites) {
 		err := vault.Errorf(Unavailable, "it does not answer")

@@ -18,7 +18,8 @@ import (
 // fails as Damaged, and so does a missing history file that hides stored timelines. A name that is stored with two
 // contents fails as Locked. A source with no segment at all is Failed, and so is a timeline's end from which the log
 // has branched, unless options.EndAtBranch is set. If source is "", it is the credential's own.
-func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string, options ReadOptions) error {
+func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string, options ReadOptions) (failure error) {
+	defer giveKind(&failure)
 	if source == "" {
 		source = c.OwnSource()
 	}
