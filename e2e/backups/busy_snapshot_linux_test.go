@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
 )
 
@@ -110,4 +111,20 @@ func TestF333_EachKindOfChangeMakesAFileBusy(t *testing.T) {
 	made, _ = backUp(`[ -e once ] || { touch once; echo more >>written; }`)
 	require.Zero(t, made.Code, "the second snapshot is quiet: %s", made.Stderr)
 	require.Zero(t, m.snapshots())
+}
+
+func TestF333_AJobCanTrustSyncs(t *testing.T) {
+	m := newMachine(t, e2e.StartCluster(t), newBtrfs)
+	m.countInFiles()
+	e2e.WriteFile(t, m.dir+"/job.yaml", fmt.Appendf(nil, "sources: %s\npaths: %s/m/srv\nsnapshot: true\ntrust-syncs: true\nevery: 1h\n", m.source(), m.dir))
+	m.OK("job", "set", "database", "--file", m.dir+"/job.yaml")
+	m.Shell(fmt.Sprintf(`lockvault agent --source %s --state %s/state --covered-file %[2]s/covered &`, m.source(), m.dir))
+	m.OK("job", "run", m.source())
+	var machines []client.Machine
+	e2e.Eventually(t, "the run", func() bool {
+		m.JSON(&machines, "job", "status", "--source", m.source())
+		return len(machines) == 1 && len(machines[0].Jobs) == 1 && !machines[0].Jobs[0].Ended.IsZero()
+	})
+	require.Empty(t, machines[0].Jobs[0].Error)
+	require.NotContains(t, m.OK("ls", "latest", "--json", "--source", m.source()), `"torn"`)
 }

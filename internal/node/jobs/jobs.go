@@ -206,8 +206,8 @@ func (s *service) check(tx *records.Tx, job *api.Job) error {
 	switch {
 	case err != nil:
 		return vault.Rekind(vault.Invalid, err)
-	case !s.atLineLevel() && (job.NeedsNewAgent() || job.NoPark):
-		return vault.Errorf(vault.Unavailable, `"every", "days" and "park: false" need "lockvault upgrade finish": until then a job parks only if it says so`)
+	case !s.atLineLevel() && (job.NeedsNewAgent() || job.NoPark || job.TrustSyncs):
+		return vault.Errorf(vault.Unavailable, `"every", "days", "trust-syncs" and "park: false" need "lockvault upgrade finish": until then a job parks only if it says so`)
 	case !tx.Get(record.Job, []byte(job.Name)).Exists() && len(jobsIn(tx.List(record.Job))) >= api.MaxJobs:
 		return vault.Errorf(vault.Failed, "there are already %d jobs, which is the limit: use patterns", api.MaxJobs)
 	}

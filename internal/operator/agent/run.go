@@ -86,7 +86,7 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progr
 	}
 	options := client.BackupOptions{
 		Source: a.Source, Keep: terms.Keep, Lock: terms.Lock, Park: job.Park, BytesPerSecond: int64(terms.Rate),
-		Job: job.Name, Progress: progress, FileSaved: shown.fileSaved, TrustRestarts: a.TrustRestarts,
+		Job: job.Name, Progress: progress, FileSaved: shown.fileSaved, TrustRestarts: a.TrustRestarts, TrustSyncs: job.TrustSyncs,
 		Note: func(n client.Note) {
 			shown.note(n)
 			a.Logger.Warn("a note on a file", "kind", n.Kind, "path", n.Path, "reason", n.Reason)

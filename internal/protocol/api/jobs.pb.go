@@ -52,7 +52,9 @@ type Job struct {
 	// Level 4, set by nodes: its last few schedules, oldest first and ending with the present one.
 	Periods []*JobPeriod `protobuf:"bytes,1403,rep,name=periods,proto3" json:"periods,omitempty"`
 	// Level 4, set by nodes: the compliance officer who set it, if it locks.
-	Officer       string `protobuf:"bytes,1404,opt,name=officer,proto3" json:"officer,omitempty"`
+	Officer string `protobuf:"bytes,1404,opt,name=officer,proto3" json:"officer,omitempty"`
+	// Level 4: as the flag of a backup. An agent of 0.7.0 trusts them anyway.
+	TrustSyncs    bool `protobuf:"varint,1600,opt,name=trust_syncs,json=trustSyncs,proto3" json:"trust_syncs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *Job) GetOfficer() string {
 		return x.Officer
 	}
 	return ""
+}
+
+func (x *Job) GetTrustSyncs() bool {
+	if x != nil {
+		return x.TrustSyncs
+	}
+	return false
 }
 
 // JobPeriod is a time in which a job had one schedule, for one list of sources. It lasts until the next begins.
@@ -1125,7 +1134,7 @@ var File_internal_protocol_api_jobs_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/api/jobs.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"\x90\x04\n" +
+	" internal/protocol/api/jobs.proto\x12\rlockvault.api\x1a\"internal/protocol/api/ticket.proto\"\xb2\x04\n" +
 	"\x03Job\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x14\n" +
@@ -1152,7 +1161,9 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\aperiods\x18\xfb\n" +
 	" \x03(\v2\x18.lockvault.api.JobPeriodR\aperiods\x12\x19\n" +
 	"\aofficer\x18\xfc\n" +
-	" \x01(\tR\aofficer\"}\n" +
+	" \x01(\tR\aofficer\x12 \n" +
+	"\vtrust_syncs\x18\xc0\f \x01(\bR\n" +
+	"trustSyncs\"}\n" +
 	"\tJobPeriod\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x16\n" +

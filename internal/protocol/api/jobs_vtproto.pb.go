@@ -40,6 +40,7 @@ func (m *Job) CloneVT() *Job {
 	r.Every = m.Every
 	r.NoPark = m.NoPark
 	r.Officer = m.Officer
+	r.TrustSyncs = m.TrustSyncs
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -423,6 +424,18 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrustSyncs {
+		i--
+		if m.TrustSyncs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x64
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Officer) > 0 {
 		i -= len(m.Officer)
@@ -1526,6 +1539,9 @@ func (m *Job) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TrustSyncs {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2470,6 +2486,26 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Officer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustSyncs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrustSyncs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5239,6 +5275,26 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Officer = stringValue
 			iNdEx = postIndex
+		case 1600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustSyncs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrustSyncs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

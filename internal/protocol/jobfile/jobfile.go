@@ -50,7 +50,8 @@ func parse(name string, raw []byte) (*api.Job, error) {
 			j.NoPark = !j.Park
 			return err
 		},
-		"every": text(&j.Every, terms.setEvery), "days": planfile.List(&days, terms.addDayList),
+		"trust-syncs": planfile.Switch(&j.TrustSyncs),
+		"every":       text(&j.Every, terms.setEvery), "days": planfile.List(&days, terms.addDayList),
 	})
 	if j.Days = terms.dayList(); j.Every != "" && j.Window == "" {
 		j.Window = allDay
@@ -105,6 +106,8 @@ func checkShape(j *api.Job) error {
 		return errors.New(`an "image" or a "command" needs a "file" to be saved as, and "paths" take none`)
 	case j.Snapshot && len(j.Paths) != 1:
 		return errors.New(`"snapshot" takes exactly one path`)
+	case j.TrustSyncs && !j.Snapshot:
+		return errors.New(`"trust-syncs" goes with "snapshot"`)
 	case !ofPaths && (len(j.Exclude) > 0 || j.ExcludeCaches || j.OneFileSystem):
 		return errors.New(`only "paths" can have something left out`)
 	}

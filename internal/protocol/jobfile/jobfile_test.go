@@ -69,6 +69,7 @@ var mistakes = map[string]string{
 	head + "paths: /a\nkeep: 6m\n":                       "line 4",
 	head + "command: pg_dump db\nfile: a\n":              "no folder or arguments",
 	head + "command: dump\n":                             `needs a "file"`,
+	head + "paths: /a\ntrust-syncs: yes\n":               `goes with "snapshot"`,
 	head + "paths: [/a, /b]\nsnapshot: yes\n":            "exactly one path",
 	"sources: a\npaths: /a\n":                            `needs a "window"`,
 	"window: 1:00-2:00\npaths: /a\n":                     `needs "sources"`,

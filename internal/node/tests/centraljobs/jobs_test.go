@@ -42,6 +42,7 @@ func TestAStoredJobParksOnceTheUpgradeIsFinished(t *testing.T) {
 		require.NoError(t, admin.SetJob(c.Ctx, filesJob()))
 		for _, err := range []error{
 			admin.SetJob(c.Ctx, optsOut), admin.SetJob(c.Ctx, edited(func(j *client.Job) { j.Every = "1h" })), admin.RunJobs(c.Ctx, "d*"),
+			admin.SetJob(c.Ctx, edited(func(j *client.Job) { j.Snapshot, j.TrustSyncs = true, true })),
 		} {
 			require.ErrorContains(t, err, "upgrade finish")
 		}
