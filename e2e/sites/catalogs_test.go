@@ -3,7 +3,9 @@
 package sites
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -48,6 +50,7 @@ func TestR17_ASourceStaysWithItsBackupsWhenACatalogCellIsAdded(t *testing.T) {
 	c.JSON(&usage, "quota", "show", old)
 	require.Equal(t, 2, usage.Backups)
 	var saved struct{ Shrunk bool }
-	c.JSON(&saved, "backup", t.TempDir(), "--source", old, "--allow-empty")
+	require.NoError(t, errors.Join(os.RemoveAll(folder), os.Mkdir(folder, 0o755)))
+	c.JSON(&saved, "backup", folder, "--source", old, "--allow-empty")
 	require.True(t, saved.Shrunk)
 }

@@ -14,4 +14,4 @@ Fixed. It needs format level 3.
 
 **Cost.** One date in such records. A folder that gets new files under its old names less often than every 60 days raises an alarm each time.
 
-**Test.** `TestF325_TheHabitOfFilesThatComeBackLapses`.
+**Test.** `TestF325_TheUsualChangeOfFilesThatComeBackLapses`.

@@ -36,7 +36,16 @@ func (l *storedLog) replay() string {
 
 // An upgrade finds each replica at another point of its log. The file never changes: a new meaning needs a new version.
 func TestCommandsOfVersionThreeWriteWhatTheyAlwaysDid(t *testing.T) {
-	file, err := os.Open("testdata/logs-v3.json.gz")
+	requireSameStates(t, "testdata/logs-v3.json.gz")
+}
+
+// Release 0.7.0 wrote this file, from histories of several jobs that drawStep drew. It never changes either.
+func TestEntriesOfLevelThreeWriteWhatTheyAlwaysDid(t *testing.T) {
+	requireSameStates(t, "testdata/logs-level3.json.gz")
+}
+
+func requireSameStates(t *testing.T, name string) {
+	file, err := os.Open(name)
 	require.NoError(t, err)
 	defer file.Close()
 	unpacked, err := gzip.NewReader(file)

@@ -34,7 +34,9 @@ type Amount struct{ Bytes, Files uint64 }
 
 func (b *Backup) size() Amount { return Amount{b.LogicalBytes, b.Files} }
 
-func (a Amount) plus(other Amount) Amount { return Amount{a.Bytes + other.Bytes, a.Files + other.Files} }
+func (a Amount) plus(other Amount) Amount {
+	return Amount{a.Bytes + other.Bytes, a.Files + other.Files}
+}
 
 // minus stops at zero.
 func (a Amount) minus(other Amount) Amount {
@@ -128,6 +130,22 @@ func (b *Backup) usualBefore(next change) shares {
 	default:
 		return shares{firstShare, firstShare}
 	}
+}
+
+// mostToLend bounds the usual change that a new line takes over from the backup. As long as the backup's own is
+// only what is left of firstShare, it shows nothing, and the new line starts no higher than any other.
+func (b *Backup) mostToLend(usual shares) shares {
+	left := shares{firstShare, firstShare}
+	if turns := int64(b.Churn.GetTurn()); turns > 0 {
+		left = left.faded(turns * dayMillis)
+	}
+	most := func(usual, left uint32) uint32 {
+		if usual <= left {
+			return firstShare
+		}
+		return mostBorrowed
+	}
+	return shares{most(usual.bytes, left.bytes), most(usual.files, left.files)}
 }
 
 // stretched is for a line's second backup, whose usual change is still its donor's. A weekly job that has borrowed from

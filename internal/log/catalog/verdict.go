@@ -165,7 +165,7 @@ func (c Comparison) judgeByDonor(v *verdict, b *Backup) {
 	v.churn.Unusual = named.exceeds(limit.scaled(before, common), 1)
 	v.doubtful = v.doubtful || !v.churn.Unusual && total.exceeds(limit, 1)
 
-	own := limit.scaled(before, b.size()).atMost(shares{mostBorrowed, mostBorrowed})
+	own := limit.scaled(before, b.size()).atMost(donor.mostToLend(usual))
 	if !v.churn.Unusual {
 		own = own.atLeast(changeOf(named.replaced, b.size()).shares)
 	}

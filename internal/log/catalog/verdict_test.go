@@ -133,11 +133,14 @@ func TestR30_ANewLineTakesOverItsDonorsUsualChange(t *testing.T) {
 		"a weekly job replaces more":           {1000, 200, 7, false},
 		"but not most":                         {1000, 700, 7, true},
 	} {
-		first, second := madeOn(2, c.files, 0), madeOn(2+c.days, c.files, 0)
-		Comparison{Last: madeOn(1, 1000, 25), Donor: new(Donor), Place: new(api.LinePlace)}.Mark(first)
+		first, second := madeOn(31, c.files, 0), madeOn(31+c.days, c.files, 0)
+		Comparison{Last: madeOn(30, 1000, 25), Donor: new(Donor), Place: new(api.LinePlace)}.Mark(first)
 		v := Comparison{Last: first, New: files(c.replaced)}.verdict(second)
 		assert.Equal(t, c.unusual, v.churn.Unusual, name)
 	}
+	quick := madeOn(2, 100, 0)
+	Comparison{Last: madeOn(1, 1000, 175), Donor: new(Donor)}.Mark(quick)
+	assert.EqualValues(t, firstShare, quick.Churn.UsualFiles, "a new source has shown nothing that could be scaled")
 }
 
 func TestF325_TheUsualChangeOfFilesThatComeBackLapses(t *testing.T) {

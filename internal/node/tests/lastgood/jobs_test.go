@@ -12,7 +12,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -35,7 +34,7 @@ func (j jobs) save(without ...string) *client.BackupResult {
 	return saveWithout(j.TwoSites, j.top, client.Filter{Exclude: without})
 }
 
-func TestF322_TwoFullBackupsInARowKeepEachJobsHabit(t *testing.T) { attackAfterAWeekend(t) }
+func TestF322_TwoFullBackupsInARowKeepEachJobsUsualChange(t *testing.T) { attackAfterAWeekend(t) }
 
 func TestF322_SoTheyDoIfTheFullJobGainsAnExclude(t *testing.T) { attackAfterAWeekend(t, "*.tmp") }
 
@@ -99,12 +98,14 @@ func TestF323_JobsThatLeaveOutDifferentFoldersReplaceNothing(t *testing.T) {
 	})
 }
 
-func TestKnownBug_F323_AChangedExcludeRaisesAnAlarmIfNoBackupHasWhatItLetsIn(t *testing.T) {
+func TestF323_AChangedExcludeRaisesOnlyADoubtIfNoBackupHasWhatItLetsIn(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
 		j.write("a", chartsFrom(0, 40))
 		j.write("b", chartsFrom(1000, 40))
 		j.save("a")
-		knowntest.Expect(t, !j.save("b").Unusual, "no file has been replaced")
+		changed := j.save("b")
+		require.False(t, changed.Unusual, "no file has been replaced")
+		require.True(t, changed.Doubtful, "but an attack that renames files looks the same")
 	})
 }
 
@@ -140,7 +141,7 @@ func TestF324_LastNormalAsksWhichJobBeforeTheFullOneHasRunAgain(t *testing.T) {
 	})
 }
 
-func TestKnownBug_F323_FilesThatAreAddedBeforeAQuickBackupRaiseAnAlarm(t *testing.T) {
+func TestF323_FilesThatAreAddedBeforeAQuickBackupRaiseNoAlarm(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
 		j.write("archive", chartsFrom(0, 60))
 		j.write("work", chartsFrom(1000, 60))
@@ -149,7 +150,8 @@ func TestKnownBug_F323_FilesThatAreAddedBeforeAQuickBackupRaiseAnAlarm(t *testin
 			j.save()
 		}
 		j.write("import", chartsFrom(2000, 40))
-		knowntest.Expect(t, !j.save("archive").Unusual, "adding files raises no alarm")
+		quick := j.save("archive")
+		require.False(t, quick.Unusual || quick.Doubtful)
 	})
 }
 
@@ -184,12 +186,12 @@ func weekOfTwoJobs(j jobs) (full *client.BackupResult) {
 	return full
 }
 
-func TestKnownBug_F322_AFullJobThatStartsToExcludeMuchTakesTheQuickJobsHabit(t *testing.T) {
+func TestF322_AFullJobThatStartsToExcludeMuchKeepsItsUsualChange(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
 		weekOfTwoJobs(j)
 		j.save("old")
 		j.write("archive", chartsFrom(9000, 200))
-		knowntest.Expect(t, j.save("old").Unusual, "replacing 60% of a quiet source raises an alarm")
+		require.True(t, j.save("old").Unusual, "replacing 60% of a quiet source raises an alarm")
 	})
 }
 
@@ -207,7 +209,7 @@ func TestF330_TheLastGoodBackupIsKeptAfterAFullJobStartsToExcludeMuch(t *testing
 					}
 				}
 				j.write("archive", chartsFrom(9000, 160))
-				j.save("old")
+				require.True(t, j.save("old").Unusual)
 				j.save()
 				j.save()
 				for _, at := range []vault.Site{nodetest.East, nodetest.West} {
@@ -233,6 +235,25 @@ func TestF330_ABusyQuickJobKeepsNoBackupFromPolicies(t *testing.T) {
 		ages := expiringAt(j.TwoSites, nodetest.East, "ward")
 		require.Len(t, ages, 60)
 		for _, age := range ages {
+			require.Less(t, age, time.Hour)
+		}
+	})
+}
+
+func TestF330_NorDoesOneThatSavesFilesWhichAreGoneByTheNight(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("archive", chartsFrom(0, 200))
+		j.write("work", chartsFrom(1000, 60))
+		for day := range uint64(16) {
+			require.NoError(t, os.RemoveAll(filepath.Join(j.top, "spool")))
+			j.save()
+			for hour := range uint64(2) {
+				j.write("spool", chartsFrom(2000+1000*day+100*hour, 30))
+				quick := j.save("archive")
+				require.False(t, quick.Unusual || quick.Doubtful, "day %d", day)
+			}
+		}
+		for _, age := range expiringAt(j.TwoSites, nodetest.East, "ward") {
 			require.Less(t, age, time.Hour)
 		}
 	})
@@ -287,7 +308,7 @@ func TestF331_ThreeJobsOnASteadySourceRaiseNoAlarm(t *testing.T) {
 	})
 }
 
-func TestF332_ANightlyJobKeepsItsHabitPastARareFullerOne(t *testing.T) {
+func TestF332_ANightlyJobKeepsItsUsualChangePastARareFullerOne(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
 		j.write("archive", chartsFrom(0, 180))
 		j.write("cache", chartsFrom(500, 2))

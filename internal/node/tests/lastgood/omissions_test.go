@@ -239,7 +239,9 @@ func TestR17_AFileThatIsWipedIntoHolesSparesItsLastBackup(t *testing.T) {
 			return id
 		}
 		first, good := save(60), save(50)
-		require.Zero(t, c.Describe("east", save(0)).ShrunkFrom)
+		wiped := c.Describe("east", save(0))
+		require.Zero(t, wiped.ShrunkFrom)
+		require.True(t, wiped.Doubtful && !c.Describe("east", good).Doubtful)
 		require.Less(t, expiringAt(c, nodetest.East, "ward")[first], time.Second)
 		require.GreaterOrEqual(t, expiringAt(c, nodetest.East, "ward")[good], policy.AlarmWindow)
 	})
@@ -265,6 +267,7 @@ func TestR30_AnAlarmBehindAShrunkParkedBackupStandsOnlyIfItIsTrue(t *testing.T) 
 		time.Sleep(time.Minute) // for the leaders to judge again
 		for isTrue, id := range last {
 			require.Equal(t, isTrue, c.Describe("east", id).Unusual)
+			require.False(t, c.Describe("east", id).Doubtful, "a withdrawn alarm leaves no doubt")
 		}
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -73,16 +72,30 @@ func TestF336_AWeeklyCompleteJobKeepsNoBackupFromPolicies(t *testing.T) {
 	})
 }
 
-func TestKnownBug_F336_ANightlyJobTakesTheHabitOfACompleteOneThatRanInItsPlace(t *testing.T) {
-	withJobs(t, func(t *testing.T, j jobs) {
-		threeJobs(j, weeks(3)+"qn")
-		knowntest.Expect(t, attackTheArchive(j).Unusual, "replacing 40% of a quiet source raises an alarm")
-	})
+func TestF336_ACompleteJobHidesNoAttackFromTheNightlyOne(t *testing.T) {
+	for name, schedule := range map[string]string{
+		"in its place each week":         weeks(3) + "qn",
+		"twice with a quick one between": strings.Repeat("qn", 12) + "FqFqn",
+		"F332: twice in a row":           strings.Repeat("qn", 12) + "FFn",
+	} {
+		t.Run(name, func(t *testing.T) {
+			withJobs(t, func(t *testing.T, j jobs) {
+				good := threeJobs(j, schedule)
+				attack := attackTheArchive(j)
+				require.True(t, attack.Unusual)
+				requireCut(j.TwoSites, attack, good)
+			})
+		})
+	}
 }
 
-func TestKnownBug_F332_ANightlyJobTakesTheHabitOfACompleteOneThatRanTwiceInARow(t *testing.T) {
+func TestF336_NorDoesItIfItSeesTheAttackFirst(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
-		threeJobs(j, strings.Repeat("qn", 12)+"FFn")
-		knowntest.Expect(t, attackTheArchive(j).Unusual, "replacing 40% of a quiet source raises an alarm")
+		good := threeJobs(j, weeks(2)+"qn")
+		j.write("archive", chartsFrom(9000, 80))
+		j.save()
+		attack := j.save("cache")
+		require.True(t, attack.Unusual)
+		requireCut(j.TwoSites, attack, good)
 	})
 }
