@@ -411,7 +411,7 @@ func (n *node) openGateway() error {
 	n.reporters = append(n.reporters, quotas.Report)
 	n.objects = objects.New(objects.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, Keys: n.keys, Compared: n.rebuild.Compared,
-		Buckets: buckets.NewReader(n.gated, n.cell),
+		Buckets: buckets.NewReader(n.gated, n.cell), AdmitLock: quotas.AdmitLock,
 		ConfirmWhole: func(ctx context.Context, id vault.BackupID) error {
 			return n.gateway.Load().Committer.ConfirmRepeat(ctx, id)
 		},

@@ -42,6 +42,11 @@ func (c *Committer) judgeOnce(ctx context.Context, from *vault.Identity, u *cata
 		if verdict, err = c.tryOnce(ctx, from, u, manifest); err != nil || verdict.same == nil {
 			return vault.NoEffect(err)
 		}
+		if u.Lock != nil {
+			if err := c.Quotas.AdmitLock(ctx, verdict.same); err != nil {
+				return vault.NoEffect(err)
+			}
+		}
 		if verdict.earlier, err = c.Twin.Prolong(ctx, from, verdict.same, u); vault.KindOf(err) == vault.Unknown {
 			doubt = err
 		}

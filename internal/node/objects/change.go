@@ -71,7 +71,10 @@ func (s *Service) complete(ctx context.Context, from *vault.Identity, request *a
 		in.Amendment, in.Aborts = &catalog.ObjectState{Hidden: true}, request.Aborts
 	case api.ObjectChange_LOCK:
 		change.Lock = &api.Span{Until: max(request.Lock.GetUntil(), 1), Nanos: request.Lock.GetNanos()}
-		return s.Twin.CheckLockOf(from, change.Lock)
+		if err := s.Twin.CheckLockOf(from, change.Lock); err != nil {
+			return err
+		}
+		return s.AdmitLock(ctx, b)
 	case api.ObjectChange_TAG:
 		sealed, err := s.sealTags(ctx, b, request.Tags)
 		in.Amendment = &catalog.ObjectState{SealedTags: sealed}

@@ -46,6 +46,8 @@ type Config struct {
 	Twin    *twin.Service
 	Keys    *keys.Service
 	Buckets *buckets.Reader
+	// AdmitLock fails as Full if a bucket may lock no more of its objects.
+	AdmitLock func(context.Context, *catalog.Backup) error
 	// ConfirmWhole returns once both sites have said that they can read a committed backup (R19).
 	ConfirmWhole func(context.Context, vault.BackupID) error
 	// Compared reports whether the cell has caught up with its twin.

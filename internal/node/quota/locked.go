@@ -23,9 +23,12 @@ const (
 )
 
 // lockLimit returns how much a source may be charged with a backup that is locked, or 0 for any amount.
-func lockLimit(sites [vault.Sites]*Space) uint64 {
+func (s *Service) lockLimit(ctx context.Context) uint64 {
+	if s.config.Peers.Map().Level() < vault.LineLevel {
+		return 0
+	}
 	limit := uint64(math.MaxUint64)
-	for _, at := range sites {
+	for _, at := range s.space.read(ctx) {
 		if at.GetFree() < at.total()/nearlyFullPart {
 			limit = min(limit, at.total()/largeSourcePart/codedParts*plainParts)
 		}
@@ -42,17 +45,38 @@ func (s *Service) chargeWithin(ctx context.Context, b Backup, charge func(limit 
 		charged, err := charge(quota)
 		return charged, s.note(b.Source, quota, err)
 	}
-	if !b.Locked || s.config.Peers.Map().Level() < vault.LineLevel {
+	if !b.Locked {
 		return nil, nil
 	}
-	limit := lockLimit(s.space.read(ctx))
+	limit := s.lockLimit(ctx)
 	if limit == 0 {
 		return nil, nil
 	}
 	charged, err := charge(limit)
-	if Refused(s.note(b.Source, 0, err)) { // the new error lets cleanup make room, which can lift this limit
-		err = vault.Errorf(vault.Full, "the cluster is over 80%% full, so source %q may add no locked backup beyond %s: "+
-			"add space, or give it a quota with lockvault quota set", b.Source, humanize.IBytes(limit))
+	return charged, s.asLockRefusal(b.Source, limit, err)
+}
+
+// AdmitLock fails as Full if a source may not put a first lock on a backup that it has saved already.
+func (s *Service) AdmitLock(ctx context.Context, b *catalog.Backup) error {
+	if b.Lock != nil || s.config.Limits.Of(b.Source) != 0 {
+		return nil
 	}
-	return charged, err
+	limit := s.lockLimit(ctx)
+	if limit == 0 {
+		return nil
+	}
+	now, err := s.refine(ctx, b.Source, func(a *catalog.Account) bool { return a.AtMost <= limit || a.AtLeast > limit })
+	if err == nil && now.AtMost > limit {
+		err = overQuota(b.Source, limit, now.AtLeast)
+	}
+	return s.asLockRefusal(b.Source, limit, err)
+}
+
+// asLockRefusal words a quota's refusal for a source that has none. The new error lets cleanup make room, which can lift the limit.
+func (s *Service) asLockRefusal(source string, limit uint64, err error) error {
+	if !Refused(s.note(source, 0, err)) {
+		return err
+	}
+	return vault.Errorf(vault.Full, "the cluster is over 80%% full, so source %q may add no locked backup beyond %s: "+
+		"add space, or give it a quota with lockvault quota set", source, humanize.IBytes(limit))
 }

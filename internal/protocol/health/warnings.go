@@ -41,7 +41,7 @@ func quotaWarnings(reply *api.StatusReply) (warnings []string) {
 		if len(warnings) == maxRefusedSources {
 			return append(warnings, fmt.Sprintf("Quotas refuse the backups of %d more sources.", len(sources)-maxRefusedSources))
 		}
-		warnings = append(warnings, fmt.Sprintf("Source %q is not being backed up: its quota refused its last backup. See lockvault quota show.", source))
+		warnings = append(warnings, fmt.Sprintf("Source %q is not being backed up: its quota, or the limit on locks in a nearly full cluster, refused its last backup. See lockvault quota show.", source))
 	}
 	return warnings
 }

@@ -1,6 +1,7 @@
 package room_test
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -36,11 +37,18 @@ func TestY3_OneMachineCannotLockAwayTheLastOfTheSpace(t *testing.T) {
 				require.Greater(t, locked, 3*sizes.node, "until then nothing limits it")
 				status, err := o.Status(ctx)
 				require.NoError(t, err)
-				require.Contains(t, status.Warnings, `Source "greedy" is not being backed up: its quota refused its last backup. See lockvault quota show.`)
+				require.Contains(t, status.Warnings, `Source "greedy" is not being backed up: its quota, or the limit on locks in a nearly full cluster, refused its last backup. See lockvault quota show.`)
 
 				require.NoError(t, backUp("modest", 2<<20, sevenYears))
 				require.NoError(t, backUp("greedy", 100<<10, client.Span{}))
 				require.ErrorIs(t, backUp("greedy", 100<<10, sevenYears), client.Full)
+				saveOnce := func(lock client.Span) error {
+					options := client.BackupOptions{Source: "greedy", Once: true, Lock: lock}
+					_, err := o.As(nodetest.MachineNamed("greedy")).Backup(ctx, client.Stream("name", strings.NewReader("bytes")), options)
+					return err
+				}
+				require.NoError(t, saveOnce(client.Span{}))
+				require.ErrorIs(t, saveOnce(sevenYears), client.Full, "a repeat adds no lock either")
 				require.NoError(t, o.SetQuota(ctx, client.Quota{Sources: "greedy", Bytes: 1 << 30}))
 				require.NoError(t, backUp("greedy", 100<<10, sevenYears))
 			})
