@@ -25,14 +25,16 @@ New filters let some files go and others come, which looks like replacing. So an
 Reasoning about common setups changed the prototype in four ways.
 
 - **Overlapping paths are not enough.** One job saves `/` without `/data`, and another saves `/data`. The second one's first backup seemed to replace all of the first's. A donor must now have files under the shared paths, and only files under its paths count.
-- **A donor of about the same size comes first.** The prototype took the newest that was large enough. That can be a far larger job, which has already saved the attack as a small share.
+- **A donor of the same name, or of about the same size, comes first.** The prototype took the newest that was large enough. That can be a far larger job, which has already saved the attack as a small share.
 - **An alarm goes by the smaller of the two,** so that a job which is cut down to one folder still notices the loss of that folder. A doubt goes by the donor's size, or each small new job would raise one.
 - **The series' last backup serves at any age.** Otherwise a monthly job would have no donor after an edit.
 
 A first backup used to be called shrunk if it was half the size of its source's last, which marked every second job. It is now held only against lines that save nothing which it does not. The price is that a stream whose name is new each time is never marked, though it is still refused if it is empty.
 
-**What is left.** There is one donor. An attack is missed on the night of an edit if that donor has already saved it without an alarm, or if two jobs are merged and only the smaller one's files are hit.
-Comparing with every related line was weighed. A line that was retired weeks ago has drifted, and would raise false alarms.
+**One donor was not enough.** The first version had one, since a line that was retired weeks ago has drifted and would raise false alarms. A tester's (a model's) drawn histories showed the hole: another job of the same size was chosen, it lacked the attacked files, and nothing was marked.
+Now up to eight related lines are asked, and the worst verdict counts. All but the first count only contents that no donor has, so drift that a later line has saved is not judged twice. A doubt likewise counts only those, which ended a false one for a job whose first donor was the wrong one.
+
+**What is left.** An attack on the night of an edit is missed if another job has already saved it without an alarm, unless the job's former self is the first donor.
 
 ## The usual change
 
@@ -79,4 +81,5 @@ The price is that a few chunks which the cluster holds twice may be listed as ne
 | `TestR17_ABackupHasShrunkOnlyAgainstItsOwnSeries` | A second stream's first backup is not shrunk. |
 | `TestR17_ASourceStaysWithItsBackupsWhenACatalogCellIsAdded` | It empties the folder that was saved, in place of saving another empty one. |
 | `TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach` | The mounts may come as the parent's, since that is now the job's own last backup. |
+| `TestR25_NoPolicyExpiresAnIndependentBackup` | It runs at level 4, since no stream expires below that. |
 | `TestR30_WhichBackupsAreUnusual` | Its rows are in `TestR30_WhichBackupsOfALineAreUnusual`, with dates. |

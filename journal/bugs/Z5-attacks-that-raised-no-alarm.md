@@ -12,4 +12,4 @@ Fixed in 0.8.0. Released in 0.7.0 and earlier.
 
 An attack that is spread over several days can still pass, as the manual says.
 
-**Tests.** `TestZ5_AnEditOfTheJobHidesNoAttack`, `TestZ5_AnAttackThatBackupsSeeInThreeStepsRaisesAnAlarm` and `TestR17_AFileThatIsWipedIntoHolesSparesItsLastBackup`.
+**Tests.** Those that begin `TestZ5_`, and `TestR17_AFileThatIsWipedIntoHolesSparesItsLastBackup`.

@@ -122,7 +122,7 @@ func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
 			marks.Place.ComparedWith = b.Place.ComparedWith
 		}
 	}
-	if c.Last != nil && c.Donor == nil {
+	if c.Last != nil && len(c.Donors) == 0 {
 		c.Covered = slices.Concat([]*Backup{c.Last}, c.Covered)
 	}
 	if b.Replaces == nil {
@@ -136,7 +136,7 @@ func (c Comparison) ToMark(r rsm.Reader, b *Backup) *Intent {
 // mayWithdraw reports whether the comparison can show an alarm to be false. A donor, or a flawed predecessor alone,
 // may lack the very files that were replaced.
 func (c Comparison) mayWithdraw() bool {
-	if c.Last == nil || c.Donor != nil {
+	if c.Last == nil || len(c.Donors) > 0 {
 		return false
 	}
 	return len(c.Fuller) > 0 || !c.Last.Incomplete && c.Last.ShrunkFrom == nil && !c.Suspect

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -24,8 +23,8 @@ type Comparison struct {
 	New  Amount
 	// BoundedBy is set to Last's refs if New counts all that they lack, which may be too much.
 	BoundedBy refset.Set
-	// Donor is set if Last is one.
-	Donor *Donor
+	// Donors are set at a line's first backup. The first of them is Last.
+	Donors []Donor
 	// Covered are the other backups that it should hold all of: fuller ones and, at a line's first backup, the last ones of the
 	// lines that save nothing which it does not.
 	Covered []*Backup
@@ -44,12 +43,6 @@ type Comparison struct {
 	Vague bool
 	// richer are those of the earlier backups that have over twice its chunks.
 	richer []*Backup
-}
-
-// Donor is what a line's first backup has that the backup of another line, which stands in for a predecessor, lacks.
-type Donor struct {
-	// Shared counts only the files under the donor's paths, and Named only those whose names it has.
-	Shared, Named Amount
 }
 
 // Weigh notes how many distinct chunks an earlier backup has, and the new one, which should hold all that that one does.
@@ -82,8 +75,8 @@ func (c Comparison) verdict(b *Backup) verdict {
 		return verdict{doubtful: c.Suspect}
 	}
 	v := verdict{churn: &api.Churn{NewBytes: c.New.Bytes, ChangedFiles: c.New.Files}, doubtful: c.Suspect, cut: c.Last.Created}
-	if c.Donor != nil {
-		c.judgeByDonor(&v, b)
+	if len(c.Donors) > 0 {
+		c.judgeByDonors(&v, b)
 	} else {
 		c.judgeByLast(&v, b)
 		c.judgeByFuller(&v, b)
@@ -151,38 +144,6 @@ func (c Comparison) judgeByFuller(v *verdict, b *Backup) {
 	v.weigh(fullest, unusual, !unusual && seen.exceeds(usual, 1))
 }
 
-// judgeByDonor judges a line's first backup. New filters or paths let files go and others come, which looks like
-// replacing. So an alarm needs new contents under the donor's own names, and the totals alone raise only a doubt.
-func (c Comparison) judgeByDonor(v *verdict, b *Backup) {
-	donor, before, fresh := c.Last, c.earlierSize(), c.New
-	if len(c.Fuller) > 0 {
-		fresh = c.Unseen
-	}
-	replaced, common := replacedOf(before, b.size(), fresh).atMost(c.Donor.Shared), before.atMost(b.size())
-	total, named := changeOf(replaced, before), changeOf(replaced.atMost(c.Donor.Named), common)
-	usual := donor.usualBefore(total)
-	limit := usual.heldTo(donor.heldAt(b.Created))
-	v.churn.Unusual = named.exceeds(limit.scaled(before, common), 1)
-	v.doubtful = v.doubtful || !v.churn.Unusual && total.exceeds(limit, 1)
-
-	own := limit.scaled(before, b.size()).atMost(donor.mostToLend(usual))
-	if !v.churn.Unusual {
-		own = own.atLeast(changeOf(named.replaced, b.size()).shares)
-	}
-	v.churn.UsualBytes, v.churn.UsualFiles = own.bytes, own.files
-	if c.Place != nil {
-		v.churn.DonorInterval = donor.interval()
-	}
-}
-
-// interval returns how long the backup came after its line's last. It is at least an hour, and a day if the record does not say.
-func (b *Backup) interval() int64 {
-	if b.Place.GetPrevious() == 0 {
-		return cmp.Or(b.Churn.GetDonorInterval(), dayMillis)
-	}
-	return max(b.Created-b.Place.Previous, time.Hour.Milliseconds())
-}
-
 // judgeLosses doubts a backup that has lost much although it has not shrunk. A disk that was wiped into holes has lost its
 // chunks, but has kept its size and has nothing new. So has one that was only trimmed, which is why that is no alarm.
 func (c Comparison) judgeLosses(v *verdict, b *Backup) {
@@ -233,7 +194,7 @@ func (c Comparison) Mark(b *Backup) {
 	switch {
 	case c.Expected != nil:
 		b.ComparedWith = c.Expected.firstOrder()
-	case c.Donor == nil:
+	case len(c.Donors) == 0:
 		b.ComparedWith = c.Last.firstOrder()
 	}
 }

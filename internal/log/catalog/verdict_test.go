@@ -31,9 +31,13 @@ func TestR30_TheVerdictOnOneBackup(t *testing.T) {
 	}
 	normal, alarm, doubt := outcome{cut: yesterday}, outcome{unusual: true, cut: yesterday}, outcome{doubtful: true, cut: yesterday}
 	quiet, lacking, whole := madeOn(yesterday, 1000, 10), madeOn(yesterday, 400, 10), []*Backup{madeOn(lastWeek, 1000, 10)}
-	donated := func(fresh, shared, named uint64) Comparison {
-		return Comparison{Last: quiet, New: files(fresh), Donor: &Donor{Shared: files(shared), Named: files(named)}}
+	donor := func(b *Backup, fresh, shared, named uint64) Donor {
+		return Donor{Backup: b, Size: b.size(), New: files(fresh), Shared: files(shared), Named: files(named), Alike: true}
 	}
+	donated := func(fresh, shared, named uint64, further ...Donor) Comparison {
+		return Comparison{Last: quiet, New: files(fresh), Donors: append([]Donor{donor(quiet, fresh, shared, named)}, further...)}
+	}
+	retired := madeOn(lastWeek, 1000, 30)
 	ofLevel3 := madeOn(yesterday, 1000, 600)
 	ofLevel3.Churn.Wider = &api.Churn{UsualBytes: 5, UsualFiles: 5, BetweenBytes: 30, BetweenFiles: 30}
 	for name, c := range map[string]struct {
@@ -53,20 +57,24 @@ func TestR30_TheVerdictOnOneBackup(t *testing.T) {
 		"0.7.0's figure for a full job":  {Comparison{Last: ofLevel3, New: files(300)}, 1000, alarm},
 		"and what a quick one saw first": {Comparison{Last: ofLevel3, New: files(150)}, 1000, normal},
 
-		"a share is readable again":  {Comparison{Last: lacking, New: files(600), Fuller: whole}, 1000, normal},
-		"and has been encrypted":     {Comparison{Last: lacking, New: files(600), Fuller: whole, Unseen: files(600)}, 1000, outcome{unusual: true, cut: lastWeek}},
-		"and so has all else":        {Comparison{Last: lacking, New: files(1000), Fuller: whole, Unseen: files(1000)}, 1000, outcome{unusual: true, cut: lastWeek}},
-		"and has changed each day":   {Comparison{Last: lacking, New: files(600), Fuller: []*Backup{madeOn(lastWeek, 1000, 40)}, Unseen: files(280)}, 1000, outcome{doubtful: true, cut: lastWeek}},
-		"deleted files come back":    {Comparison{Last: lacking, New: files(600), Former: whole[0]}, 1000, normal},
-		"they come back as noise":    {Comparison{Last: lacking, New: files(600), Former: whole[0], Returned: files(600)}, 1000, outcome{unusual: true, cut: lastWeek}},
-		"a new exclude":              {donated(0, 0, 0), 500, normal},
-		"a new path":                 {donated(5000, 0, 0), 6000, normal},
-		"one path for another":       {donated(500, 0, 0), 1000, normal},
-		"one exclude for another":    {donated(500, 500, 0), 1000, doubt},
-		"an edit hides no attack":    {donated(300, 300, 300), 900, alarm},
-		"nor does a far smaller job": {donated(50, 50, 50), 50, alarm},
-		"which may have all changes": {donated(10, 10, 10), 20, normal},
-		"copies beside the files":    {donated(1000, 1000, 1000), 2000, normal},
+		"a share is readable again":     {Comparison{Last: lacking, New: files(600), Fuller: whole}, 1000, normal},
+		"and has been encrypted":        {Comparison{Last: lacking, New: files(600), Fuller: whole, Unseen: files(600)}, 1000, outcome{unusual: true, cut: lastWeek}},
+		"and so has all else":           {Comparison{Last: lacking, New: files(1000), Fuller: whole, Unseen: files(1000)}, 1000, outcome{unusual: true, cut: lastWeek}},
+		"and has changed each day":      {Comparison{Last: lacking, New: files(600), Fuller: []*Backup{madeOn(lastWeek, 1000, 40)}, Unseen: files(280)}, 1000, outcome{doubtful: true, cut: lastWeek}},
+		"deleted files come back":       {Comparison{Last: lacking, New: files(600), Former: whole[0]}, 1000, normal},
+		"they come back as noise":       {Comparison{Last: lacking, New: files(600), Former: whole[0], Returned: files(600)}, 1000, outcome{unusual: true, cut: lastWeek}},
+		"a new exclude":                 {donated(0, 0, 0), 500, normal},
+		"a new path":                    {donated(5000, 0, 0), 6000, normal},
+		"one path for another":          {donated(500, 0, 0), 1000, normal},
+		"one exclude for another":       {donated(500, 500, 0), 1000, doubt},
+		"an edit hides no attack":       {donated(300, 300, 300), 900, alarm},
+		"nor does a far smaller job":    {donated(50, 50, 50), 50, alarm},
+		"which may have all changes":    {donated(10, 10, 10), 20, normal},
+		"only a further donor has them": {donated(1000, 0, 0, donor(retired, 800, 800, 800)), 1000, outcome{unusual: true, cut: lastWeek}},
+		"its alarm beats a doubt":       {donated(1000, 800, 0, donor(retired, 800, 800, 800)), 1000, outcome{unusual: true, cut: lastWeek}},
+		"but not the first's alarm":     {donated(800, 800, 800, donor(retired, 800, 800, 800)), 1000, alarm},
+		"its files have drifted":        {donated(1000, 0, 0, donor(retired, 210, 210, 210)), 1000, normal},
+		"copies beside the files":       {donated(1000, 1000, 1000), 2000, normal},
 	} {
 		v := c.facts.verdict(madeOn(today, c.files, 0))
 		assert.Equal(t, c.want, outcome{v.churn.GetUnusual(), v.doubtful, v.cut / dayMillis}, name)
@@ -121,6 +129,9 @@ func TestR30_WhichBackupsOfALineAreUnusual(t *testing.T) {
 }
 
 func TestR30_ANewLineTakesOverItsDonorsUsualChange(t *testing.T) {
+	unchangedSince := func(donor *Backup) Comparison {
+		return Comparison{Last: donor, Donors: []Donor{donor.AsDonor()}, Place: new(api.LinePlace)}
+	}
 	for name, c := range map[string]struct {
 		files, replaced uint64
 		days            int64
@@ -134,12 +145,12 @@ func TestR30_ANewLineTakesOverItsDonorsUsualChange(t *testing.T) {
 		"but not most":                         {1000, 700, 7, true},
 	} {
 		first, second := madeOn(31, c.files, 0), madeOn(31+c.days, c.files, 0)
-		Comparison{Last: madeOn(30, 1000, 25), Donor: new(Donor), Place: new(api.LinePlace)}.Mark(first)
+		unchangedSince(madeOn(30, 1000, 25)).Mark(first)
 		v := Comparison{Last: first, New: files(c.replaced)}.verdict(second)
 		assert.Equal(t, c.unusual, v.churn.Unusual, name)
 	}
 	quick := madeOn(2, 100, 0)
-	Comparison{Last: madeOn(1, 1000, 175), Donor: new(Donor)}.Mark(quick)
+	unchangedSince(madeOn(1, 1000, 175)).Mark(quick)
 	assert.EqualValues(t, firstShare, quick.Churn.UsualFiles, "a new source has shown nothing that could be scaled")
 }
 

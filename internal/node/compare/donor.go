@@ -16,7 +16,7 @@ import (
 )
 
 // A line's first backup has no predecessor. But it may be an old job's, whose paths or filters were edited on the night of
-// an attack. So it is compared with a donor: the last backup of a line whose paths overlap its own (R30).
+// an attack. So it is compared with donors: the last backups of the lines whose paths overlap its own (R30).
 
 const (
 	// mostRelatives bounds the lines that are looked at.
@@ -32,6 +32,8 @@ type relative struct {
 	origin *api.Origin
 	// covered says that its line saves nothing which the new backup's does not.
 	covered bool
+	// distance is 0 if it is of about the new backup's size. See ranked.
+	distance int
 }
 
 // relatives returns those of a backup, the newest first. They are the lines that have run lately, or else its series' last.
@@ -118,24 +120,26 @@ func otherSeries(others []*relative, line policy.Line) (series []uint32) {
 // compareFirst tries the relatives in turn. If one could not be read and none serves, the backup is in doubt.
 func (s *Service) compareFirst(ctx context.Context, n Newcomer) (c catalog.Comparison, others []*relative, failure error) {
 	others, failure = s.relatives(ctx, n.Source, n.Line, n.Manifest, n.stored)
-	ranked := s.ranked(others, n.Chunks())
-	for _, donor := range ranked[:min(len(ranked), mostTries)] {
-		p := pairing{n, donor.Backup, donor}
-		shares, err := s.sharesFiles(ctx, p)
-		if err == nil && !shares {
-			continue
+	var donors []*relative
+	for _, r := range s.ranked(others, n) {
+		if len(donors) == mostTries {
+			break
 		}
-		if err == nil {
-			c, err = s.compareWith(ctx, p)
+		shares, err := s.sharesFiles(ctx, n, r)
+		if failure = cmp.Or(failure, unlessLost(r.Backup, err)); shares {
+			donors = append(donors, r)
 		}
+	}
+	for i, donor := range donors {
+		compared, err := s.compareWith(ctx, pairing{n, donor.Backup, donor, donors[i+1:]})
 		if refusalIn(err) != nil {
 			return c, others, err
 		}
 		if err == nil {
-			failure = nil
+			c, failure = compared, nil
 			break
 		}
-		c, failure = catalog.Comparison{}, cmp.Or(failure, unlessLost(donor.Backup, err))
+		failure = cmp.Or(failure, unlessLost(donor.Backup, err))
 	}
 	for _, r := range others {
 		if r.covered {
@@ -146,32 +150,34 @@ func (s *Service) compareFirst(ctx context.Context, n Newcomer) (c catalog.Compa
 	return c, others, failure
 }
 
-// ranked sorts relatives by how well they serve as the donor for a backup of so many chunks: those of about its size,
-// then larger ones, each the newest first, and then smaller ones, the largest first.
-func (s *Service) ranked(others []*relative, chunks int) []*relative {
-	distance := map[*relative]int{}
+// ranked sorts relatives by how likely each is to be the new backup's own job before an edit: the last with its job's name,
+// those of about its size, larger ones, and then smaller ones, the largest first. Among equals the newest comes first.
+func (s *Service) ranked(others []*relative, n Newcomer) []*relative {
+	chunks, job := n.Chunks(), n.Manifest.Labels[api.JobLabel]
 	for _, r := range others {
 		refs, _ := s.Twin.Refs(r.ID()) // one that has gone comes last
 		switch its := refs.Len(); {
+		case job != "" && r.Job == job:
+			r.distance, job = -1, ""
 		case 10*its < 9*chunks:
-			distance[r] = 1 + chunks - its
+			r.distance = 1 + chunks - its
 		case 9*its > 10*chunks:
-			distance[r] = 1
+			r.distance = 1
 		}
 	}
-	return slices.SortedStableFunc(slices.Values(others), func(a, b *relative) int { return cmp.Compare(distance[a], distance[b]) })
+	return slices.SortedStableFunc(slices.Values(others), func(a, b *relative) int { return cmp.Compare(a.distance, b.distance) })
 }
 
-// sharesFiles reports whether a donor has saved anything under the paths that both name. It may exclude just those.
-func (s *Service) sharesFiles(ctx context.Context, p pairing) (bool, error) {
-	if p.donor.origin == nil {
+// sharesFiles reports whether a relative has saved anything under the paths that both name. It may exclude just those.
+func (s *Service) sharesFiles(ctx context.Context, n Newcomer, r *relative) (bool, error) {
+	if r.origin == nil {
 		return true, nil
 	}
-	b := &openBackup{Backup: p.last}
+	b := &openBackup{Backup: r.Backup}
 	if err := s.openTree(ctx, b); err != nil {
 		return false, err
 	}
-	for _, shared := range sharedPaths(p.Manifest.Origin(), *p.donor.origin) {
+	for _, shared := range sharedPaths(n.Manifest.Origin(), *r.origin) {
 		place, _ := below(topOf(b.manifest), shared)
 		has, err := b.hasFile(place)
 		if !has && err == nil {
@@ -184,24 +190,60 @@ func (s *Service) sharesFiles(ctx context.Context, p pairing) (bool, error) {
 	return false, nil
 }
 
-// countForDonor says how much of what is fresh in the new backup lies under the donor's paths, and under its names.
-func (p pairing) countForDonor(ctx context.Context, fresh catalog.Amount, earlier []*openBackup) (*catalog.Donor, error) {
-	counts := &catalog.Donor{Shared: fresh, Named: fresh}
-	if fresh.Files == 0 || p.Manifest.IsStream() { // a stream's name may hold a date
-		return counts, nil
+// countForDonors fills in the donors' counts. The earlier backups are the first donor, and its fuller ones.
+func (s *Service) countForDonors(ctx context.Context, p pairing, earlier []*openBackup, c *catalog.Comparison) (err error) {
+	first := c.FirstDonor()
+	if first.New.Files == 0 || p.Manifest.IsStream() { // a stream's name may hold a date
+		first.Shared, first.Named = first.New, first.New
+		c.Donors = []catalog.Donor{first}
+		return nil
 	}
-	if p.donor.origin != nil {
-		shared, err := p.NewAmong(ctx, func(file string) (bool, error) {
-			_, shared := p.placeIn(earlier[0], file)
-			return shared, nil
-		}, treesOf(earlier)...)
-		if counts.Shared = catalog.Amount(shared); err != nil {
-			return nil, err
+	further, all := map[*relative]*openBackup{}, treesOf(earlier)
+	for _, r := range p.further {
+		b, err := s.openWhole(ctx, r.Backup)
+		if c.Suspect = c.Suspect || unlessLost(r.Backup, err) != nil; err == nil {
+			further[r], all = b, append(all, b.tree)
 		}
 	}
-	named, err := p.NewAmong(ctx, func(file string) (bool, error) { return p.hadName(earlier, file) }, treesOf(earlier)...)
-	counts.Named = catalog.Amount(named)
-	return counts, err
+	unseen, err := p.NewSince(ctx, all...)
+	if err == nil {
+		first.Shared, first.Named, err = p.countAgainst(ctx, earlier, all, treesOf(earlier))
+	}
+	c.Donors = []catalog.Donor{first}
+	for _, r := range p.further {
+		if b := further[r]; b != nil && err == nil && catalog.Amount(unseen).CanAlarm() {
+			var d catalog.Donor
+			d, err = pairing{Newcomer: p.Newcomer, last: r.Backup, donor: r}.countForFurther(ctx, b, all)
+			c.Donors = append(c.Donors, d)
+		}
+	}
+	return err
+}
+
+// countForFurther counts for one of the donors after the first. all has the trees of every donor.
+func (p pairing) countForFurther(ctx context.Context, b *openBackup, all []tree.Surveyed) (catalog.Donor, error) {
+	d := b.AsDonor()
+	fresh, err := p.NewSince(ctx, b.tree)
+	d.New, d.Alike = catalog.Amount(fresh), p.donor.distance <= 0 || p.donor.covered
+	if err == nil {
+		d.Shared, d.Named, err = p.countAgainst(ctx, []*openBackup{b}, all, all)
+	}
+	return d, err
+}
+
+// countAgainst counts what is new under a donor's paths, and under its names. Each count leaves out what some trees have.
+func (p pairing) countAgainst(
+	ctx context.Context, donor []*openBackup, forPaths, forNames []tree.Surveyed,
+) (shared, named catalog.Amount, _ error) {
+	underPaths, err := p.NewAmong(ctx, func(file string) (bool, error) {
+		_, shared := p.placeIn(donor[0], file)
+		return shared, nil
+	}, forPaths...)
+	if err != nil {
+		return shared, named, err
+	}
+	underNames, err := p.NewAmong(ctx, func(file string) (bool, error) { return p.hadName(donor, file) }, forNames...)
+	return catalog.Amount(underPaths), catalog.Amount(underNames), err
 }
 
 // hadName reports whether one of some earlier backups has a file of the new one, perhaps with fewer extensions.

@@ -19,8 +19,9 @@ const comparePatience = site.CallTimeout / 2
 type pairing struct {
 	Newcomer
 	last *catalog.Backup
-	// donor is set if last is one.
-	donor *relative
+	// donor is set if last is one. The further ones have not been tried yet.
+	donor   *relative
+	further []*relative
 }
 
 // emptiedError says that one of the new backup's deserted folders had contents.
@@ -161,7 +162,7 @@ func (s *Service) count(ctx context.Context, p pairing, earlier []*openBackup, c
 		c.Unseen = catalog.Amount(fresh)
 	}
 	if err == nil && p.donor != nil {
-		c.Donor, err = p.countForDonor(ctx, catalog.Amount(fresh), earlier)
+		err = s.countForDonors(ctx, p, earlier, c)
 	}
 	if err == nil && p.last.Series == p.Line.Series && s.countReturned(ctx, p.Newcomer, catalog.Amount(fresh), earlier, c) != nil {
 		c.Former, c.Suspect = nil, true

@@ -1,6 +1,7 @@
 package lastgood_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -85,6 +86,51 @@ func TestZ5_AnEditOfTheJobHidesNoAttack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestZ5_NorDoesAnotherJobOfTheSameSize(t *testing.T) {
+	for _, attacked := range []bool{false, true} {
+		t.Run(fmt.Sprint("attacked ", attacked), func(t *testing.T) {
+			withJobs(t, func(t *testing.T, j jobs) {
+				for i, folder := range []string{"records", "mail", "common"} {
+					j.write(folder, chartsFrom(1000*uint64(i), 50))
+				}
+				j.save()
+				var good *client.BackupResult
+				for range 12 {
+					good = j.save("mail")
+					j.save("records")
+				}
+				if attacked {
+					j.write("records", chartsFrom(9000, 50))
+				}
+				edited := j.save("mail", "*.tmp")
+				require.Equal(t, attacked, edited.Unusual)
+				require.False(t, edited.Doubtful)
+				if attacked {
+					requireCut(j.TwoSites, edited, good)
+				}
+			})
+		})
+	}
+}
+
+func TestR30_AJobThatWasRetiredByAnEditRaisesNoAlarmAtTheNext(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		for folder := range uint64(10) {
+			j.write(fmt.Sprint(folder), chartsFrom(100*folder, 10))
+		}
+		for range 20 {
+			j.save()
+		}
+		for folder := range uint64(10) {
+			j.write(fmt.Sprint(folder), chartsFrom(5000+100*folder, 10))
+			require.False(t, j.save("*.tmp").Unusual)
+		}
+		j.write("import", chartsFrom(9000, 30))
+		edited := j.save("*.bak")
+		require.False(t, edited.Unusual || edited.Doubtful)
+	})
 }
 
 func TestZ5_AnAttackThatBackupsSeeInThreeStepsRaisesAnAlarm(t *testing.T) {

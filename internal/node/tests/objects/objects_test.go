@@ -152,7 +152,7 @@ func TestR25_LocksByDateAndHolds(t *testing.T) {
 }
 
 func TestR25_NoPolicyExpiresAnIndependentBackup(t *testing.T) {
-	withStore(t, func(t *testing.T, s *store) {
+	withStoreAt(t, vault.LineLevel, func(t *testing.T, s *store) { // below that, no stream expires
 		s.change(api.BucketChange_SET_VERSIONING, &api.Bucket{Versioning: api.Bucket_ENABLED})
 		for i := range 5 {
 			s.mustPut(s.east, text("k", fmt.Sprint(i)))
