@@ -28,8 +28,13 @@ Requests are ordered by a counter. By dates, one made under a slow clock would h
 All three apply. The nodes see a loss of state for themselves: an agent that named its jobs at its last call names none. That needs nothing new of the agent, so it covers those of 0.7.0.
 A node that gets such a call first asks the others, since its copy of their rosters may be five seconds old.
 
-We guessed that this was enough, since an agent mostly calls one node. In a trial with the real agent of 0.7.0, its third call got the spent request from a node that had yet to copy the news.
-So the node now has the others copy it before it answers. A new agent is also told the spent ID. What is left is an agent of 0.7.0 that loses its state and then changes site while the link is cut.
+We guessed that this was enough, since an agent mostly calls one node. It failed twice.
+
+- In a trial with the real agent of 0.7.0, its third call got the spent request from a node that had yet to copy the news. So the node now has the others copy it before it answers. A new agent is also told the spent ID.
+- On two cores, the test of a rebuilt machine repeated a request. The nodes went by the machine's latest call, and a node whose orders were a second old had not seen the request given. So what was given and what is spent are now numbers that only grow, and copies merge by the greater.
+  A request also goes only to an agent that names its jobs, so that a lost answer is never taken for a lost state.
+
+What is left is an agent that loses its state and then reaches only nodes that have not heard it get the request, within a minute of that request. One of 0.7.0 can also get it by changing site while the link is cut.
 
 Our first rule was that an agent takes no request older than its state. It would have ignored `job run` followed by starting the agent, which is how people try a job.
 So a first agent takes any request that stands. After a loss of state, it takes one that is under a minute old and that no agent was given.

@@ -58,7 +58,7 @@ func (s *service) checkIn(ctx context.Context, from *vault.Identity, said *api.M
 		s.catchUpOn(ctx, said.Source)
 	}
 	reply := s.roster.answer(c)
-	if isFresh && len(reply.Spent) > 0 {
+	if isFresh && s.roster.hasSpentRequests(said.Source) {
 		s.spread(ctx, said.Source)
 	}
 	switch {

@@ -116,6 +116,7 @@ func inherit(later, earlier *api.Machine) {
 		return
 	}
 	later.UtcOffset = cmp.Or(later.UtcOffset, earlier.UtcOffset)
+	later.Delivery = joinDeliveries(later.Delivery, earlier.Delivery)
 	for _, job := range later.Jobs {
 		if old := stateOf(earlier, job.Job); old != nil {
 			inheritJob(job, old)

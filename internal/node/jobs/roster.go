@@ -59,19 +59,32 @@ func checkMachine(m *api.Machine) error {
 	return catalog.CheckName("source", m.Source)
 }
 
-// keep takes a machine's word unless it has a later one. The caller holds mu.
+// keep joins a machine's report to the one that it has. The later of the two counts. The caller holds mu.
 func (r *roster) keep(h heard) {
 	r.makeRoom()
 	last, known := r.bySource.Get(h.machine.Source)
-	if !known && r.bySource.Len() >= maxMachines || known && !h.firstHand && !h.at.After(last.at) {
+	switch {
+	case !known && r.bySource.Len() >= maxMachines:
 		return
+	case known && !h.firstHand && !h.at.After(last.at):
+		earlier := h.machine
+		h = heard{last.machine.CloneVT(), last.at, last.firstHand} // the file's writer may be reading the other
+		inherit(h.machine, earlier)
+	default:
+		inherit(h.machine, last.machine)
 	}
-	inherit(h.machine, last.machine)
 	r.bySource.Set(h.machine.Source, h)
 	r.callers += h.calls() - last.calls()
 	if !known || isNews(h.machine, last.machine) || time.Since(r.copied) > api.LongestAgentPause {
 		r.changed.Ring()
 	}
+}
+
+func (r *roster) hasSpentRequests(source string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h, _ := r.bySource.Get(source)
+	return h.machine.GetDelivery().GetSpent() > 0
 }
 
 func (h heard) calls() int {

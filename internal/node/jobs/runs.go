@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -65,7 +64,7 @@ func (s *service) newRunRequest(ctx context.Context, change *api.JobChange) (*ap
 	if err != nil {
 		return nil, err
 	}
-	run := &api.RunRequest{Id: change.Ticket.GetRequest(), Sources: change.Run, Expires: date + api.RunRequestLife.Milliseconds(), Order: 1}
+	run := &api.RunRequest{Id: change.Ticket.GetRequest(), Sources: change.Run, Expires: date + api.RunRequestLife.Milliseconds(), Order: uint64(date)}
 	return run, s.Store.Read(ctx, func(state rsm.Reader) error {
 		run.Made = max(date, enrol.LastDate(state, date+enrolmentSkew.Milliseconds()))
 		for _, earlier := range runsIn(state) {
@@ -149,18 +148,33 @@ func (s *service) standingRun(from *vault.Identity, run *api.RunRequest) *api.Ru
 }
 
 // deliver puts a standing request into a machine's orders, unless it is spent, and returns what to remember of that.
+// Only an agent that names its jobs is given one. So if it later names none, it has lost its state, and not just an answer.
 func deliver(last *api.Delivery, said *api.Machine, run *api.RunRequest, date int64, orders *api.Orders) *api.Delivery {
 	next := &api.Delivery{Given: last.GetGiven(), Spent: last.GetSpent(), HasState: len(said.Jobs) > 0 && len(orders.Jobs) > 0}
-	if last.GetHasState() && len(said.Jobs) == 0 {
-		next.Spent = next.Given
-		if run != nil && run.Made < date-startGrace.Milliseconds() {
-			next.Spent = run.Id
-		}
+	if len(said.Jobs) == 0 {
+		next.Spent = max(next.Spent, next.Given)
 	}
-	if orders.Spent = next.Spent; run != nil && !bytes.Equal(run.Id, next.Spent) {
-		orders.Run, next.Given = run.Id, run.Id
+	if run == nil {
+		return next
+	}
+	wasForAnEarlierAgent := last.GetHasState() && len(said.Jobs) == 0 && run.Made < date-startGrace.Milliseconds()
+	if wasForAnEarlierAgent || len(orders.Jobs) == 0 {
+		next.Spent = max(next.Spent, run.Order)
+	}
+	if run.Order <= next.Spent {
+		orders.Spent = run.Id
+	} else if next.HasState {
+		orders.Run, next.Given = run.Id, max(next.Given, run.Order)
 	}
 	return next
+}
+
+// joinDeliveries returns what two reports of a machine know together. Either may be nil.
+func joinDeliveries(later, earlier *api.Delivery) *api.Delivery {
+	if earlier == nil {
+		return later
+	}
+	return &api.Delivery{Given: max(later.GetGiven(), earlier.Given), Spent: max(later.GetSpent(), earlier.Spent), HasState: later.GetHasState()}
 }
 
 // askBelowLineLevel writes the record that nodes of 0.7.0 read, which has no date.

@@ -168,7 +168,7 @@ func (a *agent) obey(orders *api.Orders) {
 	a.Logger.Info("took new orders", "jobs", len(a.Tasks), "run_now", asked)
 	a.save()
 	a.ordered.Ring()
-	a.news.Ring() // the nodes can tell that an agent has lost its state only once it has shown them some
+	a.news.Ring() // the nodes give a request only to an agent that names its jobs
 }
 
 // takeJobs reports whether they have changed.

@@ -322,7 +322,7 @@ type RunRequest struct {
 	Sources string `protobuf:"bytes,2,opt,name=sources,proto3" json:"sources,omitempty"`
 	Made    int64  `protobuf:"varint,3,opt,name=made,proto3" json:"made,omitempty"`
 	Expires int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
-	// It is greater than that of every request which the site knew of, whatever the clocks say.
+	// It is greater than that of every request which the site knew of, whatever the clocks say, and no less than its date.
 	Order         uint64 `protobuf:"varint,5,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -854,10 +854,10 @@ func (x *Machine) GetDelivery() *Delivery {
 // Delivery is what nodes remember of a machine, so that it gets no request for a run twice.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ID of the last request that it was given.
-	Given []byte `protobuf:"bytes,1,opt,name=given,proto3" json:"given,omitempty"`
-	// The ID of one that was meant for the agent before it lost its state.
-	Spent []byte `protobuf:"bytes,2,opt,name=spent,proto3" json:"spent,omitempty"`
+	// The greatest order of a request that it was given. This and the next only grow.
+	Given uint64 `protobuf:"varint,1,opt,name=given,proto3" json:"given,omitempty"`
+	// It is given no request of this order or a lower one.
+	Spent uint64 `protobuf:"varint,2,opt,name=spent,proto3" json:"spent,omitempty"`
 	// At its last call the agent knew of its jobs. If it knows of none at the next, it has lost its state.
 	HasState      bool `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -894,18 +894,18 @@ func (*Delivery) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_api_jobs_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Delivery) GetGiven() []byte {
+func (x *Delivery) GetGiven() uint64 {
 	if x != nil {
 		return x.Given
 	}
-	return nil
+	return 0
 }
 
-func (x *Delivery) GetSpent() []byte {
+func (x *Delivery) GetSpent() uint64 {
 	if x != nil {
 		return x.Spent
 	}
-	return nil
+	return 0
 }
 
 func (x *Delivery) GetHasState() bool {
@@ -1224,8 +1224,8 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	" \x01(\v2\x17.lockvault.api.DeliveryR\bdeliveryB\r\n" +
 	"\v_utc_offset\"S\n" +
 	"\bDelivery\x12\x14\n" +
-	"\x05given\x18\x01 \x01(\fR\x05given\x12\x14\n" +
-	"\x05spent\x18\x02 \x01(\fR\x05spent\x12\x1b\n" +
+	"\x05given\x18\x01 \x01(\x04R\x05given\x12\x14\n" +
+	"\x05spent\x18\x02 \x01(\x04R\x05spent\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\"\xe9\x01\n" +
 	"\x06Orders\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12\x10\n" +

@@ -33,6 +33,11 @@ func newMachine(t *testing.T, to *client.Client, source string) *machine {
 func (m *machine) orders() *api.Orders {
 	m.t.Helper()
 	time.Sleep(2 * time.Second) // nodes answer from a copy that is a second old
+	return m.ordersNow()
+}
+
+func (m *machine) ordersNow() *api.Orders {
+	m.t.Helper()
 	orders, err := m.to.CheckIn(m.t.Context(), m.said)
 	require.NoError(m.t, err)
 	m.said.Jobs = nil
@@ -42,9 +47,12 @@ func (m *machine) orders() *api.Orders {
 	return orders
 }
 
-// request returns the ID of the request that the machine is given.
+// request returns the ID of the request that the machine is given, once it has its jobs.
 func (m *machine) request() string {
 	m.t.Helper()
+	if len(m.said.Jobs) == 0 {
+		require.Empty(m.t, m.orders().Run)
+	}
 	return hex.EncodeToString(m.orders().Run)
 }
 
@@ -114,19 +122,17 @@ func TestZ8_ARequestPassesOverAMachineThatHasLostItsState(t *testing.T) {
 				require.NoError(t, admin.SetJob(c.Ctx, filesJob()))
 				carriedOut := ask(t, admin, "db")
 				time.Sleep(2 * time.Minute)
+				m.orders()
+				m.loseState() // as if that answer was lost
 				require.Equal(t, carriedOut, m.request(), "it is the machine's first agent")
-				m.loseState()
-				require.Equal(t, carriedOut, m.request(), "the answer was lost")
 
 				carriedOut = ask(t, admin, "db")
 				require.Equal(t, carriedOut, m.request())
 				m.loseState()
 				m.to = c.Client("west") // whose nodes have yet to copy the last call
-				require.Empty(t, m.request())
+				require.Empty(t, m.ordersNow().Run)
 				m.to = c.Client("east") // and those this one
-				orders, err := m.to.CheckIn(c.Ctx, m.said)
-				require.NoError(t, err)
-				require.Empty(t, orders.Run)
+				require.Empty(t, m.ordersNow().Run)
 
 				ask(t, admin, "db") // while the machine is down
 				time.Sleep(2 * time.Minute)
@@ -144,6 +150,37 @@ func TestZ8_ARequestPassesOverAMachineThatHasLostItsState(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestZ8_ARequestCountsAsGivenThoughTheLastNodeCalledHadYetToReadIt(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		east, west := c.Client("east"), c.Client("west")
+		require.NoError(t, east.SetJob(c.Ctx, filesJob()))
+		m := newMachine(t, west, "db")
+		m.orders()
+		id := ask(t, east, "db")
+		m.to = east
+		require.Equal(t, id, hex.EncodeToString(m.ordersNow().Run))
+		time.Sleep(100 * time.Millisecond)
+		m.to = west
+		require.Empty(t, m.ordersNow().Run)
+		m.loseState()
+		require.Empty(t, m.ordersNow().Run)
+		m.to = east
+		require.Equal(t, []string{"", ""}, []string{hex.EncodeToString(m.ordersNow().Run), m.request()})
+	})
+}
+
+func TestARequestDoesNotWaitForAMachinesFirstJob(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		admin := c.Client("east")
+		require.NoError(t, admin.SetJob(c.Ctx, edited(func(j *client.Job) { j.Sources = []string{"web"} })))
+		ask(t, admin, "*")
+		m := newMachine(t, admin, "db")
+		m.orders()
+		require.NoError(t, admin.SetJob(c.Ctx, filesJob()))
+		require.Empty(t, m.request())
+	})
 }
 
 func TestOneSiteTakesRequestsForARun(t *testing.T) {
