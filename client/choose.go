@@ -20,6 +20,8 @@ type Choice struct {
 	Backup *Listing
 	// Others holds the newest backup of each of the source's other jobs, the newest first. A job counts for RunningWindow.
 	Others []*Listing
+	// Matching holds those of Others that the options take in too. Backup was chosen over them only for being newer.
+	Matching []*Listing
 	// OthersUnknown says why those could not be listed.
 	OthersUnknown error
 	// Fuller is a recent backup of the same paths that may have what Backup leaves out, or nil.

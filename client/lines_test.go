@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 func TestWhichLinesAreRunning(t *testing.T) {
@@ -65,4 +67,16 @@ func TestDetailsTellWhetherOlderLinesOverlap(t *testing.T) {
 		backups[1].Details, backups[3].Details = &Details{Paths: []string{"/srv"}}, &Details{Paths: []string{later}}
 		require.Len(t, LinesOf(backups).Running(backups[3].Created), running, later)
 	}
+}
+
+func TestJobsAreToldApartInTheListingOfAnOlderNode(t *testing.T) {
+	var backups []*Listing
+	for i, omits := range [][]uint32{nil, {7}, nil, {7}} {
+		l, err := listingOf(&api.Backup{Id: make([]byte, len(BackupID{})), Series: 1, Omits: omits, Created: milliOf(firstDay) + int64(i)})
+		require.NoError(t, err)
+		backups = append(backups, l)
+	}
+	lines := LinesOf(backups)
+	require.Len(t, lines.Running(firstDay), 2)
+	require.Same(t, backups[2], lines.fullest(lines.Of(backups[3]), firstDay).Last)
 }

@@ -123,6 +123,10 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Job: b.Job, Doubtful: b.Doubtful, DeleteMarker: b.DeleteMarker, line: b.Line, place: b.Place,
 	}
 	l.JobUnknown = l.Job == "" && !l.Independent && len(b.Line.GetSeriesRest()) == 0
+	// A node of 0.7.0 lists no line. Its omissions also have the unread folders, so at worst they show a job too many.
+	if l.line == nil && len(l.omits) > 0 && !l.Independent {
+		l.line = &api.Line{Series: l.Series, Filters: l.omits}
+	}
 	for _, h := range b.Holds {
 		l.Holds = append(l.Holds, holdOf(h))
 	}

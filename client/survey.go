@@ -219,6 +219,14 @@ func (s *survey) current() []*Line {
 	})
 }
 
+// matching returns those of some lines that the options may take in, by the details that are at hand.
+func (s *survey) matching(lines []*Line) []*Line {
+	return slices.DeleteFunc(slices.Clone(lines), func(line *Line) bool {
+		details := line.Last.Details
+		return !s.isOfJob(line) || s.saved != "" && details != nil && !details.names(s.saved)
+	})
+}
+
 func lastBackups(lines []*Line) (backups []*Listing) {
 	for _, line := range lines {
 		backups = append(backups, line.Last)
@@ -228,7 +236,8 @@ func lastBackups(lines []*Line) (backups []*Listing) {
 
 // choose follows read.
 func (s *survey) choose(ctx context.Context) (*Choice, error) {
-	choice := &Choice{Backup: s.chosen, Others: lastBackups(s.current())}
+	current := s.current()
+	choice := &Choice{Backup: s.chosen, Others: lastBackups(current), Matching: lastBackups(s.matching(current))}
 	since := cmp.Or(s.options.AlarmsSince, s.newest().Created.Add(-policy.AlarmWindow))
 	alarms := alarmsAmong(s.backups, s.lines, since)
 	if s.options.mustBeOneJob() {
@@ -276,10 +285,7 @@ func (s *survey) checkOneJob(ctx context.Context, alarms alarms) error {
 
 // errJobs names the chosen line, a rival, and the other current lines that the options may take in.
 func (s *survey) errJobs(rival *Line, alarms alarms) error {
-	others := slices.DeleteFunc(s.current(), func(line *Line) bool {
-		details := line.Last.Details
-		return line == rival || !s.isOfJob(line) || s.saved != "" && details != nil && !details.names(s.saved)
-	})
+	others := slices.DeleteFunc(s.matching(s.current()), func(line *Line) bool { return line == rival })
 	refusal := &JobsError{Source: s.chosen.Source, normal: s.options.Normal, inPlan: s.inPlan}
 	for _, line := range append([]*Line{s.line, rival}, others...) {
 		job := JobChoice{Newest: line.Last, Backup: line.Last}

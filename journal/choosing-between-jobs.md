@@ -44,3 +44,5 @@ A record of 0.7.0 has its line, but no job, cut or overlaps. The client reads th
 
 - The refusal first had a line for each job. Every other error is one line, and the tests hold the program to that.
 - A copy from which 0.6.0 had redacted every named path passed for a second job of its top. `TestF7` caught it.
+- The client was taken to see the lines of 0.7.0's records. It does, but only from new nodes. Against real nodes of 0.7.0, `job: fullest` restored the quick backup. The client now takes a listing's omissions for its filters where the line is missing.
+- `--job PATH` printed no note, although a full job and a quick one both save that path. The note now names every job that the flags leave in.

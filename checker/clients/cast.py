@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, objects, officers, once
 from checker.clients import one_site, own_case, patients, policies, restores, settings, snapshots, streams, views
-from checker.clients import approvals, jobs, logs, ransomware, rivals, watchers
+from checker.clients import approvals, jobs, logs, ransomware, rivals, two_jobs, watchers
 from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -128,6 +128,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
 
     add(jobs.jobs, count=2)
     add(ransomware.ransomware)
+    add(two_jobs.two_jobs)
     if "approvals" not in left_out:
         for client in (approvals.approved_invitation, approvals.revoked_approver, approvals.approved_release):
             add(client)

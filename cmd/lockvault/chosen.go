@@ -96,9 +96,7 @@ func (a *app) chooseRelative(ctx context.Context, of choice) (none client.Backup
 	} else {
 		a.noteParked(a.client.NewerParkedStream(ctx, backup, of.At, of.Stream))
 	}
-	if of.Job == "" {
-		a.noteOtherJobs(chosen)
-	}
+	a.noteOtherJobs(chosen)
 	return backup.ID, nil
 }
 
@@ -112,16 +110,16 @@ func (a *app) noteNormal(chosen *client.Choice) {
 	}
 }
 
-// noteOtherJobs says which job a chosen backup is of, if its source has others.
+// noteOtherJobs says which job a chosen backup is of, if the flags leave others.
 func (a *app) noteOtherJobs(chosen *client.Choice) {
 	if chosen.OthersUnknown != nil {
 		a.note("the source may have other jobs, which could not be listed: %v", chosen.OthersUnknown)
 	}
 	var besides []string
-	if len(chosen.Others) > 0 {
-		besides = append(besides, "the source has other jobs, which --job chooses: "+client.DescribeAll(chosen.Others))
+	if len(chosen.Matching) > 0 {
+		besides = append(besides, "the source has other jobs, which --job chooses: "+client.DescribeAll(chosen.Matching))
 	}
-	if l := chosen.Fuller; l != nil && !slices.Contains(chosen.Others, l) {
+	if l := chosen.Fuller; l != nil && !slices.Contains(chosen.Matching, l) {
 		besides = append(besides, fmt.Sprintf("it leaves out files that backup %s of %s may have", l.ID, human.Time(l.Created)))
 	}
 	if besides != nil {

@@ -121,6 +121,7 @@ func TestZ6_ARecoveryAsksWhetherTheFullJobOrTheQuickOneIsMeant(t *testing.T) {
 	for range 2 {
 		full, quick = c.Backup(live, "ward").ID, c.Backup(live, "ward", "--exclude", "scans").ID
 	}
+	require.Contains(t, c.Run("ls", "latest", "--source", "ward", "--job", live).Stderr, "--job chooses: "+full, "both jobs save that path")
 	c.Dev("kill", "west") // as on the day of an outage
 	out := t.TempDir()
 	plan := writePlan(t, "{sources: ward, to: %s}", out)

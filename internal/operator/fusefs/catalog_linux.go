@@ -267,10 +267,10 @@ func (m *mount) tellOthers(newest *client.Listing) {
 	if parked := m.client.NewerParked(m.ctx, newest, time.Time{}); parked != nil {
 		m.PassedOver(parked)
 	}
-	if m.Job != "" || m.Chose == nil {
+	if m.Chose == nil {
 		return
 	}
-	if choice, err := m.client.Choose(m.ctx, client.NewestOptions{Source: newest.Source, At: newest.Created}); err == nil {
+	if choice, err := m.client.Choose(m.ctx, client.NewestOptions{Source: newest.Source, At: newest.Created, Job: m.Job}); err == nil {
 		m.Chose(choice)
 	}
 }

@@ -21,7 +21,7 @@ type Options struct {
 	Read client.ReadOptions
 	// Mounted is called once the folder can be used.
 	Mounted func()
-	// Chose is told of each backup to which a link leads for the first time, unless Job is set.
+	// Chose is told of each backup to which a link leads for the first time.
 	Chose func(*client.Choice)
 	// PassedOver is given a parked backup that is newer than the one to which a link has first led.
 	PassedOver func(*client.Listing)
