@@ -6,7 +6,7 @@ All figures are from a shared 32-core machine.
 ## Where the summary is made
 
 A per-source summary in the catalog would add a write to every commit, on 16 replicas. That was not built.
-The report is a client instead: it streams the ordinary listing once, and keeps three listings for each source.
+The report is a client instead: it streams the ordinary listing once, and keeps a few listings for each of a source's jobs ([how it judges them](judging-the-night.md)).
 
 | Measured | Wall time | CPU |
 | --- | --- | --- |

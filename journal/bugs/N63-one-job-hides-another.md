@@ -1,6 +1,6 @@
 # N63: a job that saved hid one that failed
 
-Fixed. [I12](I12-silent-jobs-and-a-moving-latest.md) made nodes remember agents across restarts.
+Fixed. [I12](I12-silent-jobs-and-a-moving-latest.md) made nodes remember agents across restarts. In 0.8.0 the report [judges each job by its backups](../judging-the-night.md), and the rules and the two report tests below have gone.
 
 **Found by** a tester of the agent (a model).
 

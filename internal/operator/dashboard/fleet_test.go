@@ -29,11 +29,11 @@ func (h *busyHospital) Machines(context.Context) ([]*client.Machine, error) { re
 
 func (h *busyHospital) List(ctx context.Context, source string) iter.Seq2[*client.Listing, error] {
 	return func(yield func(*client.Listing, error) bool) {
-		for l := range h.hospital.List(ctx, source) {
+		for l, err := range h.hospital.List(ctx, source) {
 			for i, job := range []string{"dump", "files", ""} {
 				one := *l
 				one.Job, one.Series = job, uint32(i+1)
-				if !yield(&one, nil) {
+				if !yield(&one, err) {
 					return
 				}
 			}
@@ -43,7 +43,8 @@ func (h *busyHospital) List(ctx context.Context, source string) iter.Seq2[*clien
 
 func BenchmarkReport(b *testing.B) {
 	busy := new(busyHospital)
-	for l := range busy.hospital.List(b.Context(), "") {
+	for l, err := range busy.hospital.List(b.Context(), "") {
+		require.NoError(b, err)
 		if !l.LockedUntil.IsZero() { // as one backup of each source is
 			jobs := []client.JobState{{Job: "dump", Ended: now}, {Job: "files", Ended: now}}
 			busy.machines = append(busy.machines, &client.Machine{Source: l.Source, LastContact: time.Now(), Jobs: jobs})

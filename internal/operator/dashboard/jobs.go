@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -77,7 +78,7 @@ func took(d time.Duration) string {
 	case d == 0:
 		return "-"
 	case d < time.Minute:
-		return d.Round(time.Second / 10).String()
+		return fmt.Sprintf("%.1f s", d.Seconds())
 	}
 	return report.Length(d)
 }

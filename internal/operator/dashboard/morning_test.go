@@ -30,7 +30,7 @@ type ward struct {
 	alone, down bool
 }
 
-func at(hour time.Duration) time.Time { return now.Truncate(day).Add(hour * time.Hour) }
+func at(hour int) time.Time { return now.Truncate(day).Add(time.Duration(hour) * time.Hour) }
 
 func (w *ward) change(do func()) {
 	w.mu.Lock()
@@ -38,12 +38,12 @@ func (w *ward) change(do func()) {
 	do()
 }
 
-func (w *ward) save(source, job string, hour time.Duration) {
+func (w *ward) save(source, job string, hour int) {
 	w.add(client.Listing{Source: source, Job: job, Series: uint32(len(job)), Created: at(hour), Took: 12 * time.Minute, LogicalBytes: 3 << 30})
 }
 
 // ran has a source's agent tell of a run, as a node would pass that on.
-func (w *ward) ran(source, job string, hour time.Duration, cause string) {
+func (w *ward) ran(source, job string, hour int, cause string) {
 	m := w.agents[source]
 	if m == nil {
 		m = &client.Machine{Source: source, Release: "0.8.0", Jobs: []client.JobState{{Job: "dump"}, {Job: "files"}}}

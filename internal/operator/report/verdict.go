@@ -38,7 +38,7 @@ type Job struct {
 	// Central means that it is one of the cluster's jobs.
 	Central bool   `json:"central"`
 	State   string `json:"state"`
-	// Cause is set if it is Missed or Incomplete. CaughtUp means that it has made up for that since.
+	// Cause is set if it is Missed or Incomplete, or Unknown with a run that failed. CaughtUp means that it has made up for that since.
 	Cause    string `json:"cause,omitempty"`
 	CaughtUp bool   `json:"caught_up,omitempty"`
 	// Backup is its newest, if it has any.
@@ -211,7 +211,7 @@ func (c *circumstances) judgeCentral(f *facts, j *centralJob) Job {
 	case wanted.holds(j.last):
 		job.saved(&j.record)
 	case j.unlabelled:
-		job.State = Unknown
+		job.State, job.Cause = Unknown, c.failureIn(wanted, f, j.name)
 	case owed || j.parked || c.failureIn(wanted, f, j.name) != "": // a run that was tried was owed
 		job.State, job.CaughtUp = Missed, wanted.precedes(j.newest)
 		job.Cause = c.causeOfMiss(wanted, f, j.name, &j.record)

@@ -282,7 +282,11 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 			jobs: both, backups: with(saved("/etc", 1), unlabelled), agent: dumpRan,
 			want: "unknown [dump unknown] [files unknown]",
 		},
-		"but not if it is older than the window": {
+		"a failed run is shown beside it, but another may have been saved": {
+			jobs: both, backups: with(saved("/etc", 1), unlabelled), agent: states{failing("dump", "command-failed", 2, 3)},
+			want: "unknown [dump unknown: command-failed] [files unknown]",
+		},
+		"one that is older than the window saves no job": {
 			jobs: jobs{dump}, backups: with(saved("/etc", -23), unlabelled),
 			want: "missed: no-agent [dump missed: no-agent]",
 		},
