@@ -162,7 +162,7 @@ func (c *circumstances) judge(f *facts) verdict {
 	some := func(state string) bool {
 		return slices.ContainsFunc(v.jobs, func(j Job) bool { return j.State == state })
 	}
-	absent := !inWindow && !f.runsAtOtherTimes(v.jobs)
+	absent := !inWindow && !c.runsAtOtherTimes(f, v.jobs)
 	switch {
 	case absent && c.isNew(f), f.named && len(failures) == 0:
 		v.state = New
@@ -191,7 +191,10 @@ func (c *circumstances) isNew(f *facts) bool {
 // runsAtOtherTimes reports whether a source needs no backup in the window itself. That is so if only central jobs
 // save it, and one of them was, or may have been, saved in its own hours.
 // verdicts begin with those on its central jobs.
-func (f *facts) runsAtOtherTimes(verdicts []Job) bool {
+func (c *circumstances) runsAtOtherTimes(f *facts, verdicts []Job) bool {
+	if c.jobsUnknown { // any job with a name may be central
+		return len(verdicts) > 0 && !slices.ContainsFunc(verdicts, func(j Job) bool { return j.Name == "" || j.State != Waiting })
+	}
 	for i, j := range f.central {
 		if verdicts[i].State != Missed && (j.span.holds(j.last) || j.unlabelled) {
 			return len(f.lines) == 0

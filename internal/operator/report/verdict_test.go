@@ -274,6 +274,10 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 			backups: saved("/etc", -23), jobsUnknown: true, agentUnknown: true,
 			want: "missed: unknown",
 		},
+		"M7: unless its job may be a weekly one": {
+			backups: saved("full", -71-168, -71), jobsUnknown: true, agentUnknown: true,
+			want: "unknown [full waiting]",
+		},
 		"the agents cannot be listed": {
 			jobs: both, backups: dumpStopped, agentUnknown: true,
 			want: "incomplete: unknown [dump missed: unknown] [files ok]",
