@@ -13,3 +13,5 @@ Fixed.
 **Cost.** One field, at level 3. A first backup that takes over two days makes its source incomplete until it ends.
 
 **Tests.** `TestF141_AJobThatHasNeverEndedKeepsTheDateOnWhichItWasGiven` and `TestF141_ATimersBackupDoesNotHideAJobThatHasNeverEnded`.
+
+In 0.8.0 the report [judges each job by its backups](../judging-the-night.md). The test with a timer became a row of `TestEachJobIsJudgedByWhatWasSavedInTheWindow`.

@@ -17,3 +17,5 @@ To call every source incomplete that a job covers and no node remembers needs no
 **Cost.** One file is rewritten at most as often as an agent calls. A mount that runs for days keeps an old `latest`.
 
 **Tests.** `TestI12_ARestartForgetsNoAgentThatHasStopped`, `TestI12_ATimersBackupDoesNotHideAJobThatNeverGetsItsTurn` and `TestAMountShowsBackupsAsTheyWereSaved`.
+
+In 0.8.0 the report [judges each job by its backups](../judging-the-night.md). The test with a timer became a row of `TestEachJobIsJudgedByWhatWasSavedInTheWindow`.
