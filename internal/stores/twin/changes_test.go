@@ -97,7 +97,7 @@ func TestR13_AShortLockEndsAndExpiresPromptlyByItself(t *testing.T) {
 
 		time.Sleep(time.Hour)
 		require.Equal(r, vault.Locked, r.erase(west, held))
-		require.Zero(r, r.send(east, catalog.Action_RELEASE, newRequest(held, 0)))
+		require.Zero(r, r.release(east, held))
 		time.Sleep(time.Second)
 		require.Equal(r, absent, r.states(held))
 	})

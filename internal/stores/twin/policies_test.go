@@ -76,7 +76,7 @@ func TestR17_APolicyKeepsLocksAndExpiresDayByDay(t *testing.T) {
 			time.Sleep(2 * time.Hour)
 		}
 		require.Equal(r, []int{1, 4, 5}, r.surviving(ids))
-		require.Zero(r, r.send(east, catalog.Action_RELEASE, newRequest(ids[1], 0)))
+		require.Zero(r, r.release(east, ids[1]))
 		r.expireDue()
 		require.Equal(r, []int{4, 5}, r.surviving(ids))
 	})

@@ -246,6 +246,15 @@ func (r *rig) erase(s vault.Site, id vault.BackupID) vault.Kind {
 	return r.send(s, catalog.Action_ERASE, newRequest(id, 0))
 }
 
+// release names the holds that a site lists, as a client does.
+func (r *rig) release(s vault.Site, id vault.BackupID) vault.Kind {
+	listed, err := r.at(s).serveList(r.Context(), officer, &api.ListRequest{IdPrefix: id.String()})
+	require.NoError(r, err)
+	request := newRequest(id, 0)
+	request.Seen = listed.Backups[0].Holds
+	return r.send(s, catalog.Action_RELEASE, request)
+}
+
 // states returns how each site lists a backup.
 func (r *rig) states(id vault.BackupID) (states [vault.Sites]string) {
 	for s := range states {
