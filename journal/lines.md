@@ -83,3 +83,5 @@ The price is that a few chunks which the cluster holds twice may be listed as ne
 | `TestR17_MountsAreNotForgottenWhileKeysAreOutOfReach` | The mounts may come as the parent's, since that is now the job's own last backup. |
 | `TestR25_NoPolicyExpiresAnIndependentBackup` | It runs at level 4, since no stream expires below that. |
 | `TestR30_WhichBackupsAreUnusual` | Its rows are in `TestR30_WhichBackupsOfALineAreUnusual`, with dates. |
+
+A tester's script for "a shrunk backup never displaces a whole one" made its shrunk backup as a new stream, which is no longer marked, so it cannot tell. `TestR17_NeitherAnotherJobsStubNorAShrunkBackupDisplacesTheOnlyWholeOne` checks that case, and a truly shrunk backup too.

@@ -72,7 +72,7 @@ func (m *machine) indexLine(b *Backup) {
 		return
 	}
 	sharesRow := OfLine(b.Source, policy.Line{Series: b.Series, Filters: b.Filters})
-	if b.Place != nil && b.nextIn(m, sharesRow) == nil {
+	if b.Place != nil && (b.Order > numberIn(headOf(m, b.Source)) || b.nextIn(m, sharesRow) == nil) {
 		m.Set(row, b.Position())
 	}
 }

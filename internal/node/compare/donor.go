@@ -75,6 +75,9 @@ func (s *Service) relatives(
 func (s *Service) otherLines(source string, line policy.Line, hasPaths bool, next *catalog.Backup) (heads []*catalog.Backup) {
 	state, release := s.Log.Snapshot()
 	defer release()
+	if catalog.LastBefore(state, catalog.OfSource(source), next) == nil {
+		return nil
+	}
 	if hasPaths {
 		heads = slices.DeleteFunc(catalog.RecentLines(state, source, next, mostRelatives), func(b *catalog.Backup) bool {
 			isStream := len(b.NameHash) > 0

@@ -188,6 +188,17 @@ func TestR17_AnEditedJobThatShouldHoldAsMuchHasShrunk(t *testing.T) {
 	})
 }
 
+func TestR17_NeitherAnotherJobsStubNorAShrunkBackupDisplacesTheOnlyWholeOne(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		whole := save(c, "east", client.FromFS(serverWithShare{chartsFrom(0, 1)}))
+		require.Zero(t, saveIncomplete(c, serverWithShare{}).ShrunkFrom)
+		require.Zero(t, save(c, "east", nodetest.Text("stub")).ShrunkFrom)
+		require.NotContains(t, expiringAt(c, nodetest.West, "ward"), whole.ID)
+		require.NotZero(t, save(c, "east", client.FromFS(chartsFrom(0, 1))).ShrunkFrom)
+		require.NotContains(t, expiringAt(c, nodetest.West, "ward"), whole.ID)
+	})
+}
+
 func TestR30_AnEditedJobIsJudgedAgainWhenTheOtherSitesParkedBackupComesBeforeIt(t *testing.T) {
 	withJobs(t, func(t *testing.T, j jobs) {
 		j.Cut()
