@@ -91,6 +91,15 @@ func (ls *Lines) Of(l *Listing) *Line {
 	return nil
 }
 
+// Before returns the date of the backup before one that is about to be added, in its line, or zero. That backup may have gone.
+func (ls *Lines) Before(l *Listing) time.Time {
+	previous := dateOf(l.place.GetPrevious())
+	if line := ls.Of(l); line != nil && line.Last.Created.After(previous) {
+		return line.Last.Created
+	}
+	return previous
+}
+
 // All returns every line, in the order of their last backups.
 func (ls *Lines) All() []*Line {
 	return slices.SortedFunc(slices.Values(ls.all), func(a, b *Line) int { return a.last - b.last })

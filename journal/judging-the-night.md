@@ -19,7 +19,8 @@ credits each backup to its source and its job. `verdict.go` turns those facts in
 | A new job's first run | The schedule owes none that had opened before the job was set. A run that was killed three times would then show nothing (M4). | A failure in the window makes the run owed. So an agent's word can make a verdict worse, and never better. |
 | A job from cron | Silent for twice its last interval finds a nightly dump only on its second bad night. A tighter factor flags every job with a random delay. | Twice the interval. With set hours, a job that ran in the window before, at most 36 hours after its previous run, is owed in this one too. |
 | A removed central job | Its line looks like a cron job that has stopped, on every machine, for 65 days. A flag in each record would need new agents. | The nodes list the names of removed jobs. A line with such a name is over, if its source has an agent. |
-| Backups from below level 4 | Trusting the agents, as before, is the bug. Guessing the job from the series is what this release deletes. | `unknown`, with a note that names `upgrade finish`. |
+| Backups from below level 4 | Trusting the agents, as before, is the bug. Guessing the job from the series is what this release deletes. | `unknown`, with a note that names `upgrade finish`. A job that failed in the window and still fails is `missed`, or it would hide among the whole fleet. |
+| A job with `every` | Wanting a listed backup in each part would blame a policy that thins them. | A part is skipped if it lies between a backup and the one before it, whose date the record keeps. |
 | A site that has restarted alone | It could serve its own copy of the jobs, but may be on old disks. | `unknown`. |
 | The cause of a miss | The nodes kept two failures, which the morning's hourly retries overwrote. | They keep four spells of one cause each. The cause is that of the last spell which touches the window. |
 
@@ -29,11 +30,12 @@ credits each backup to its source and its job. `verdict.go` turns those facts in
 - It also judged the packaged timer as a cron job. That timer runs while a job fails, and then stands down, so each laptop that had once failed would have been incomplete for 65 days.
   A line with no name now ends when a central job saves some of its paths. A cron job that overlaps a central one must have a name to be watched.
 - A table test showed a source whose only job had failed as `incomplete`, since the run before had been saved. The excuse now goes by the job's verdict.
+- A run that is open during an edit is not owed, so the window was widened to the run before, and that night's backup made a job `ok` that had failed all night.
+  And the present hours judged a night that had ended before the edit. A tester (a model) found both. The report now goes by the hours that were in force.
 
 ## What it cannot tell
 
 A cron job that was stopped on purpose looks like a broken one. It is reported for 65 days, unless a backup with other excludes ends its line.
-A job with `every` is `ok` if any of its runs in the window was saved.
 
 ## Cost
 

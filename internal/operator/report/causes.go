@@ -86,6 +86,13 @@ func (c *circumstances) failureIn(s span, f *facts, job string) (cause string) {
 	return cause
 }
 
+// stillFails reports whether a job failed in a span, and its last run saved nothing either.
+func (c *circumstances) stillFails(s span, f *facts, job string) bool {
+	return c.failureIn(s, f, job) != "" && slices.ContainsFunc(f.statesOf(job), func(state client.JobState) bool {
+		return (&api.JobState{Ended: state.Ended.UnixMilli(), Cause: state.Cause}).SavedNothing()
+	})
+}
+
 // failuresOf returns all that the nodes remember of a job's failures on one machine. Below level 4 that is two runs.
 func failuresOf(state client.JobState) []client.FailureSpell {
 	if len(state.Spells) > 0 {

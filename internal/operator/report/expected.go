@@ -177,21 +177,38 @@ func (t *tally) scheduleOf(job *client.Job, source string) *schedule {
 	return t.schedules[key]
 }
 
-// scheduleIn works out a job's schedule for a source whose clock is in a zone.
+// scheduleIn works out a job's schedule for a source whose clock is in a zone. An edit after the window does not change it.
 func (c *circumstances) scheduleIn(zone *time.Location, job *client.Job, source string) *schedule {
 	s, end := &schedule{span: c.window}, c.end(c.window)
-	if last := jobfile.ScheduleOf(job).LastOpened(end.Add(-time.Second).In(zone)); last.Closes.After(end) {
+	hours, _ := jobfile.ScheduleAt(job, source, end)
+	latest := hours.LastOpened(end.Add(-time.Second).In(zone))
+	if latest.Closes.After(end) {
 		// This run outlasts the window, and a backup counts at any time in it.
-		if last.Closes.After(s.span.to) {
-			s.span.to = last.Closes
+		if latest.Closes.After(s.span.to) {
+			s.span.to = latest.Closes
 		}
-		if end = c.end(s.span); last.Closes.After(c.now) {
-			s.openFrom = earlier(last.Opens, c.window.from)
+		if end = c.end(s.span); latest.Closes.After(c.now) {
+			s.openFrom = earlier(latest.Opens, c.window.from)
 		}
 	}
-	if runs := jobfile.Expected(job, source, end.Add(-longestRest), end, zone); len(runs) > 0 {
-		last := runs[len(runs)-1]
-		s.span.from, s.owed = earlier(last.Opens, c.window.from), last.Closes
+	runs := jobfile.Expected(job, source, end.Add(-longestRest), end, zone)
+	if len(runs) == 0 {
+		return s
+	}
+	last := runs[len(runs)-1]
+	s.span.from, s.owed = earlier(last.Opens, c.window.from), last.Closes
+	// A run that was open during an edit is not owed, but the one before must not pass for it.
+	if _, edited := jobfile.ScheduleAt(job, source, end); edited.After(last.Closes) && s.openFrom.IsZero() {
+		if s.openFrom = c.window.from; latest.Closes.After(edited) {
+			s.openFrom = earlier(latest.Opens, c.window.from)
+		}
+	}
+	if hours.Every != 0 {
+		from := s.span.from
+		if !c.nightBefore.to.IsZero() { // one report a day must see all of that day's runs
+			from = earlier(from, last.Closes.Add(-24*time.Hour))
+		}
+		s.parts = jobfile.Expected(job, source, from, end, zone)
 	}
 	return s
 }
@@ -232,6 +249,7 @@ func (t *tally) credit(h *history, l *client.Listing) {
 		switch job := &h.central[i]; {
 		case l.Job == job.name:
 			job.add(l, job.span)
+			job.noteRun(l, h.allLines.Before(l))
 		case l.JobUnknown && !l.Parked && job.span.holds(l):
 			job.unlabelled = true
 		}

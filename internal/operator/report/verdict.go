@@ -7,6 +7,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
+	"github.com/lockvault/lockvault/internal/protocol/jobfile"
 )
 
 // This file is the verdict on one source: a function of facts, which asks nothing and reads no clock.
@@ -116,6 +117,9 @@ type centralJob struct {
 	record
 	// unlabelled says that the source has a backup in the span whose job is not recorded.
 	unlabelled bool
+	// ranUntil is the date of its last backup so far. skipped is the last of its parts that lie between two backups, or zero.
+	ranUntil time.Time
+	skipped  jobfile.Run
 }
 
 // schedule is when a central job was to save a source.
@@ -125,7 +129,10 @@ type schedule struct {
 	// owed is when that run closed. It is zero if the job has owed none.
 	owed time.Time
 	// openFrom is set if a later run opened by the window's end, and has not closed yet. A backup since then stands for it.
+	// It is also set if the job's hours were changed after the last run that it owed.
 	openFrom time.Time
+	// parts are the runs that a job with "every" owed, oldest first. Each needs a backup of its own.
+	parts []jobfile.Run
 }
 
 // ownJob is a running line that no central job accounts for, such as a dump from cron.
@@ -213,7 +220,11 @@ func (c *circumstances) judgeCentral(f *facts, j *centralJob) Job {
 	switch {
 	case wanted.holds(j.last):
 		job.saved(&j.record)
-	case j.unlabelled:
+		if part, found := j.lastSkipped(f.since); found {
+			job.State, job.CaughtUp = Incomplete, part.precedes(j.newest) && (job.State == OK || job.CaughtUp)
+			job.Cause = c.causeOfMiss(part, f, j.name, &record{newest: j.newest, parked: j.parked})
+		}
+	case j.unlabelled && !c.stillFails(wanted, f, j.name):
 		job.State, job.Cause = Unknown, c.failureIn(wanted, f, j.name)
 	case owed || j.parked || c.failureIn(wanted, f, j.name) != "": // a run that was tried was owed
 		job.State, job.CaughtUp = Missed, wanted.precedes(j.newest)

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/jobfile"
 )
 
 // hour counts from the midnight of the night that is judged, which lasts from hour -4 to hour 6. That is a Sunday's.
@@ -55,6 +56,12 @@ func setAt(h float64, job *client.Job) *client.Job {
 	return job
 }
 
+func movedAt(h float64, job *client.Job, window string) *client.Job {
+	moved := central(job.Name, window)
+	moved.Periods = jobfile.Periods(job, moved, hour(h).UnixMilli())
+	return moved
+}
+
 // failing is the state of a job whose runs have failed from one hour to another.
 func failing(job, cause string, from, to float64, before ...client.FailureSpell) client.JobState {
 	return client.JobState{Job: job, Cause: cause, Ended: hour(to), Spells: append(before, spell(cause, from, to))}
@@ -69,6 +76,7 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 	type jobs = []*client.Job
 	dump, files := central("dump", "22:00-06:00"), central("files", "22:00-06:00")
 	both, weekly := jobs{dump, files}, central("full", "22:00-06:00", "wed")
+	sixHourly := jobs{{Name: "dump", Sources: []string{"db"}, Window: "00:00-00:00", Every: "6h"}}
 	filesSaved, timer := saved("files", -23, 1), saved("/etc", -47, -23, 1)
 	dumpStopped := slices.Concat(filesSaved, saved("dump", -46, -22))
 	dumpRan := states{{Job: "dump", Ended: hour(2)}}
@@ -232,6 +240,47 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 			jobs: jobs{central("dump", "22:00-12:00")}, backups: saved("dump", -22, 9),
 			want: "ok [dump ok]",
 		},
+		"its hours were moved in the night, and it failed": {
+			jobs: jobs{movedAt(-1, dump, "22:00-07:00")}, backups: saved("dump", -22), agent: states{failing("dump", "command-failed", -1.5, 9)},
+			want: "missed: command-failed [dump missed: command-failed]",
+		},
+		"they were moved in the night, and it has not run": {
+			jobs: jobs{movedAt(-1, dump, "21:00-05:00")}, backups: saved("dump", -22),
+			want: "waiting [dump waiting]",
+		},
+		"they were moved in the night, and it was saved": {
+			jobs: jobs{movedAt(-1, dump, "21:00-05:00")}, backups: saved("dump", -22, 2),
+			want: "ok [dump ok]",
+		},
+		"to move them in the morning does not mend the night": {
+			jobs: jobs{movedAt(8, dump, "05:00-12:00")}, backups: saved("dump", -22, 9),
+			want: "missed: no-agent, caught up [dump missed: no-agent, caught up]",
+		},
+		"nor does it spoil it": {
+			jobs: jobs{movedAt(8, dump, "05:00-12:00")}, backups: saved("dump", -22, 2),
+			want: "ok [dump ok]",
+		},
+		"each part of its hours has a backup": {
+			jobs: sixHourly, backups: saved("dump", -23, -17, -11, -5, 1, 7),
+			want: "ok [dump ok]",
+		},
+		"a part in the day has none": {
+			jobs: sixHourly, backups: saved("dump", -23, -17, -5, 1),
+			agent: states{{Job: "dump", Ended: hour(1), Spells: []client.FailureSpell{spell("command-failed", -11, -7)}}},
+			want:  "incomplete: command-failed, caught up [dump incomplete: command-failed, caught up]",
+		},
+		"its last part has none": {
+			jobs: sixHourly, backups: saved("dump", -23, -17, -11, -5), agent: states{failing("dump", "command-failed", 1, 9)}, rolling: true,
+			want: "incomplete: command-failed [dump incomplete: command-failed]",
+		},
+		"a long backup serves each part in which it ran": {
+			jobs: sixHourly, backups: slices.Concat(saved("dump", -23, -17, 1), with(saved("dump", -5), func(l *client.Listing) { l.Took = 6 * time.Hour })),
+			want: "ok [dump ok]",
+		},
+		"a source owes no part from before its time": {
+			jobs: sixHourly, backups: saved("dump", -5, 1),
+			want: "ok [dump ok]",
+		},
 		"a job that was removed": {
 			jobs: jobs{files}, removed: []string{"dump"}, backups: dumpStopped, agent: states{failing("dump", "command-failed", 2, 3)},
 			want: "ok [files ok]",
@@ -286,8 +335,12 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 			jobs: both, backups: with(saved("/etc", 1), unlabelled), agent: dumpRan,
 			want: "unknown [dump unknown] [files unknown]",
 		},
-		"a failed run is shown beside it, but another may have been saved": {
-			jobs: both, backups: with(saved("/etc", 1), unlabelled), agent: states{failing("dump", "command-failed", 2, 3)},
+		"but not that of a job which still fails": {
+			jobs: both, backups: with(saved("/etc", 1), unlabelled), agent: states{{Job: "dump", Cause: "command-failed", Ended: hour(3)}},
+			want: "incomplete: command-failed [dump missed: command-failed] [files unknown]",
+		},
+		"a failed run is shown beside it, if a retry may have been saved": {
+			jobs: both, backups: with(saved("/etc", 1), unlabelled), agent: states{{Job: "dump", Ended: hour(3), Failed: hour(2), Failure: "command-failed"}},
 			want: "unknown [dump unknown: command-failed] [files unknown]",
 		},
 		"one that is older than the window saves no job": {
@@ -341,7 +394,7 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 			for _, finding := range r.Findings() {
 				require.Equal(t, finding.Kind == s.State, len(finding.Sources) == 1, finding.Kind)
 			}
-			require.Equal(t, s.State == Unknown || test.agentUnknown, len(r.Unread) > 0, "it says what is not known")
+			require.Equal(t, s.State == Unknown || r.Jobs[Unknown] > 0 || test.agentUnknown, len(r.Unread) > 0, "it says what is not known")
 		})
 	}
 }

@@ -45,6 +45,17 @@ func Since(job *api.Job, source string) (since time.Time) {
 	return since
 }
 
+// ScheduleAt returns the schedule that a job had for a source on a date, and when it had got that.
+// If it did not cover the source then, that is its present one, and the date is zero.
+func ScheduleAt(job *api.Job, source string, date time.Time) (_ Schedule, since time.Time) {
+	for _, s := range stretchesOf(job, source) {
+		if !date.Before(s.since) && (s.until.IsZero() || date.Before(s.until)) {
+			return s.Schedule, s.since
+		}
+	}
+	return ScheduleOf(job), time.Time{}
+}
+
 // ScheduleOf returns a job's present schedule.
 func ScheduleOf(job *api.Job) Schedule { return scheduleIn(periodOf(job, 0)) }
 
