@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -243,4 +244,27 @@ func TestZ9_BackupsThatAreNamedByTheirTimeAreThinnedOrSaidToStay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestZ3_TwoNamesWhoseTagsBeginAlikeEachKeepTheirBackup(t *testing.T) {
+	withDumps(t, vault.LineLevel, func(t *testing.T, d dumps) {
+		rig, _ := d.Rigs.Load(d.Machines[0])
+		tags, names := rig.(*nodetest.SteeringRig).Keys.Load(), map[uint32]string{}
+		var pair []string
+		for i := 0; pair == nil; i++ {
+			name := fmt.Sprintf("patient-x%x.zip", i)
+			series := tags.Identify("db", &api.Manifest{Paths: [][]byte{[]byte(name)}}, time.Now()).Series
+			if other, taken := names[series]; taken {
+				pair = []string{other, name}
+			}
+			names[series] = name
+		}
+		var ids []client.BackupID
+		for _, name := range []string{"first.zip", pair[0], pair[1], "last.zip"} {
+			ids = append(ids, d.save(client.Stream(name, strings.NewReader("scans")), ""))
+		}
+		left, locked := d.thinned()
+		require.Equal(t, ids, left)
+		require.Equal(t, ids[:1], locked, "as one series, they would have a lock of their own, and that would keep the older")
+	})
 }
