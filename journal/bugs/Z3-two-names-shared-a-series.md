@@ -11,4 +11,4 @@ Fixed in 0.8.0, from `upgrade finish` on. Released in 0.7.0 and earlier.
 **Fix.** A record has 96 more, which stored records get [with their jobs](../jobs-of-stored-dumps.md). The planner and each site's check of an expiry compare them where both records have them.
 If two names do share a tag, a record that lacks the rest is kept apart from both.
 
-**Test.** `TestZ3_TwoSeriesOfOneNumberAreKeptApart`, which fails without the fix.
+**Tests.** The `TestZ3_` tests in `formats/policy` and `node/tests/expiry`. Both fail without the fix.

@@ -10,4 +10,4 @@ Fixed in 0.8.0. Released in 0.7.0 and earlier.
 
 **Fix.** The last good backup of each job [shares the place and the lock](../the-last-good-backup-shares-a-period.md) of a period whose own backup may be bad.
 
-**Tests.** Those in `formats/policy/cuts_test.go`, of which three fail without the fix. `TestR30_TheLastNormalBackupStaysForThirtyDaysAfterTheAlarm` now expects 32 days under `--daily 2`, since the backup shares the thirtieth day's place.
+**Tests.** Those in `formats/policy/cuts_test.go`, of which three fail without the fix, and `TestZ4_` in `node/tests/lastgood`, which does too. `TestR30_TheLastNormalBackupStaysForThirtyDaysAfterTheAlarm` now expects 32 days under `--daily 2`, since the backup shares the thirtieth day's place.
