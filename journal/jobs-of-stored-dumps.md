@@ -23,7 +23,7 @@ What is left to do is not stored. A new leader searches its sources, without the
 ## Details that mattered
 
 - **The new tag is made from the old tag and the job,** and not from the name and the job. A stored backup's name was undated by the clock of the node that took it. Working the name out again can give another answer near the three-day bound, or after a redaction. The stored tag cannot be wrong.
-- **A source's commands are logged together.** A plan that saw half of a series moved would take the wrong backup for the month's first, and a lock cannot be undone.
+- **A source's commands are logged together.** A plan that saw half of a series moved would take the wrong backup for the month's first, and a lock cannot be undone. The first version still logged what it could read and left the rest for later. A test with a restart failed now and then, with one lock too many, since some keys were readable sooner than others. Now only a damaged backup is passed over.
 - **The planner needs no format level.** It expires nothing in a series of streams, or of several filters, while that has an unidentified record. Below level 4 all records are such.
 - **A label of any form splits a series,** although only a proper job name is stored. Refusing `--label job='the orders'` would have stopped working scripts, and ignoring it would have lost their backups.
 - **Strands are not worked out again.** Dumps that 0.7.0 kept by their time of day would otherwise expire at `upgrade finish`, with no delay and no preview.

@@ -1,7 +1,7 @@
 // Package identify gives the backups that were recorded below format level 4 their job and their whole series.
 //
 // A backup is identified once, and from its manifest alone, so each cell's leader does this for its own site and needs
-// no word with the twin. What is left to do is read from the catalog, so a restart loses nothing.
+// no agreement with the twin. What is left to do is read from the catalog, so a restart loses nothing.
 package identify
 
 import (
@@ -103,27 +103,33 @@ func (t *task) search(ctx context.Context) (sources []string) {
 	return sources
 }
 
-// identifySource logs nothing until it has read all that it can. A policy that saw a series half moved would take
-// the wrong backup for a period's first, and lock it.
-func (t *task) identifySource(ctx context.Context, source string) (failed error) {
+// identifySource logs nothing until it has read every manifest but those of damaged backups. A policy that saw a series
+// half moved would take the wrong backup for a period's first, and lock it.
+func (t *task) identifySource(ctx context.Context, source string) error {
 	state, release := t.Log.Snapshot()
 	backups := catalog.Unidentified(state, source)
 	release()
 	var commands []*catalog.Command
 	for some := range slices.Chunk(backups, keysPerRead) {
 		more, err := t.read(ctx, some)
-		commands, failed = append(commands, more...), cmp.Or(failed, err)
+		if err != nil {
+			return err
+		}
+		commands = append(commands, more...)
 	}
 	for some := range slices.Chunk(commands, backupsPerEntry) {
 		if err := t.log(ctx, some); err != nil {
 			return err
 		}
 	}
-	return failed
+	if unread := len(backups) - len(commands); unread > 0 { // repair may yet bring their keys back
+		return vault.Errorf(vault.Damaged, "the manifests of %d backups of source %q are damaged", unread, source)
+	}
+	return nil
 }
 
-// read returns a command for each backup whose manifest opens, and the first failure.
-func (t *task) read(ctx context.Context, backups []*catalog.Backup) (commands []*catalog.Command, failed error) {
+// read returns a command for each backup whose manifest opens. It passes over only those that are damaged.
+func (t *task) read(ctx context.Context, backups []*catalog.Backup) (commands []*catalog.Command, _ error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -134,13 +140,14 @@ func (t *task) read(ctx context.Context, backups []*catalog.Backup) (commands []
 		readings[i] = t.Keys.StartRead(b)
 	}
 	for i, b := range backups {
-		if manifest, err := readings[i].Manifest(ctx); err != nil {
-			failed = cmp.Or(failed, err)
-		} else {
+		switch manifest, err := readings[i].ManifestFromEitherSite(ctx); {
+		case err == nil:
 			commands = append(commands, catalog.ToIdentify(b.ID(), t.Keys.IdentifyStored(b, manifest)))
+		case !b.Damaged && vault.KindOf(err) != vault.Damaged:
+			return nil, err
 		}
 	}
-	return commands, failed
+	return commands, nil
 }
 
 func (t *task) log(ctx context.Context, commands []*catalog.Command) error {

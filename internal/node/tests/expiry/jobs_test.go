@@ -1,6 +1,7 @@
 package expiry_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -131,20 +133,28 @@ func TestZ1_StoredDumpsStayUntilTheyAreToldApartAndAreThenContinued(t *testing.T
 	})
 }
 
-func TestZ1_NoStoredDumpExpiresWhileItsKeyCannotBeRead(t *testing.T) {
+func TestZ1_NoStoredDumpExpiresOrIsLockedWhileAKeyCannotBeRead(t *testing.T) {
 	withDumps(t, vault.GuardLevel, func(t *testing.T, d dumps) {
-		ids := d.nights(3, "orders", "payroll")
-		allow := d.RefuseCalls("keys.fetch")
+		ids := d.nights(66, "orders", "payroll") // more than are read at once
+		last := len(ids) - 1
+		d.Steer(func(call *nodetest.HeldCall) error {
+			if asked, _ := call.Request.(*keys.Blob); bytes.Contains(asked.GetItems(), ids[last][:]) {
+				return vault.Errorf(vault.Unavailable, "refused by the test")
+			}
+			return call.Send()
+		})
 		d.finishUpgrade()
-		left, _ := d.thinned()
+		left, locked := d.thinned()
 		require.Equal(t, ids, left)
+		require.Equal(t, ids[:1], locked)
 		d.Halt(d.Machines)
-		allow()
+		d.Steer(nil)
 		d.Boot(d.Machines)
 		d.Healthy()
-		d.awaitJob(ids[5], "payroll")
-		left, _ = d.thinned()
-		require.Equal(t, []client.BackupID{ids[0], ids[1], ids[4], ids[5]}, left)
+		d.awaitJob(ids[last], "payroll")
+		left, locked = d.thinned()
+		require.Equal(t, ids[:2], locked)
+		require.Equal(t, []client.BackupID{ids[0], ids[1], ids[last-1], ids[last]}, left)
 	})
 }
 
