@@ -29,6 +29,14 @@ What is left to do is not stored. A new leader searches its sources, without the
 - **Strands are not worked out again.** Dumps that 0.7.0 kept by their time of day would otherwise expire at `upgrade finish`, with no delay and no preview.
 - **A redacted copy takes the home's identity,** and not the local original's. The two sites may be at different points, and a copy without files has no label left to read.
 
+## What a tester found
+
+A tester (a model) upgraded real clusters of 0.7.0, and found three faults in the time before a source is identified.
+
+- A dump that came just after `upgrade finish` began the new series with no predecessor, so one that was cut off passed unmarked. It now joins the stored series, and moves with it. Refusing it meanwhile would have let one unreadable key stop a job.
+- A site on old disks had the stored dumps unidentified and the adopted ones identified, and locked the first of those too. A stream now gets no lock by its series while an earlier one is in the other state.
+- The smaller of two dumps kept its false mark of having shrunk. That mark is now worked out again within its own job.
+
 ## What is left
 
 A job that keeps its name and its file, and is given another command, continues its series. The nodes never see the command.

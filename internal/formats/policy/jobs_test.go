@@ -41,6 +41,18 @@ func TestZ1_NoStreamExpiresWhileOneOfItsSeriesLacksItsJob(t *testing.T) {
 	require.Equal(t, []int{2, 4, 5}, kept(t, backups, rules("UTC")), "a damaged one may never be read")
 }
 
+func TestZ1_NoSeriesOfStreamsGetsALockWhileItsFirstMayBeInAnother(t *testing.T) {
+	monthly := locking(rules("UTC"), Monthly)
+	for _, storedFirst := range []bool{true, false} {
+		backups := edited(4, func(i int, b *Backup) { b.Series, b.Stream, b.Unidentified = uint32(1+i/2), true, i < 2 == storedFirst })
+		require.Equal(t, []int{0}, locked(t, backups, monthly))
+		for i := range backups {
+			backups[i].Unidentified = storedFirst
+		}
+		require.Equal(t, []int{0, 2}, locked(t, backups, monthly))
+	}
+}
+
 func TestR17_NothingExpiresOfAnUnidentifiedSeriesWithSeveralFilters(t *testing.T) {
 	backups := edited(4, func(_ int, b *Backup) { b.Series, b.Unidentified = 1, true })
 	require.Equal(t, []int{3}, kept(t, backups, rules("UTC")))

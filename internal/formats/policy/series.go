@@ -105,17 +105,31 @@ func (p *Planner) spareSeries(source string, backups []Backup, fates []Fate) {
 			}
 		}
 	}
+	settled := countSettled(backups)
 	for _, at := range groups(backups, func(b Backup) uint32 { return b.Series }) {
 		series := pick(backups, at)
 		for i, alone := range p.planTogether(source, series) {
 			fate := &fates[at[i]]
 			fate.spare(alone)
 			// A lock cannot be undone, and a name that is new each night would have every backup locked.
-			if len(series) > 1 {
+			if len(series) > 1 && (at[i] < settled || !series[i].Stream) {
 				fate.lock(alone.Locks...)
 			}
 		}
 	}
+}
+
+// countSettled returns how many backups come before the first stream that may continue an earlier one of another series.
+// That is so while only one of the two is identified, as at a site that has come back on old disks.
+func countSettled(backups []Backup) int {
+	isStream := func(b Backup) bool { return b.Stream && b.counts() }
+	first := slices.IndexFunc(backups, isStream)
+	for i, b := range backups {
+		if isStream(b) && b.Unidentified != backups[first].Unidentified {
+			return i
+		}
+	}
+	return len(backups)
 }
 
 // groups returns the places of the backups that have each tag but 0, or nothing if all have the same.

@@ -41,6 +41,12 @@ func Unidentified(r rsm.Reader, source string) (waiting []*Backup) {
 	return waiting
 }
 
+// AwaitsIdentity reports whether a series' last backup is yet to be identified, and can be.
+func AwaitsIdentity(r rsm.Reader, source string, series uint32) bool {
+	last := LastIn(r, OfSeries(source, series))
+	return last != nil && last.awaitsIdentity() && !last.Damaged && !KeyLost(r, last.ID())
+}
+
 // Line returns the line of a backup that has this identity and some filters.
 func (x *Identity) Line(filters policy.Omissions) policy.Line {
 	return policy.Line{Series: x.Series, SeriesRest: x.SeriesRest, Filters: filters}
@@ -57,8 +63,7 @@ func ToIdentify(id vault.BackupID, x *Identity) *Command {
 	return &Command{Id: id[:], Op: &Command_Identify{Identify: x}}
 }
 
-// identify leaves the backup's marks as they are. Its predecessor may have expired, and a comparison
-// with an older one would raise false alarms.
+// identify has the backup compared with no other. Its predecessor may have expired, and an older one would raise false alarms.
 func (m *machine) identify(id vault.BackupID, x *Identity) error {
 	if x.GetSeries() == 0 || !x.Identified {
 		return malformed("identity")
@@ -69,10 +74,30 @@ func (m *machine) identify(id vault.BackupID, x *Identity) error {
 	}
 	formerSeries := b.Series
 	b.SetIdentity(x)
+	if b.Series != formerSeries {
+		m.correctShrinkage(b)
+	}
 	m.putBackup(id, b)
 	m.reindex(b, formerSeries)
 	m.at.Emit(reorderEvent)
 	return nil
+}
+
+// correctShrinkage is for a dump that was marked as shrunk from another job's. Its own job's earlier ones are identified already.
+func (m *machine) correctShrinkage(b *Backup) {
+	if b.ShrunkFrom == nil {
+		return
+	}
+	if base := liveBackup(m, vault.BackupID(b.ShrunkFrom.Id)); !base.GetIdentified() || base.Series == b.Series {
+		return
+	}
+	own := OfSeries(b.Source, b.Series)
+	b.ShrunkFrom = nil
+	if last := committedBefore(m, own, b); last != nil {
+		if base := baselineAfter(m, last, own); b.hasShrunkFrom(base) {
+			b.ShrunkFrom = base
+		}
+	}
 }
 
 // reindex moves a backup's row in the series index, if it has one.

@@ -70,7 +70,7 @@ type Unstored struct {
 // Compare finds the candidate's line, and holds its tree against the earlier backups there (R17, R30). It comes before Commit.
 func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Surveyed) (err error) {
 	source, now := b.Upload.Source, c.Clock.Now()
-	b.identity = c.Keys.Identify(source, b.Manifest, now)
+	b.identity = c.identify(b, now)
 	b.filters = c.Keys.Filters(source, b.Manifest, now)
 	if b.Once || b.Manifest.Object != nil {
 		return nil
@@ -80,6 +80,13 @@ func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Survey
 		Deserted: b.Deserted, Incomplete: b.Incomplete,
 	})
 	return err
+}
+
+func (c *Committer) identify(b *Candidate, now time.Time) *catalog.Identity {
+	if b.Once {
+		return c.Keys.Identify(b.Upload.Source, b.Manifest, now)
+	}
+	return c.Keys.IdentifyNext(b.Upload.Source, b.Manifest, now)
 }
 
 // Describe returns what the record of a stored candidate says of its contents. It completes the manifest's root.

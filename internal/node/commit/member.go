@@ -93,7 +93,7 @@ func (m *member) Commit(ctx context.Context, root vault.Ref, refs refset.Set, ke
 	if err != nil {
 		return nil, err
 	}
-	b.identity = c.Keys.Identify(b.Upload.Source, b.Manifest, time.UnixMilli(date))
+	b.identity = c.identify(b, time.UnixMilli(date))
 	if b.compared.Series != b.identity.Series { // this node's clock is wrong by days
 		b.compared = catalog.Comparison{}
 	}

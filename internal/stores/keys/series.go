@@ -21,9 +21,32 @@ const shortTagBytes, tagBytes = 4, 16
 // Identify returns what a new backup's record is to say of its series and its job, at the cluster's format level.
 // The series is never 0. Its tags say nothing without the master secret.
 func (s *Service) Identify(source string, manifest *api.Manifest, now time.Time) *catalog.Identity {
+	return s.identifyAt(s.Peers.Map().Level(), source, manifest, now)
+}
+
+// IdentifyNext is Identify for a backup that is to be compared. While the stored dumps of its name await their jobs, it
+// joins them without its own. It would otherwise have no predecessor, and one that was cut off would pass unmarked.
+func (s *Service) IdentifyNext(source string, manifest *api.Manifest, now time.Time) *catalog.Identity {
+	x := s.Identify(source, manifest, now)
+	if !x.Identified || !hasJobInSeries(manifest) {
+		return x
+	}
+	stored := s.identifyAt(vault.GuardLevel, source, manifest, now)
+	state, release := s.Log.Snapshot()
+	defer release()
+	if catalog.AwaitsIdentity(state, source, stored.Series) {
+		return stored
+	}
+	return x
+}
+
+func hasJobInSeries(manifest *api.Manifest) bool {
+	return manifest.IsStream() && manifest.Labels[api.JobLabel] != ""
+}
+
+func (s *Service) identifyAt(level vault.Level, source string, manifest *api.Manifest, now time.Time) *catalog.Identity {
 	name := policy.SeriesName(manifest.Paths, now, startOf(manifest))
 	series, strand := s.seriesTag(source, name), uint32(0)
-	level := s.Peers.Map().Level()
 	if level < vault.GuardLevel || manifest.Object != nil {
 		return &catalog.Identity{Series: series}
 	}
@@ -52,7 +75,7 @@ func (s *Service) identity(source string, manifest *api.Manifest, now time.Time,
 	}
 	name := policy.SeriesName(manifest.Paths, now, startOf(manifest))
 	namesItsSeries := s.seriesTag(source, name) == series // a redaction may have taken paths out
-	if label != "" && manifest.IsStream() {
+	if hasJobInSeries(manifest) {
 		ofJob := append(binary.AppendUvarint([]byte("\x00job"), uint64(len(label))), label...)
 		x.Series = s.seriesTag(source, binary.BigEndian.AppendUint32(ofJob, series))
 		if strand != 0 {

@@ -158,6 +158,35 @@ func TestZ1_NoStoredDumpExpiresOrIsLockedWhileAKeyCannotBeRead(t *testing.T) {
 	})
 }
 
+func TestZ1_ADumpIsComparedWithTheStoredOnesBeforeTheyAreIdentified(t *testing.T) {
+	withDumps(t, vault.GuardLevel, func(t *testing.T, d dumps) {
+		sized := func(job string, size int) client.BackupID {
+			return d.save(client.Stream("dump.sql", bytes.NewReader(make([]byte, size))), job)
+		}
+		payroll := []client.BackupID{sized("payroll", 1000)}
+		sized("orders", 9000)
+		payroll = append(payroll, sized("payroll", 1000), sized("payroll", 400))
+		orders := sized("orders", 9000)
+		require.EqualValues(t, 9000, d.Describe("east", payroll[1]).ShrunkFrom)
+
+		d.BeforeProposals(func(p *nodetest.Proposal) {
+			var c catalog.Command
+			if p.Machine == rsm.Catalog && c.UnmarshalVT(p.Command[1:]) == nil && len(c.GetBatch().GetCommands()) > 0 && c.GetBatch().Commands[0].GetIdentify() != nil {
+				p.Lost = vault.Errorf(vault.Unavailable, "refused by the test")
+			}
+		})
+		d.finishUpgrade()
+		time.Sleep(nodetest.SettleTime)
+		cutOff := sized("orders", 100)
+		d.BeforeProposals(func(*nodetest.Proposal) {})
+		d.awaitJob(cutOff, "orders")
+		require.Equal(t, d.record(nodetest.West, orders).Line(), d.record(nodetest.West, cutOff).Line())
+		for id, from := range map[client.BackupID]uint64{cutOff: 9000, payroll[1]: 0, payroll[2]: 1000} {
+			require.Equal(t, from, d.Describe("west", id).ShrunkFrom, "only what has shrunk from its own job's backup is marked")
+		}
+	})
+}
+
 func TestZ1_ASiteOnDisksFromBeforeTheUpgradeReadsTheJobsAgain(t *testing.T) {
 	for _, at := range []vault.Site{nodetest.East, nodetest.West} {
 		t.Run(nodetest.SiteNames[at], func(t *testing.T) {
