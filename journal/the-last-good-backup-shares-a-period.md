@@ -22,6 +22,7 @@ The cut is the backup that the unusual one was compared with. Each line's last b
 
 - Sharing began at the alarm. A dump that runs an hour before the files' job is made after the cut and before the alarm, and may be encrypted too. It now begins at the cut.
 - With the unusual backup erased, the cut was taken to be the last backup of its series. Beside a quick job, that was the quick job's backup of the same night. It is now the last of its line.
+- When the cut itself had been erased, any backup before its date stood in. A drawn history showed that to be another job's encrypted one, after an attack of two nights. The cut's own line now decides.
 
 ## Costs
 

@@ -42,14 +42,17 @@ func alarmsAmong(backups []Backup) (alarms []alarm) {
 }
 
 // countUpToCut returns how many of the earlier backups are no later than the cut of an alarm that b has raised.
+// If the cut has gone, it may itself have been unusual, so the one before it in b's line stands in.
 func countUpToCut(earlier []Backup, b Backup) int {
-	switch {
-	case !b.ReplacedSince.IsZero():
-		return countUpTo(earlier, b.ReplacedSince)
-	case !b.Cut.IsZero():
-		return countUpTo(earlier, b.Cut)
+	cut := cmp.Or(b.ReplacedSince, b.Cut)
+	if cut.IsZero() {
+		return countUpToPredecessor(earlier, b)
 	}
-	return countUpToPredecessor(earlier, b)
+	count := countUpTo(earlier, cut)
+	if count > 0 && earlier[count-1].Created.Equal(cut) {
+		return count
+	}
+	return cmp.Or(countUpToLast(earlier[:count], func(other Backup) bool { return other.line().Same(b.line()) }), count)
 }
 
 // countUpTo prefers a backup of that very date, since wrong clocks may have given later ones earlier dates.

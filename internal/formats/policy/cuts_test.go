@@ -119,3 +119,11 @@ func TestZ4_TheCutSharesTheLockAlthoughTheUnusualBackupIsErased(t *testing.T) {
 	require.True(t, w.locked[ranAt(attack-1, fullJob)])
 	require.True(t, w.locked[ranAt(attack-1, dumpJob)])
 }
+
+func TestR30_ACutThatIsErasedGivesWayToTheBackupBeforeItInItsLine(t *testing.T) {
+	weekly := func(night int) Backup { return Backup{Created: ranAt(night, dumpJob), Series: 1} }
+	second := Backup{Created: ranAt(4, fullJob), Series: 2, Unusual: true, Cut: ranAt(2, fullJob)}
+	// The first unusual backup has been erased. The weekly job saved encrypted files just before it.
+	backups := []Backup{weekly(0), {Created: ranAt(1, fullJob), Series: 2}, weekly(2), second}
+	require.GreaterOrEqual(t, fatesOf(t, backups, rules("UTC"))[0].Age, AlarmWindow)
+}
