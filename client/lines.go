@@ -28,12 +28,15 @@ type Line struct {
 	placed   bool
 	// first and last are the places of its oldest and newest backups among those that were added.
 	first, last int
+	// resumed says that it has run again after another line of the same name, so that the name stands for two jobs.
+	resumed bool
 }
 
 // Lines groups one source's backups. The zero value is empty. It holds one Listing for each line.
 type Lines struct {
 	all      []*Line
 	bySeries map[uint32][]*Line
+	byName   map[string]*Line // of the last backup with that name
 	added    int
 }
 
@@ -53,6 +56,10 @@ func (ls *Lines) Add(l *Listing) *Line {
 		line = ls.begin(l)
 	} else {
 		line.Previous = line.Last.Created
+		line.resumed = line.resumed || ls.byName[l.Job] != nil && ls.byName[l.Job] != line
+	}
+	if l.Job != "" {
+		ls.byName[l.Job] = line
 	}
 	line.Last, line.Job, line.last = l, cmp.Or(l.Job, line.Job), ls.added
 	ls.added++
@@ -75,7 +82,7 @@ func (ls *Lines) begin(l *Listing) *Line {
 		line.Began, line.Previous = l.seriesBefore, l.seriesBefore
 	}
 	if ls.bySeries == nil {
-		ls.bySeries = map[uint32][]*Line{}
+		ls.bySeries, ls.byName = map[uint32][]*Line{}, map[string]*Line{}
 	}
 	ls.all, ls.bySeries[l.lineSeries()] = append(ls.all, line), append(siblings, line)
 	return line
@@ -134,14 +141,24 @@ func (line *Line) replaces(earlier *Line) bool {
 		return false
 	}
 	if line.Job != "" && earlier.Job != "" {
-		overlap, _ := line.overlap(earlier.Last)
-		return line.Job == earlier.Job && (overlap || earlier.isRecordedToOverlap(line.Last) || line.beganAfter(earlier))
+		return line.Job == earlier.Job && (line.beganAfter(earlier) || line.takesBack(earlier))
 	}
 	if !line.beganAfter(earlier) {
 		return false
 	}
 	overlap, known := line.overlap(earlier.Last)
 	return overlap || !known
+}
+
+// takesBack reports whether a line has run again after an edit of its job, which made the other line in one stretch.
+// Two lines that take turns are two jobs, even under one name.
+func (line *Line) takesBack(edit *Line) bool {
+	ranBetween := line.Previous.After(edit.Began) && line.Previous.Before(edit.Last.Created)
+	if edit.resumed || ranBetween || line.Began.After(edit.Began) {
+		return false
+	}
+	overlap, _ := edit.overlap(line.Last)
+	return overlap
 }
 
 // overlap reports whether a line's paths overlap those of a backup from before it began.

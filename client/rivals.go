@@ -34,7 +34,8 @@ func (ls *Lines) isJob(line *Line, now time.Time) bool {
 // mayOutlive reports whether a line that seems replaced may be a full job which has yet to run again. That is so if it has
 // run in turn with another job of the same paths: an edit of the quick job looks just like an edit of the full one.
 func (ls *Lines) mayOutlive(line, own *Line) bool {
-	if line.Job != "" && own.Job != "" || line.Previous.IsZero() || !line.Last.SameSeries(own.Last) || own.Last.hasAllOf(line.Last) {
+	namesTell := line.Job != "" && own.Job != "" && (line.Job != own.Job || !line.resumed)
+	if namesTell || line.Previous.IsZero() || !line.Last.SameSeries(own.Last) || own.Last.hasAllOf(line.Last) {
 		return false
 	}
 	return slices.ContainsFunc(ls.bySeries[line.Last.lineSeries()], func(other *Line) bool {

@@ -27,6 +27,7 @@ func TestWhichJobsAUserMayMeanInPlaceOfTheNewest(t *testing.T) {
 		{"the full one has run since", "a a-x a a-x a-y a a-y", []int{5, 3}, 5},
 		{"both have given way to a fuller one", "a-x a-xy a-x a-xy a", nil, 4},
 		{"names tell which was edited", "f=a q=a-x f=a q=a-x q=a-y", []int{2}, 2},
+		{"one name for both tells nothing", "n=a n=a-x n=a n=a-x n=a-y", []int{3, 2}, none},
 		{"the full one was edited", "f=a q=a-x f=a q=a-x f=a-y q=a-x", []int{4}, none},
 		{"a job that was retired long ago", "d d _ _ _ a", nil, 92},
 	} {

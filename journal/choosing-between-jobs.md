@@ -18,7 +18,7 @@ The first rule was: two backups, the last within 65 days, and no overlapping lin
 
 | History | The first rule | Now |
 | --- | --- | --- |
-| A named job is edited, and the edit is taken back | Both lines run for 65 days, and even `--job NAME` is refused. | One name and overlapping paths are one job. Two names are two jobs. |
+| A named job is edited, and the edit is taken back | Both lines run for 65 days, and even `--job NAME` is refused. | A line that ran in one stretch stops when an overlapping line of its name runs again. Two names are two jobs. |
 | Two named jobs have each run once | Neither runs, so `hold latest` takes one. | A name declares a job. |
 | A job beside a dump was edited yesterday | The old line has stopped, and the new one has one backup, so `recover` takes the dump. | A line that carries on from another counts at once. |
 | A full job and a quick one run in turn, and the quick one is edited | The new line replaces both until the full job runs again. | The full line stays a rival of any line that leaves out more. |
@@ -46,3 +46,4 @@ A record of 0.7.0 has its line, but no job, cut or overlaps. The client reads th
 - A copy from which 0.6.0 had redacted every named path passed for a second job of its top. `TestF7` caught it.
 - The client was taken to see the lines of 0.7.0's records. It does, but only from new nodes. Against real nodes of 0.7.0, `job: fullest` restored the quick backup. The client now takes a listing's omissions for its filters where the line is missing.
 - `--job PATH` printed no note, although a full job and a quick one both save that path. The note now names every job that the flags leave in.
+- One name and overlapping paths were first taken for one job, whatever the order. A tester (a model) gave a full job and a quick one the same name, and got the quick one's files with exit 0. Lines that take turns are now two jobs under any name.

@@ -202,30 +202,23 @@ func TestF6a_DumpsThatAreSavedInTurnAreKnownByTheirLastNight(t *testing.T) {
 	require.Equal(t, 2, result.Code, "a step that matches two dumps saved in turn fails, even if only one night is left")
 }
 
-func TestF240_ATrialOfNewPathsFailsNoRecoveryOfANamedJob(t *testing.T) {
+func TestF240_AfterAnErasedTrialOfNewPathsARecoveryAsksForTheJob(t *testing.T) {
 	t.Parallel()
 	c, root := e2e.StartCluster(t), folders(t, "a", "b")
-	trial := func(source string, flags ...string) (ids []string) {
-		for _, paths := range []string{"a", "a b", "a", "a b"} {
-			ids = append(ids, saveUnder(c, source, root, paths, flags...))
-		}
-		c.OK("erase", ids[1], "--yes")
-		return append(ids, saveUnder(c, source, root, "a b", flags...))
+	var ids []string
+	for _, paths := range []string{"a", "a b", "a", "a b"} {
+		ids = append(ids, saveUnder(c, "web", root, paths))
 	}
-	recovered := func(source string, flags ...string) string {
-		out, result := recoverStep(t, c, source, root+"/a", flags...)
-		require.Zero(t, result.Code, result.Stderr)
-		require.FileExists(t, out+"/b/b.txt")
-		return result.Stderr
-	}
-	trial("named", "--job", "files")
-	require.Contains(t, recovered("named"), "has also saved")
-
-	ids := trial("unnamed")
-	_, result := recoverStep(t, c, "unnamed", root+"/a")
+	c.OK("erase", ids[1], "--yes")
+	newest := saveUnder(c, "web", root, "a b")
+	_, result := recoverStep(t, c, "web", root+"/a")
 	require.Equal(t, 2, result.Code, "they may be two jobs, of which one is kept for a shorter time")
 	require.Contains(t, result.Stderr, ids[2])
-	recovered("unnamed", "--job", ids[4])
+	require.Contains(t, result.Stderr, newest)
+
+	out, result := recoverStep(t, c, "web", root+"/a", "--job", newest)
+	require.Zero(t, result.Code, result.Stderr)
+	require.FileExists(t, out+"/b/b.txt")
 }
 
 func TestF241_LatestRollsBackNoPathOfWhichAnotherJobHasMore(t *testing.T) {

@@ -1,6 +1,6 @@
 # F240: An erased trial of new paths failed a recovery
 
-Fixed for a job that has a name. Since 0.8.0, one without a name is refused again, on purpose.
+Fixed in 0.7.0. Since 0.8.0 such a recovery is refused again, on purpose.
 
 **Found by** a tester of the clients (a model), as a lead. Release 0.6.0 lacks it.
 
@@ -14,6 +14,6 @@ Fixed for a job that has a name. Since 0.8.0, one without a name is refused agai
 
 **Cost.** Two real jobs look the same if one runs several times between the other's runs, and is kept for less than the other's interval. They get the note, and exit 0.
 
-**Since 0.8.0.** That fix was a guess, and its cost was a wrong answer, so it is gone. If both lists of paths have one job's name, the later has [replaced the earlier](../choosing-between-jobs.md). Otherwise `recover` exits 2 with an ID for each, and `--job` settles it.
+**Since 0.8.0.** That fix was a guess, and its cost was a wrong answer, so it is gone. A, B, A, B is just what two jobs look like, so `recover` [exits 2](../choosing-between-jobs.md) with an ID for each. `--job` with one of those IDs settles it.
 
-**Test.** `TestF240_ATrialOfNewPathsFailsNoRecoveryOfANamedJob`.
+**Test.** `TestF240_AfterAnErasedTrialOfNewPathsARecoveryAsksForTheJob`.
