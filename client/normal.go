@@ -72,12 +72,14 @@ func (a alarms) cutOfAlarm(i int) int {
 	return a.lastBefore(i, func(b *Listing) bool { return b.SameLine(l) && !b.Created.After(l.Alarmed) }, madeBy(l.Alarmed))
 }
 
-// cutOf returns the place of the backup that one was compared with, or of the last before it if that has gone, or -1.
+// cutOf returns the place of the backup that one was compared with, or -1. If that has gone, it may have been
+// unusual itself, so the last of the line before it is taken.
 // A record below level 4 does not name it, so the last of its line that had read as much is taken.
 func (a alarms) cutOf(i int) int {
 	l := a.backups[i]
 	if date := cmp.Or(dateOf(l.place.GetComparedWith()), l.replacedSince); !date.IsZero() {
-		return a.lastBefore(i, func(b *Listing) bool { return b.Created.Equal(date) }, madeBy(date))
+		isCut := func(b *Listing) bool { return b.Created.Equal(date) }
+		return a.lastBefore(i, isCut, func(b *Listing) bool { return b.SameLine(l) && !b.Created.After(date) }, madeBy(date))
 	}
 	isAsFull := func(b *Listing) bool {
 		return b.SameSeries(l) && b.omits.Within(l.omits) && l.Created.Sub(b.Created) <= policy.AlarmWindow

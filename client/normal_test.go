@@ -40,6 +40,7 @@ func TestR30_TheLastNormalBackupComesNoLaterThanEveryCut(t *testing.T) {
 		{"the first of two alarms", "a a! a a!", 3, 0},
 		{"the unusual one has gone", "a a a!~ a", 3, 1},
 		{"the cut has gone", "a a~ a! a", 3, 0},
+		{"the first of two unusual ones has gone", "d a d a!~ a!", 2, 0},
 		{"nothing is left before it", "a~ a! a", 2, none},
 		{"the quick job saw it first", "a a-x a a-x a-x!", 2, 2},
 		{"the full job ran after the quick one's cut", "a a-x a a-x a a-x!", 4, 2},
