@@ -47,3 +47,4 @@ A record of 0.7.0 has its line, but no job, cut or overlaps. The client reads th
 - The client was taken to see the lines of 0.7.0's records. It does, but only from new nodes. Against real nodes of 0.7.0, `job: fullest` restored the quick backup. The client now takes a listing's omissions for its filters where the line is missing.
 - `--job PATH` printed no note, although a full job and a quick one both save that path. The note now names every job that the flags leave in.
 - One name and overlapping paths were first taken for one job, whatever the order. A tester (a model) gave a full job and a quick one the same name, and got the quick one's files with exit 0. Lines that take turns are now two jobs under any name.
+- If an alarm's cut had been erased, any backup before its date was taken. The erased one may have been the first unusual one, and another job may have saved the encrypted files before it. The property test of jobs drew that. The cut is now the job's own last backup before that date.

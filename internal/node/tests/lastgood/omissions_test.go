@@ -67,7 +67,9 @@ func requireLastNormal(c nodetest.TwoSites, good client.BackupID) {
 	normal, err := c.Client("east").Newest(c.Ctx, client.NewestOptions{Source: "ward", Normal: true, Job: good.String()})
 	require.NoError(c.T, err)
 	require.Equal(c.T, good, normal.ID)
-	require.GreaterOrEqual(c.T, expiringAt(c, nodetest.East, "ward")[good], policy.AlarmWindow)
+	if age, expires := expiringAt(c, nodetest.East, "ward")[good]; expires { // a job's last backup never does
+		require.GreaterOrEqual(c.T, age, policy.AlarmWindow)
+	}
 	unasked, err := c.Client("east").Resolve(c.Ctx, client.LastNormal, "ward")
 	if _, several := errors.AsType[*client.JobsError](err); several {
 		require.ErrorContains(c.T, err, good.String())
