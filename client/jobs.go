@@ -109,11 +109,53 @@ func (c *Client) Jobs(ctx context.Context) (_ []*Job, failure error) {
 	return append([]*Job{}, list.GetJobs()...), err
 }
 
-// RemovedJobs returns the names of the jobs that have been removed, in order.
-func (c *Client) RemovedJobs(ctx context.Context) (_ []string, failure error) {
+// RetireJob says that a job which no agent runs has been stopped on purpose, so that the report no longer expects it.
+// It takes the job's newest backup, and returns that. The job is expected again once it makes another.
+func (c *Client) RetireJob(ctx context.Context, newest BackupID) (_ *Listing, failure error) {
+	defer giveKind(&failure)
+	given, err := c.Describe(ctx, newest)
+	if err != nil {
+		return nil, err
+	}
+	if c.cluster.Map().Level() < vault.LineLevel { // earlier releases do not know the field
+		return nil, vault.Errorf(Unavailable, `to retire a job needs "lockvault upgrade finish"`)
+	}
+	last := given
+	for l, err := range c.List(ctx, given.Source) {
+		if err != nil {
+			return nil, err
+		} else if l.SameLine(given) {
+			last = l
+		}
+	}
+	if last.ID != newest {
+		return nil, vault.Errorf(Invalid, "that job has made a later backup, %s: give that one, if the job has stopped", last.ID)
+	}
+	return given, c.changeJob(ctx, &api.JobChange{Retire: newest[:]})
+}
+
+// EndedJobs are those that are meant to run no more.
+type EndedJobs struct {
+	// Removed has the date on which each central job was removed. That is zero if it was below format level 4.
+	Removed map[string]time.Time
+	// Retired has the backups that RetireJob was given within RunningWindow.
+	Retired map[BackupID]bool
+}
+
+// EndedJobs returns the jobs that have been removed or retired.
+func (c *Client) EndedJobs(ctx context.Context) (_ EndedJobs, failure error) {
 	defer giveKind(&failure)
 	list, err := c.listJobs(ctx)
-	return list.GetRemoved(), err
+	ended := EndedJobs{map[string]time.Time{}, map[BackupID]bool{}}
+	for name, date := range list.GetRemoved() {
+		ended.Removed[name] = dateOf(date)
+	}
+	for _, id := range list.GetRetired() {
+		if len(id) == len(BackupID{}) {
+			ended.Retired[BackupID(id)] = true
+		}
+	}
+	return ended, err
 }
 
 func (c *Client) listJobs(ctx context.Context) (*api.JobList, error) {

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // RunningWindow is how long a line still counts as running after its last backup. It covers a monthly job.
-const RunningWindow = 65 * 24 * time.Hour
+const RunningWindow = api.RunningWindow
 
 // Line is a source's backups of the same paths and the same filters, which the manual calls a job.
 //
@@ -122,6 +123,9 @@ func (ls *Lines) Running(now time.Time) []*Line {
 func (line *Line) repeats(now time.Time) bool {
 	return !line.Previous.IsZero() && line.isRecent(now)
 }
+
+// RepeatedAfter reports whether a line has had two backups after a date, the last of them at format level 4.
+func (line *Line) RepeatedAfter(date time.Time) bool { return line.placed && line.Previous.After(date) }
 
 func (line *Line) isRecent(now time.Time) bool { return now.Sub(line.Last.Created) <= RunningWindow }
 

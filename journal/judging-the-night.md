@@ -18,7 +18,7 @@ credits each backup to its source and its job. `verdict.go` turns those facts in
 | A job's hours outlast the window | Judging by the run before shows a stale green. Calling it missed is early. | `waiting`, which is grey, until the run closes or fails. |
 | A new job's first run | The schedule owes none that had opened before the job was set. A run that was killed three times would then show nothing (M4). | A failure in the window makes the run owed. So an agent's word can make a verdict worse, and never better. |
 | A job from cron | Silent for twice its last interval finds a nightly dump only on its second bad night. A tighter factor flags every job with a random delay. | Twice the interval. With set hours, a job that ran in the window before, at most 36 hours after its previous run, is owed in this one too. |
-| A removed central job | Its line looks like a cron job that has stopped, on every machine, for 65 days. A flag in each record would need new agents. | The nodes list the names of removed jobs. A line with such a name is over, if its source has an agent. |
+| A removed central job | Its line looks like a cron job that has stopped, on every machine, for 65 days. A flag in each record would need new agents. | The nodes list the names of removed jobs. A line with such a name is over, if its source has an agent and it has not run twice since the job left it. The name alone hid a failing cron job of that name. |
 | Backups from below level 4 | Trusting the agents, as before, is the bug. Guessing the job from the series is what this release deletes. | `unknown`, with a note that names `upgrade finish`. A job that failed in the window and still fails is `missed`, or it would hide among the whole fleet. |
 | A job with `every` | Wanting a listed backup in each part would blame a policy that thins them. | A part is skipped if it lies between a backup and the one before it, whose date the record keeps. |
 | A site that has restarted alone | It could serve its own copy of the jobs, but may be on old disks. | `unknown`. |
@@ -35,7 +35,8 @@ credits each backup to its source and its job. `verdict.go` turns those facts in
 
 ## What it cannot tell
 
-A cron job that was stopped on purpose looks like a broken one. It is reported for 65 days, unless a backup with other excludes ends its line.
+A cron job that was stopped on purpose looks like a broken one. So does a dump that has been given a `--job` name, or handed to a central job: it cannot be told from a second database under one file name (Z1).
+It was reported for 65 days with no way out, so `job retire` now lets an administrator say so. That names the job's last backup. A name or a date would also have silenced the source's other unnamed jobs, or this one after it had been started again.
 
 ## Cost
 

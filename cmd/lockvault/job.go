@@ -31,6 +31,7 @@ func (a *app) jobCommand() *cobra.Command {
 		func(ctx context.Context, c *client.Client, args []string) error {
 			return a.jobsAfter(ctx, c, c.RemoveJob(ctx, args[0]))
 		})
+	add("retire BACKUP", "Have the report no longer expect a job from cron, given its newest backup", "retire 5f3a9c01", 1, a.retireJob)
 	add("list", "List the jobs", "list", 0, a.listJobs)
 	add("run SOURCE", "Have a machine, or all that match a pattern, run their jobs now", "run 'db-*'", 1, a.runJobs)
 	add("status", "Show what each machine's agent last said", "status --source 'laptop-*'", 0,
@@ -67,6 +68,22 @@ func (a *app) noteOldAgents(ctx context.Context, c *client.Client, job *client.J
 		a.note(`job %s does not run on %s, such as %s, until you upgrade: "every" and "days" need an agent of 0.8.0`,
 			human.Name(job.Name), human.Count(len(machines), "machine"), human.Name(machines[0].Source))
 	}
+}
+
+func (a *app) retireJob(ctx context.Context, c *client.Client, args []string) error {
+	id, err := c.Resolve(ctx, args[0], "")
+	if err != nil {
+		return err
+	}
+	last, err := c.RetireJob(ctx, id)
+	if err != nil {
+		return err
+	}
+	a.printDone(map[string]string{"source": last.Source, "job": last.Job, "backup": id.String()}, func(w io.Writer) {
+		human.Printf(w, "The job of %s that made backup %s is retired until it makes another. Its backups stay. "+
+			"The report still expects every central job.\n", human.Name(last.Source), id)
+	})
+	return nil
 }
 
 // jobsAfter lists the jobs, unless a change to them has failed.

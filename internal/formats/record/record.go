@@ -45,6 +45,10 @@ const (
 	JobRun Kind = 51
 	// RunRequest has a pattern of sources, the byte 0 and a number (1) as its key, and an api.RunRequest as its value.
 	RunRequest Kind = 110
+	// RetiredJob has the ID of a job's last backup as its key, and a date in Unix milliseconds (8, big-endian) as its value.
+	RetiredJob Kind = 100
+	// JobRemoval has a job's name as its key, and the date of its last removal as such a value.
+	JobRemoval Kind = 101
 	// Officer has a name that has had the compliance role as its key, and the byte 1 as its value. It is never removed.
 	Officer Kind = 60
 )

@@ -127,7 +127,7 @@ func (s *service) jobsInForce(state rsm.Reader) []*api.Job {
 func (s *service) list(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.JobList, error) {
 	list := new(api.JobList)
 	err := s.Store.Read(ctx, func(state rsm.Reader) error {
-		list.Jobs, list.Removed = s.jobsInForce(state), records.Removed(state, record.Job)
+		list.Jobs, list.Removed, list.Retired = s.jobsInForce(state), removedIn(state), s.retiredIn(state)
 		return nil
 	})
 	return list, err
@@ -138,6 +138,8 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 	switch {
 	case err != nil:
 		return nil, err
+	case change.Retire != nil:
+		return new(api.JobChanged), s.retire(ctx, from, request, change)
 	case change.Set == nil && change.Remove == "":
 		return s.askToRun(ctx, from, request, change)
 	case change.Alone:
@@ -163,8 +165,7 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 		event := &catalog.Event{Action: "job", By: from.Name, Detail: fmt.Sprintf("%q: removed", name)}
 		request.Events = []*catalog.Event{event}
 		if job == nil {
-			tx.Put(record.Job, []byte(name), nil)
-			return nil
+			return s.remove(ctx, tx, name)
 		}
 		event.Detail, err = s.set(ctx, from, tx, job)
 		return err

@@ -15,7 +15,7 @@ func (*hospital) Jobs(context.Context) ([]*client.Job, error) {
 	return []*client.Job{{Name: "wards", Sources: []string{"ward-*"}, Window: "20:00-06:00"}}, nil
 }
 
-func (*hospital) RemovedJobs(context.Context) ([]string, error) { return nil, nil }
+func (*hospital) EndedJobs(context.Context) (client.EndedJobs, error) { return client.EndedJobs{}, nil }
 
 func (*hospital) BucketSources(context.Context) (map[string]time.Time, error) {
 	return map[string]time.Time{}, nil

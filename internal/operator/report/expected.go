@@ -19,11 +19,10 @@ const longestRest = 8 * 24 * time.Hour
 
 // plan is what the cluster says of its jobs and their agents.
 type plan struct {
-	jobs []*client.Job
-	// centralNames has the name of each job that the cluster has, or has had.
-	centralNames map[string]bool
-	machines     map[string]*client.Machine
-	zone         *time.Location
+	jobs     []*client.Job
+	ended    client.EndedJobs
+	machines map[string]*client.Machine
+	zone     *time.Location
 	// schedules spares working out the same one for each machine of a fleet.
 	schedules map[scheduleKey]*schedule
 }
@@ -41,15 +40,11 @@ type scheduleKey struct {
 // readPlan asks for the jobs, the agents and the buckets. The report stands without them, as it must while a site is alone.
 func (t *tally) readPlan(ctx context.Context, cluster Cluster) {
 	jobs, err := cluster.Jobs(ctx)
-	var removed []string
 	if err == nil {
-		removed, err = cluster.RemovedJobs(ctx)
+		t.ended, err = cluster.EndedJobs(ctx)
 	}
 	if t.jobsUnknown = t.lacks("The jobs cannot be listed, so no source is known to be saved whole", err); !t.jobsUnknown {
 		t.jobs = jobs
-	}
-	for _, name := range removed {
-		t.centralNames[name] = true
 	}
 	machines, err := cluster.Machines(ctx)
 	t.agentsUnknown = t.lacks("The agents cannot be listed, so the causes of misses are not known", err)
@@ -77,7 +72,6 @@ func (t *tally) lacks(what string, err error) bool {
 // Under a shared credential, nothing else tells of a source that has never been saved.
 func (t *tally) expectNamed() {
 	for _, job := range t.jobs {
-		t.centralNames[job.Name] = true
 		for _, pattern := range job.Sources {
 			if vault.OneSource(pattern) {
 				t.source(pattern)
@@ -217,8 +211,11 @@ func (c *circumstances) scheduleIn(zone *time.Location, job *client.Job, source 
 func (t *tally) ownJobs(h *history) (own []ownJob) {
 	running := h.allLines.Running(t.Made)
 	for i, line := range running {
-		formerlyCentral := t.centralNames[line.Job] && h.agent != nil
-		if h.centralJob(line.Job) != nil || formerlyCentral || h.stoodIn(line, running[i+1:]) {
+		if h.centralJob(line.Job) != nil || t.ended.Retired[line.Last.ID] || h.stoodIn(line, running[i+1:]) {
+			continue
+		}
+		wasCentral := t.mayHaveBeenCentral(line)
+		if wasCentral && h.agent != nil {
 			continue
 		}
 		job := *t.lines[line]
@@ -227,11 +224,21 @@ func (t *tally) ownJobs(h *history) (own []ownJob) {
 		case line.Last.JobUnknown:
 			job.mayBeRemoved = h.agent != nil || t.agentsUnknown
 		case line.Job != "":
-			job.mayBeRemoved = t.jobsUnknown || t.centralNames[line.Job] && t.agentsUnknown
+			job.mayBeRemoved = t.jobsUnknown || wasCentral && t.agentsUnknown
 		}
 		own = append(own, job)
 	}
 	return own
+}
+
+// mayHaveBeenCentral reports whether a line has the name of a central job that no longer covers its source, and has stopped with that.
+// One that has gone on since is run by something else, such as cron.
+func (p *plan) mayHaveBeenCentral(line *client.Line) bool {
+	until, isCentral := p.ended.Removed[line.Job]
+	if at := slices.IndexFunc(p.jobs, func(job *client.Job) bool { return job.Name == line.Job }); at >= 0 {
+		until, isCentral = jobfile.Until(p.jobs[at], line.Last.Source), true
+	}
+	return isCentral && !line.RepeatedAfter(until)
 }
 
 // stoodIn reports whether a line has no name, and a central job has saved some of its paths since its last backup.

@@ -34,7 +34,7 @@ type Cluster interface {
 	SourceHolds(context.Context) ([]client.Hold, error)
 	Approvals(context.Context) ([]client.Approval, error)
 	Jobs(context.Context) ([]*client.Job, error)
-	RemovedJobs(context.Context) ([]string, error)
+	EndedJobs(context.Context) (client.EndedJobs, error)
 	BucketSources(context.Context) (map[string]time.Time, error)
 	Machines(context.Context) ([]*client.Machine, error)
 	LapsedSources(context.Context) (map[string]time.Time, error)

@@ -282,8 +282,15 @@ func (f *fake) Unshared(context.Context, string) (*client.Unshared, error) {
 	return &f.unshared, nil
 }
 
-func (f *fake) Jobs(context.Context) ([]*client.Job, error)   { return f.jobs, f.jobsErr }
-func (f *fake) RemovedJobs(context.Context) ([]string, error) { return f.removed, f.jobsErr }
+func (f *fake) Jobs(context.Context) ([]*client.Job, error) { return f.jobs, f.jobsErr }
+
+func (f *fake) EndedJobs(context.Context) (client.EndedJobs, error) {
+	ended := client.EndedJobs{Removed: map[string]time.Time{}}
+	for _, name := range f.removed {
+		ended.Removed[name] = time.Time{}
+	}
+	return ended, f.jobsErr
+}
 
 func (f *fake) BucketSources(context.Context) (map[string]time.Time, error) { return f.buckets, nil }
 

@@ -41,7 +41,7 @@ type history struct {
 func newTally(now time.Time, window Period) *tally {
 	t := &tally{sources: map[string]*history{}, lines: map[*client.Line]*ownJob{}}
 	t.plan = plan{
-		zone: now.Location(), centralNames: map[string]bool{}, machines: map[string]*client.Machine{}, schedules: map[scheduleKey]*schedule{},
+		zone: now.Location(), machines: map[string]*client.Machine{}, schedules: map[scheduleKey]*schedule{},
 	}
 	from, to := window.bounds(now)
 	t.Made, t.Window.From, t.Window.To, t.Unread = now.UTC(), from.UTC(), to.UTC(), []string{}

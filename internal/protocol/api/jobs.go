@@ -57,6 +57,9 @@ func (s *JobState) SavedNothing() bool {
 	return s.GetEnded() != 0 && s.Cause != "" && s.Cause != CauseIncomplete && s.Cause != CauseParked
 }
 
+// RunningWindow is how long a job is still expected after its last backup. It covers a monthly one.
+const RunningWindow = 65 * 24 * time.Hour
+
 // NeedsNewAgent reports whether an agent of release 0.7.0 would run the job at the wrong times.
 func (j *Job) NeedsNewAgent() bool { return j.Every != "" || len(j.Days) > 0 }
 

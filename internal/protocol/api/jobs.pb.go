@@ -393,7 +393,7 @@ func (x *RunRequest) GetOrder() uint64 {
 	return 0
 }
 
-// JobChange has exactly one of its three actions.
+// JobChange has exactly one of its four actions.
 type JobChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Set   *Job                   `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
@@ -403,7 +403,9 @@ type JobChange struct {
 	Run    string  `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	Ticket *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Level 4: the site that gave the ticket takes the request for a run by itself.
-	Alone         bool `protobuf:"varint,1400,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,1400,opt,name=alone,proto3" json:"alone,omitempty"`
+	// Level 4: the ID of the last backup of a job that no agent runs, and that is meant to run no more.
+	Retire        []byte `protobuf:"bytes,1300,opt,name=retire,proto3" json:"retire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +475,13 @@ func (x *JobChange) GetAlone() bool {
 	return false
 }
 
+func (x *JobChange) GetRetire() []byte {
+	if x != nil {
+		return x.Retire
+	}
+	return nil
+}
+
 type JobChanged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From level 4, the request for a run.
@@ -521,8 +530,10 @@ func (x *JobChanged) GetRun() *RunRequest {
 type JobList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// The names of the jobs that have been removed.
-	Removed       []string `protobuf:"bytes,1400,rep,name=removed,proto3" json:"removed,omitempty"`
+	// The jobs that have been removed, each with the date of that in Unix milliseconds. It is 0 for a removal below level 4.
+	Removed map[string]int64 `protobuf:"bytes,1300,rep,name=removed,proto3" json:"removed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The backups with which a job was retired lately.
+	Retired       [][]byte `protobuf:"bytes,1301,rep,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,9 +575,16 @@ func (x *JobList) GetJobs() []*Job {
 	return nil
 }
 
-func (x *JobList) GetRemoved() []string {
+func (x *JobList) GetRemoved() map[string]int64 {
 	if x != nil {
 		return x.Removed
+	}
+	return nil
+}
+
+func (x *JobList) GetRetired() [][]byte {
+	if x != nil {
+		return x.Retired
 	}
 	return nil
 }
@@ -1176,22 +1194,29 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\asources\x18\x02 \x01(\tR\asources\x12\x12\n" +
 	"\x04made\x18\x03 \x01(\x03R\x04made\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x14\n" +
-	"\x05order\x18\x05 \x01(\x04R\x05order\"\xa2\x01\n" +
+	"\x05order\x18\x05 \x01(\x04R\x05order\"\xbb\x01\n" +
 	"\tJobChange\x12$\n" +
 	"\x03set\x18\x01 \x01(\v2\x12.lockvault.api.JobR\x03set\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\x15\n" +
 	"\x05alone\x18\xf8\n" +
-	" \x01(\bR\x05alone\":\n" +
+	" \x01(\bR\x05alone\x12\x17\n" +
+	"\x06retire\x18\x94\n" +
+	" \x01(\fR\x06retire\":\n" +
 	"\n" +
 	"JobChanged\x12,\n" +
 	"\x03run\x18\xf8\n" +
-	" \x01(\v2\x19.lockvault.api.RunRequestR\x03run\"L\n" +
+	" \x01(\v2\x19.lockvault.api.RunRequestR\x03run\"\xc8\x01\n" +
 	"\aJobList\x12&\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12\x19\n" +
-	"\aremoved\x18\xf8\n" +
-	" \x03(\tR\aremoved\"\xb5\x02\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12>\n" +
+	"\aremoved\x18\x94\n" +
+	" \x03(\v2#.lockvault.api.JobList.RemovedEntryR\aremoved\x12\x19\n" +
+	"\aretired\x18\x95\n" +
+	" \x03(\fR\aretired\x1a:\n" +
+	"\fRemovedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb5\x02\n" +
 	"\bJobState\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\bR\arunning\x12\x1d\n" +
@@ -1259,7 +1284,7 @@ func file_internal_protocol_api_jobs_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_jobs_proto_rawDescData
 }
 
-var file_internal_protocol_api_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_api_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_api_jobs_proto_goTypes = []any{
 	(*Job)(nil),             // 0: lockvault.api.Job
 	(*JobPeriod)(nil),       // 1: lockvault.api.JobPeriod
@@ -1274,25 +1299,27 @@ var file_internal_protocol_api_jobs_proto_goTypes = []any{
 	(*Orders)(nil),          // 10: lockvault.api.Orders
 	(*MachinesRequest)(nil), // 11: lockvault.api.MachinesRequest
 	(*Machines)(nil),        // 12: lockvault.api.Machines
-	(*Ticket)(nil),          // 13: lockvault.api.Ticket
+	nil,                     // 13: lockvault.api.JobList.RemovedEntry
+	(*Ticket)(nil),          // 14: lockvault.api.Ticket
 }
 var file_internal_protocol_api_jobs_proto_depIdxs = []int32{
 	1,  // 0: lockvault.api.Job.periods:type_name -> lockvault.api.JobPeriod
 	0,  // 1: lockvault.api.JobChange.set:type_name -> lockvault.api.Job
-	13, // 2: lockvault.api.JobChange.ticket:type_name -> lockvault.api.Ticket
+	14, // 2: lockvault.api.JobChange.ticket:type_name -> lockvault.api.Ticket
 	2,  // 3: lockvault.api.JobChanged.run:type_name -> lockvault.api.RunRequest
 	0,  // 4: lockvault.api.JobList.jobs:type_name -> lockvault.api.Job
-	7,  // 5: lockvault.api.JobState.spells:type_name -> lockvault.api.FailureSpell
-	6,  // 6: lockvault.api.Machine.jobs:type_name -> lockvault.api.JobState
-	9,  // 7: lockvault.api.Machine.delivery:type_name -> lockvault.api.Delivery
-	0,  // 8: lockvault.api.Orders.jobs:type_name -> lockvault.api.Job
-	6,  // 9: lockvault.api.Orders.forgotten:type_name -> lockvault.api.JobState
-	8,  // 10: lockvault.api.Machines.machines:type_name -> lockvault.api.Machine
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 5: lockvault.api.JobList.removed:type_name -> lockvault.api.JobList.RemovedEntry
+	7,  // 6: lockvault.api.JobState.spells:type_name -> lockvault.api.FailureSpell
+	6,  // 7: lockvault.api.Machine.jobs:type_name -> lockvault.api.JobState
+	9,  // 8: lockvault.api.Machine.delivery:type_name -> lockvault.api.Delivery
+	0,  // 9: lockvault.api.Orders.jobs:type_name -> lockvault.api.Job
+	6,  // 10: lockvault.api.Orders.forgotten:type_name -> lockvault.api.JobState
+	8,  // 11: lockvault.api.Machines.machines:type_name -> lockvault.api.Machine
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_jobs_proto_init() }
@@ -1308,7 +1335,7 @@ func file_internal_protocol_api_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_jobs_proto_rawDesc), len(file_internal_protocol_api_jobs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,18 @@ func Since(job *api.Job, source string) (since time.Time) {
 	return since
 }
 
+// Until returns the last date on which a job may have covered a source that it does not cover now.
+// It is zero if the job has not covered it since the cluster reached level 4.
+func Until(job *api.Job, source string) time.Time {
+	if all := stretchesOf(job, source); len(all) > 0 {
+		return all[len(all)-1].until
+	}
+	if oldest := periodsOf(job)[0].Since; oldest != 0 {
+		return time.UnixMilli(oldest)
+	}
+	return time.Time{}
+}
+
 // ScheduleAt returns the schedule that a job had for a source on a date, and when it had got that.
 // If it did not cover the source then, that is its present one, and the date is zero.
 func ScheduleAt(job *api.Job, source string, date time.Time) (_ Schedule, since time.Time) {

@@ -16,8 +16,8 @@ var pullSpareCall = wire.NewMethod[PullRequest, PullReply]("records.pull-spare",
 // OpenSpare opens that copy. It follows the node's own log, and takes nothing below level 3.
 func OpenSpare(config ReplicaConfig, level func() vault.Level) (*Replica, error) {
 	kinds := func(kind record.Kind) bool {
-		asksForRun := kind == record.JobRun || kind == record.RunRequest // those are many, and protect nothing
-		return level() >= vault.GuardLevel && !kind.OnNodes() && !asksForRun
+		protectsNothing := kind == record.JobRun || kind == record.RunRequest || kind == record.RetiredJob // and those are many
+		return level() >= vault.GuardLevel && !kind.OnNodes() && !protectsNothing
 	}
 	return open(config, scope{kinds, "spare-records", pullSpareCall})
 }

@@ -92,9 +92,10 @@ func TestTheClusterDatesAJobAndRemembersItsRemoval(t *testing.T) {
 		require.WithinDuration(t, set, jobfile.Since(job, "db"), 5*time.Second)
 		require.Empty(t, job.Officer)
 		require.NoError(t, admin.RemoveJob(c.Ctx, job.Name))
-		removed, err := admin.RemovedJobs(c.Ctx)
+		ended, err := admin.EndedJobs(c.Ctx)
 		require.NoError(t, err)
-		require.Equal(t, []string{job.Name}, removed)
+		require.Len(t, ended.Removed, 1)
+		require.WithinDuration(t, time.Now(), ended.Removed[job.Name], 5*time.Second)
 	})
 }
 
