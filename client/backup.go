@@ -117,10 +117,10 @@ type BackupOptions struct {
 	// times for other bytes. Turn it on when a share is too large to read each night.
 	// See journal/bugs/N13-unproved-files-were-not-read.md.
 	TrustShareTimes bool
-	// TrustRestarts takes a file on ext4 as unchanged across a restart, if the volume was unmounted cleanly and shows no edit.
-	// It does the same for a file on btrfs that has no checksums.
-	// It gains reading a thirtieth of the files after a restart, and not all. It is off, since a write to the unmounted disk
-	// leaves no trace. Turn it on where nothing else can reach the disk. See journal/bugs/I8-unchanged-without-proof.md.
+	// TrustRestarts takes a file on a local disk as unchanged across a restart if its size, times and inode are.
+	// It gains reading a thirtieth of the files each time, and not all after a restart. It is off, since a crash can keep
+	// a write and lose its times, and a write to an unmounted disk sets none. Turn it on where reading everything after
+	// a restart takes too long. See journal/trusting-restarts.md.
 	TrustRestarts bool
 	// TrustSyncs takes files that are written while a Snapshot of btrfs is taken as they would be after a power cut, and not as torn.
 	// It gains a complete backup of a running database. It is off, since files that are written without a sync may then disagree.

@@ -1,5 +1,7 @@
 # Proving that a restart was orderly
 
+0.8.0 [removed the proof for ext4](trusting-restarts.md). This page describes it as it was.
+
 0.5.0 read every file after each restart, since a crash can keep a write and lose its times. A laptop that is shut down each evening was read whole each day.
 
 btrfs needs no proof of a clean stop: it [lists the files that were written](snapshots.md). A live backup first has the file system commit, so that the

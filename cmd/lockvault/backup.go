@@ -323,5 +323,5 @@ func (a *app) previewBackup(ctx context.Context, input client.Input, filter clie
 }
 
 func trustRestartsFlag(command *cobra.Command, into *bool) {
-	command.Flags().BoolVar(into, "trust-restarts", false, "after a clean restart, trust that nothing wrote to an ext4 or btrfs disk while it was unmounted")
+	command.Flags().BoolVar(into, "trust-restarts", false, "trust file times across a restart, and read a thirtieth of the unchanged files each time")
 }

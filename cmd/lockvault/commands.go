@@ -5,12 +5,12 @@ import "github.com/spf13/cobra"
 // commands lists the top-level commands under their headings in the help.
 func (a *app) commands() []commandGroup {
 	return []commandGroup{
-		{"Backing up and restoring:", append([]*cobra.Command{
+		{"Backing up and restoring:", []*cobra.Command{
 			a.backupCommand(),
 			a.listCommand(),
 			a.restoreCommand(),
 			a.recoverCommand(),
-		}, a.systemCommands()...)},
+		}},
 		{"Looking inside backups:", []*cobra.Command{
 			a.catCommand(),
 			a.diffCommand(),

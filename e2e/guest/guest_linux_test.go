@@ -20,9 +20,7 @@ mkfs.ext4 -q -O ^64bit -d "$LOCKVAULT_GUEST" $dir/disk.img
 root=$dir/root; mkdir $root; mount -o loop $dir/disk.img $root; trap 'umount $root' EXIT
 AS_GO_TEST_BUILDS=1 VERSION=1 ../../packaging/build-deb $root
 install -D $LOCKVAULT_CONFIG $root/etc/lockvault/client.json
-chroot $root sh -c 'dpkg -i /lockvault_*.deb' # for the initramfs, which QEMU loads from outside
 cp $root/initrd.img $dir
-chroot $root dpkg --no-triggers --purge lockvault
 cp testdata/steps $root
 echo '/dev/vda / ext4 defaults 0 1' >$root/etc/fstab`
 
@@ -52,7 +50,7 @@ func newGuest(t *testing.T) guest {
 	return g
 }
 
-func TestR28_ThePackageProvesRestartsAndLVMSnapshotsAreRemoved(t *testing.T) {
+func TestR28_RestartsAreTrustedOnlyOnRequestAndLVMSnapshotsAreRemoved(t *testing.T) {
 	g := newGuest(t)
 	for _, step := range []string{"install", "idle", "after-restart", "crash", "idle", "after-crash"} {
 		console := g.Shell("step=" + step + "; " + boot)

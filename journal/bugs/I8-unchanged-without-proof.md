@@ -9,7 +9,7 @@ A backup whose searches for moved files never came to rest exited 0 ([C80](C80-f
 
 **Cause.** Both were trades for speed or quiet, and had been listed as limits.
 
-**Fix.** ext4's proof of a clean restart is used only with `--trust-restarts`. btrfs keeps its own: its checksums make such a write an error to read, and not new content. Files without checksums are the exception ([F143](F143-btrfs-file-without-checksums.md)).
+**Fix.** ext4's proof of a clean restart is used only with `--trust-restarts`, and 0.8.0 [removed it](../trusting-restarts.md). btrfs keeps its own: its checksums make such a write an error to read, and not new content. Files without checksums are the exception ([F143](F143-btrfs-file-without-checksums.md)).
 
 If some folder changes during each of the eight searches, those that changed during the last are named, with exit 7. Only the search itself counts, and not the look at every folder's time before it.
 That look takes seconds on a large tree, so one busy cache could have made each backup incomplete.

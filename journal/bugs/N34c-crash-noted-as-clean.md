@@ -1,5 +1,7 @@
 # N34c: A mount that ended in a crash was noted as clean
 
+0.8.0 [removed these notes](../trusting-restarts.md), and their tests.
+
 Fixed before any release. A mount is noted only if the same boot saw it running, on the volume that is backed up.
 
 **How it showed.** The emulated machine crashed during a `--snapshot` backup on LVM, restarted twice, and then read 0 of its 90 files.

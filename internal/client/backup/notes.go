@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
@@ -245,5 +244,4 @@ func (r *run) finishReview(manifest *api.Manifest) {
 	if r.Cluster.Map().Level() >= vault.GuardLevel {
 		manifest.Coverage.Switches, manifest.Coverage.MountsOf = r.review.Switches(manifest.Coverage), r.mountsOf
 	}
-	r.review.Keep(r.Cache, time.Unix(0, manifest.ScanStarted))
 }

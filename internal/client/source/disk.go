@@ -71,7 +71,7 @@ type Disk struct {
 	// It gains reading a thirtieth of a share. It is off, since a server can show the same times for other bytes.
 	// Turn it on when a share is too large to read each night. See journal/bugs/N13-unproved-files-were-not-read.md.
 	TrustShareTimes bool
-	// TrustRestarts, if set before the walk, lets a file on ext4 count as unchanged across clean unmounts.
+	// TrustRestarts, if set before the walk, lets a file count as unchanged across a restart by its stamps alone.
 	// See client.BackupOptions for why it is off.
 	TrustRestarts bool
 

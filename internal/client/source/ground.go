@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -28,7 +27,6 @@ const maxGrounds = 2048
 type grounds struct {
 	earlier map[uint32]uint32 // identities by the checksum of their paths
 	since   time.Time         // when the earlier backup began
-	cache   cache.Cache       // see Keep
 	round   Round
 	found   []uint64
 	open    []footing // the top's, and then those of the folders that the walk is in
@@ -52,8 +50,7 @@ type footing struct {
 }
 
 // Follow takes the record of the backup that files may be inherited from, before the walk.
-func (r *Review) Follow(earlier *api.Coverage, began time.Time, c cache.Cache) {
-	r.grounds.cache = c
+func (r *Review) Follow(earlier *api.Coverage, began time.Time) {
 	r.grounds.earlier, r.grounds.since = map[uint32]uint32{}, began
 	r.grounds.round = NextRound(earlier.GetRoundEnd(), time.Since(began))
 	for _, digest := range earlier.GetGrounds() {
@@ -104,7 +101,7 @@ func (r *Review) Place(n *Node, old *tree.Entry) {
 	}
 	n.adrift = f.unrecorded || f.now == 0
 	n.displaced = n.adrift || f.exchanged || f.now != f.before && !f.bridge.spans(n, old)
-	n.liveDevice, n.blocks = f.liveDevice, f.blocks
+	n.liveDevice = f.liveDevice
 	// A server that has crashed, or has had a volume exchanged for a clone, can show the same stamps for other bytes.
 	inTurn := !f.volume.local || f.inTurn || f.liveDevice != 0
 	n.unproved = !f.volume.local && !d.TrustShareTimes || inTurn && g.round.Has(n.Path)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -29,7 +28,7 @@ func TestR17_FilesOnAShareAreDoubtedUnderFoldersThatMayHaveBeenExchanged(t *test
 		d.IgnoreInode, d.TrustShareTimes = ignoreInode, true
 		d.volumes.Store(d.places[""].node.Device, on)
 		r := d.Review()
-		r.Follow(earlier, since, cache.None{})
+		r.Follow(earlier, since)
 		require.NoError(t, Walk(t.Context(), d, func(n *Node) error {
 			if stirred[n.Path] {
 				n.ChangeTime = since

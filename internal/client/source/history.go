@@ -6,8 +6,8 @@ import (
 )
 
 // A restart or a new snapshot is a new ground, on which stamps alone prove nothing. Some volumes keep a history that
-// bridges the two grounds (R28): btrfs lists the files that were written, and ext4 counts its mounts.
-// Once a bridge has been used, the volume's files are read in turn until a whole Round is done.
+// bridges the two grounds (R28): btrfs lists the files that were written. Other volumes are bridged only by
+// Disk.TrustRestarts. Once a bridge has been used, the volume's files are read in turn until a whole Round is done.
 
 // maxHistories bounds api.Coverage.Histories.
 const maxHistories = 256
@@ -21,9 +21,8 @@ func (b bridge) spans(n *Node, old *tree.Entry) bool {
 
 // passage is what is known of the way from an earlier ground to a present one.
 type passage struct {
-	bridge bridge        // nil if there is none, or if they are the same
-	inTurn bool          // the night's part of the round is read
-	blocks *volumeBlocks // nil unless it is on ext4 whose unmounts are noted
+	bridge bridge // nil if there is none, or if they are the same
+	inTurn bool   // the night's part of the round is read
 }
 
 // passageTo records the history of the volume that a footing starts on, and compares it with the earlier backup's.
@@ -36,27 +35,21 @@ func (g *grounds) passageTo(d *Disk, f footing, on handle) passage {
 	now := g.historyFor(d, f.now, on)
 	var p passage
 	var left uint64
-	var earlier blockSums
 	before := g.earlierHistories[f.before]
-	if now != nil && on.isOnExt4() {
-		if before != nil {
-			earlier = loadBlockSums(g.cache, blockSumsKey(before, g.since))
-		}
-		p.blocks = &volumeBlocks{earlier: earlier}
-	}
 	switch {
-	case now == nil || before == nil || now.Identity != before.Identity:
+	case now == nil || before == nil:
 	case f.now == f.before:
 		left = before.RoundLeft
-	default:
-		p.bridge = d.bridge(on, before, now, earlier)
+	case now.Identity == before.Identity:
+		p.bridge = d.bridge(on, before, now)
 		if p.bridge != nil {
 			left = circle
 		}
 	}
 	if left > 0 {
-		p.inTurn, now.RoundLeft = true, max(now.RoundLeft, left-min(left, g.round.length))
+		now.RoundLeft = max(now.RoundLeft, left-min(left, g.round.length))
 	}
+	p.inTurn = left > 0 || d.TrustRestarts
 	if g.passages == nil {
 		g.passages = map[[2]uint32]passage{}
 	}

@@ -11,22 +11,22 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/internal/client/source/btrfs"
-	"github.com/lockvault/lockvault/internal/client/source/ext4"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// historyOf returns how far the volume that holds h has come, or nil if it cannot tell.
+// historyOf returns how far the volume that holds h has come. Without a position it only names the volume,
+// and it is nil if the volume has no name that lasts through a restart.
 func (d *Disk) historyOf(h handle) *api.VolumeHistory {
 	if sub, err := btrfs.Describe(int(h)); err == nil {
-		return d.btrfsHistory(h, sub)
+		if history := d.btrfsHistory(h, sub); history != nil {
+			return history
+		}
 	}
-	session, err := ext4.SystemNotes().Watch(int(h))
-	if err != nil {
-		return nil
+	if id := h.diskID(); id != "" {
+		return &api.VolumeHistory{Identity: d.lastingIdentity(id)}
 	}
-	identity := d.lastingIdentity("ext4", session.Volume, session.CheckedAt)
-	return &api.VolumeHistory{Identity: identity, Position: uint64(session.Count), MountedAt: session.MountedAt}
+	return nil
 }
 
 func (d *Disk) lastingIdentity(names ...any) uint64 {
@@ -55,15 +55,15 @@ func (d *Disk) btrfsHistory(h handle, sub btrfs.Subvolume) *api.VolumeHistory {
 }
 
 // bridge returns one between two records of the volume that holds h, or nil.
-func (d *Disk) bridge(h handle, before, now *api.VolumeHistory, earlier blockSums) bridge {
+func (d *Disk) bridge(h handle, before, now *api.VolumeHistory) bridge {
 	if now.Position < before.Position {
 		return nil
 	}
-	if _, err := btrfs.Describe(int(h)); err != nil {
-		if !d.TrustRestarts || !ext4.SystemNotes().CleanSince(int(h), uint16(before.Position), before.MountedAt) {
+	if now.Position == 0 {
+		if !d.TrustRestarts {
 			return nil
 		}
-		return d.ext4Bridge(earlier)
+		return func(*Node, *tree.Entry) bool { return true }
 	}
 	written, err := btrfs.WrittenSince(int(h), before.Position)
 	if err != nil {

@@ -99,7 +99,6 @@ func (r *Review) Add(n *Node) {
 	r.disk.census.meet(n, vanished)
 	r.noteACLs(n)
 	r.noteMarked(n)
-	r.grounds.noteBlocks(r.disk, n)
 
 	for len(r.entered) > 0 && !tree.Within(n.Path, r.entered[len(r.entered)-1].path) {
 		r.entered = r.entered[:len(r.entered)-1]
@@ -332,7 +331,11 @@ func (r *Review) coverage(mounts map[string]keptMount, room int) *api.Coverage {
 	if c.SizeVT() > room { // a rollback then deletes in no mount under the top
 		c.Volumes.Mounts = nil
 	}
-	c.Histories = r.grounds.histories
+	for _, history := range r.grounds.histories {
+		if history.Position > 0 || history.RoundLeft > 0 || r.disk.TrustRestarts { // or it would never be used
+			c.Histories = append(c.Histories, history)
+		}
+	}
 	if c.SizeVT() > room { // a restart or a new snapshot is then read whole
 		c.Histories = nil
 	}

@@ -62,8 +62,6 @@ type Node struct {
 	links             uint64 // how many names it has
 	listed            int64  // when a folder's names had been read, in Unix nanoseconds
 
-	blocks *volumeBlocks // where its list of blocks is noted, if anywhere
-	opened bool          // it is read, and not inherited
 }
 
 // Tree is a folder and all that is under it. It is safe for concurrent use.

@@ -29,9 +29,10 @@ type VolumeHistory struct {
 	Ground uint32 `protobuf:"fixed32,1,opt,name=ground,proto3" json:"ground,omitempty"`
 	// A hash of the volume's UUIDs and of the client's privilege.
 	Identity uint64 `protobuf:"fixed64,2,opt,name=identity,proto3" json:"identity,omitempty"`
-	// On btrfs, the last transaction that the backup saw whole. On ext4, the count of mounts.
+	// On btrfs, the last transaction that the backup saw whole. 0 for a volume that lists no changes.
+	// Releases 0.6.0 and 0.7.0 kept the count of mounts here for ext4, under an identity that no later one matches.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	// On ext4, the time of that mount as the superblock has it. On btrfs, a hash of the boot and the mount, or 0 from release 0.6.0.
+	// On btrfs, a hash of the boot and the mount, or 0 from release 0.6.0.
 	MountedAt uint32 `protobuf:"fixed32,4,opt,name=mounted_at,json=mountedAt,proto3" json:"mounted_at,omitempty"`
 	// On btrfs, the backup was of a snapshot.
 	Snapshot bool `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
