@@ -18,6 +18,9 @@ Fixed in 0.8.0. Released in every version that had cases.
 **Fix.** A backup is of Windows if its manifest names a drive or a share. In one, either slash parts names and case is ignored: in the top, in junctions, in relative paths and in lookalikes.
 Cases that are open already gain that too. The client also rewrites `C:\…` as `/C:/…`, which nodes of 0.7.0 understand. It leaves `C:/…` alone, since S3 tools make keys like that.
 
+**Accents.** A second tester (a model) closed a case on `Müller` while a Mac's `Müller`, whose accent is a character of its own, still restored. `find` showed both alike.
+The same search now tries each letter composed and decomposed, in every backup. To make the other spelling a lookalike would have asked for a ruling in each backup, on two names that look the same.
+
 **Not done.** Short names such as `PATIEN~1` are not in a backup, and cannot be matched. A backup of a share records no absolute place, so a path that starts with a backslash is refused.
 
-**Tests.** `TestZ10_*` in `internal/node/tests/findings`, and `TestAPathIsFoundInEveryCaseOfItsLetters`.
+**Tests.** `TestZ10_*` and `accents_test.go` in `internal/node/tests/findings`, and `TestAPathIsFoundInEveryCaseOfItsLetters`.

@@ -3,21 +3,28 @@ package tree
 import (
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
-// Spellings returns a path in each way that the tree spells it, if capital and small letters count as the same.
+// Spellings returns a path in each way that the tree spells it. An accent may be part of its letter or follow it,
+// and with anyCase capital and small letters count as the same.
 // Where the tree has only some folders on the way, those are respelled and the other names stay as given.
-func (r *Reader) Spellings(path string) ([]string, error) {
+func (r *Reader) Spellings(path string, anyCase bool) ([]string, error) {
+	if !anyCase && !strings.ContainsFunc(path, func(letter rune) bool { return letter >= utf8.RuneSelf }) {
+		return []string{path}, nil
+	}
 	var spelled []string
 	folders := []string{""}
 	for rest := path; rest != "" && len(folders) > 0; {
 		name, below, _ := strings.Cut(rest, "/")
 		var deeper []string
 		for _, folder := range folders {
-			found, err := r.namesakes(folder, name)
+			found, err := r.namesakes(folder, name, anyCase)
 			if err != nil {
 				return nil, err
 			}
@@ -31,13 +38,13 @@ func (r *Reader) Spellings(path string) ([]string, error) {
 	return append(spelled, folders...), nil
 }
 
-// namesakes returns the paths of a folder's entries that differ from a name only in case.
+// namesakes returns the paths of a folder's entries that differ from a name only in their spelling.
 // It goes letter by letter, so that it need not read all of a large folder.
-func (r *Reader) namesakes(folder, name string) ([]string, error) {
+func (r *Reader) namesakes(folder, name string, anyCase bool) ([]string, error) {
 	starts := []string{Join(folder, "")}
 	for name != "" && len(starts) > 0 {
-		_, size := utf8.DecodeRuneInString(name)
-		letters := casesOf(name[:size])
+		size := max(norm.NFC.NextBoundaryInString(name, true), 1)
+		letters := formsOf(name[:size], anyCase)
 		name = name[size:]
 		var longer []string
 		for _, start := range starts {
@@ -54,6 +61,21 @@ func (r *Reader) namesakes(folder, name string) ([]string, error) {
 		starts = longer
 	}
 	return starts, nil
+}
+
+// formsOf returns each way to store a letter with its accents.
+func formsOf(letter string, anyCase bool) (forms []string) {
+	forms = []string{letter, norm.NFC.String(letter), norm.NFD.String(letter)}
+	if anyCase {
+		for _, form := range slices.Clone(forms) {
+			_, size := utf8.DecodeRuneInString(form)
+			for _, base := range casesOf(form[:size]) {
+				forms = append(forms, base+form[size:])
+			}
+		}
+	}
+	slices.Sort(forms)
+	return slices.Compact(forms)
 }
 
 // casesOf returns a letter in each of its cases. A byte that is not UTF-8 has only one.

@@ -12,7 +12,7 @@ import (
 func TestAPathIsFoundInEveryCaseOfItsLetters(t *testing.T) {
 	s := newStore()
 	entries := manyFiles(t, s, 20_000)
-	for _, path := range []string{"Docs", "Docs/Müller", "Docs/Müller/a", "Docs/Müllers", "Docs.old", "docs", "docs/MÜLLER", "z\xff"} {
+	for _, path := range []string{"Docs", "Docs/Müller", "Docs/Müller/a", "Docs/Müllers", "Docs.old", "docs", "docs/MÜLLER", "z\xff", "\u1112\u1161\u11ab"} {
 		entries = append(entries, tree.Entry{Path: path, Kind: tree.Dir})
 	}
 	slices.SortFunc(entries, func(a, b tree.Entry) int { return tree.Compare(a.Path, b.Path) })
@@ -24,9 +24,10 @@ func TestAPathIsFoundInEveryCaseOfItsLetters(t *testing.T) {
 		"doc":           {"doc"},
 		"FILE-0012345":  {"file-0012345"},
 		"Z\xff":         {"z\xff"},
+		"\ud55c":        {"\u1112\u1161\u11ab"},
 		"Z\xfe":         {"Z\xfe"},
 	} {
-		spelled, err := reader.Spellings(path)
+		spelled, err := reader.Spellings(path, true)
 		require.NoError(t, err)
 		require.ElementsMatch(t, want, spelled, path)
 	}

@@ -29,7 +29,7 @@ func forget(manifest *api.Manifest, paths []string) {
 		gone = append(gone, path, detours.Real(path))
 	}
 	isGone := func(named []byte) bool {
-		return slices.ContainsFunc(gone, func(path string) bool { return tree.Within(api.Slashed(named), path) })
+		return slices.ContainsFunc(gone, func(path string) bool { return before.Within(api.Slashed(named), path) })
 	}
 	everything := before.Named != nil && slices.Contains(before.Places(paths), "")
 	manifest.Paths = slices.DeleteFunc(manifest.NamedPaths(), isGone)

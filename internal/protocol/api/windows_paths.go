@@ -4,6 +4,8 @@ import (
 	"path"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -38,10 +40,11 @@ func (o Origin) Native(name string) string {
 }
 
 // Fold returns the same text for all paths that mean the same on the backup's source. It keeps the slashes.
+// On every system an accent means the same as part of its letter and after it: nobody who reads or types a name can tell which it has.
 func (o Origin) Fold(name string) string { return foldIf(o.Windows, name) }
 
 func foldIf(windows bool, name string) string {
-	if windows {
+	if name = norm.NFC.String(name); windows {
 		return strings.ToUpper(tree.Spell(name))
 	}
 	return name
@@ -50,7 +53,7 @@ func foldIf(windows bool, name string) string {
 // Within is tree.Within as the backup's source would judge it.
 func (o Origin) Within(name, folder string) bool { return tree.Within(o.Fold(name), o.Fold(folder)) }
 
-// restBelow returns what follows a folder in a path that lies in it, with its first slash. The two may differ in case.
+// restBelow returns what follows a folder in a path that lies in it, with its first slash. The two may be spelled differently.
 func restBelow(name, folder string) string {
 	if folder == "" {
 		return name
@@ -62,14 +65,11 @@ func restBelow(name, folder string) string {
 	return ""
 }
 
-// PlacesOf returns where a path would be in the backup's tree. In a backup of Windows that may be spelled in several ways.
+// PlacesOf returns where a path would be in the backup's tree. It may be spelled there in several ways.
 func (l Layout) PlacesOf(name string) ([]string, error) {
 	place, possible := l.Place(name)
-	switch {
-	case !possible:
+	if !possible {
 		return nil, nil
-	case !l.Windows:
-		return []string{place}, nil
 	}
-	return l.Tree.Spellings(place)
+	return l.Tree.Spellings(place, l.Windows)
 }
