@@ -3,6 +3,7 @@
 Once the cluster is healthy again, History counts a parked backup as saved, and such a hold as standing at both sites.
 The other checks then apply to them as to any.
 """
+import math
 from datetime import datetime
 
 from checker.judge.history import History, command, done, earliest, has_reached
@@ -10,11 +11,22 @@ from checker.rig.record import MAX_SKEW, ONE_SITE, UNIT, Event, Row
 
 NOTICED = 10  # seconds after which a site must know that the other is away
 PROMPT = 7  # seconds: half of the time for which a client tries before it gives up on a site
+LONE_RUN_LEVEL = 4
+
+
+def asks_for_run(e: Event) -> bool:
+    return e["op"] == "job" and "run" in e["argv"]
 
 
 def may_act_alone(e: Event) -> bool:
-    asks_for_run = e["op"] == "job" and "run" in e["argv"]
-    return e["op"] in ("hold", "hold-source", "revoke") or asks_for_run or "--park" in e["argv"]
+    return e["op"] in ("hold", "hold-source", "revoke") or asks_for_run(e) or "--park" in e["argv"]
+
+
+def lone_runs_begin(h: History) -> float:
+    """When one site must begin to take "job run": at once, unless the cluster starts below the level that has that."""
+    if any(e["out"] and e["out"].get("level", LONE_RUN_LEVEL) < LONE_RUN_LEVEL for e in h.by["verdict"]):
+        return earliest(e["t1"] for e in done(h.by["upgrade"]))
+    return -math.inf
 
 
 def exits(h: History) -> None:
@@ -29,8 +41,9 @@ def exits(h: History) -> None:
 
 
 def whole_site_carries_on(h: History) -> None:
+    lone_runs = lone_runs_begin(h)
     for e in h.requests:
-        if not may_act_alone(e) or e.get("struck") or e.get("doomed"):
+        if not may_act_alone(e) or e.get("struck") or e.get("doomed") or (asks_for_run(e) and e["t0"] < lone_runs):
             continue
         apart = h.separations_around(e)
         if not apart or not all(e["site"] in f["spared"] for f in h.during(e)):

@@ -315,6 +315,15 @@ class OneSite(unittest.TestCase):
         self.assertEqual(kinds(*self.CUT, self.parked(rc=5)), {"refused-by-lone-site"})
         self.assertEqual(kinds(*self.CUT, self.parked(12, took=7.5)), {"stall-at-lone-site"})
 
+    def test_a_lone_site_takes_a_request_for_a_run_from_level_4(self):
+        def at_level(level):
+            return request("verdict", -5, out={"verdict": "healthy", "lost": [0, 0], "level": level})
+
+        refused = {**request("job", 5, 5, site="east"), "argv": ["job", "run", "db"]}
+        self.assertEqual(kinds(*self.CUT, at_level(4), refused), {"refused-by-lone-site"})
+        self.assertEqual(kinds(*self.CUT, at_level(3), refused), set())
+        self.assertEqual(kinds(*self.CUT, at_level(3), request("upgrade", -2), refused), {"refused-by-lone-site"})
+
     def test_a_hold_protects_at_once_and_shows_at_the_other_site_later(self):
         def verdict(*events):
             return kinds(*self.CUT, backup(0), request("hold", 2, 9, id=ID, name="h", site="east"), *events)

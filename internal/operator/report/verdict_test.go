@@ -108,7 +108,16 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 			jobs: jobs{dump}, backups: timer, agent: states{{Job: "dump", Ended: hour(-46)}}, silent: 48,
 			want: "incomplete: out-of-reach [dump missed: out-of-reach] [ ok]",
 		},
-		"I12, F141: nor a job that never gets its turn": {
+		"N63a: an agent that sleeps after its backup has missed nothing": {
+			jobs: jobs{dump}, backups: saved("dump", 2), agent: dumpRan, silent: 7,
+			want: "ok [dump ok]",
+		},
+		"N63a: nor has one that no job covers": {
+			jobs:    jobs{{Name: "dump", Sources: []string{"x*"}, Window: "22:00-06:00"}},
+			backups: timer, agent: states{failing("dump", "command-failed", -46, 2)}, silent: 7,
+			want: "ok [ ok]",
+		},
+		"I12, F141: a timer does not hide a job that never gets its turn": {
 			jobs: jobs{dump}, backups: timer, agent: states{{Job: "dump", Given: hour(-70)}},
 			want: "incomplete: waiting [dump missed: waiting] [ ok]",
 		},
