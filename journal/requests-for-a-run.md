@@ -28,11 +28,12 @@ Requests are ordered by a counter. By dates, one made under a slow clock would h
 All three apply. The nodes see a loss of state for themselves: an agent that named its jobs at its last call names none. That needs nothing new of the agent, so it covers those of 0.7.0.
 A node that gets such a call first asks the others, since its copy of their rosters may be five seconds old.
 
-We guessed that this was enough, since an agent mostly calls one node. It failed twice.
+We guessed that this was enough, since an agent mostly calls one node. It failed three times.
 
 - In a trial with the real agent of 0.7.0, its third call got the spent request from a node that had yet to copy the news. So the node now has the others copy it before it answers. A new agent is also told the spent ID.
 - On two cores, the test of a rebuilt machine repeated a request. The nodes went by the machine's latest call, and a node whose orders were a second old had not seen the request given. So what was given and what is spent are now numbers that only grow, and copies merge by the greater.
   A request also goes only to an agent that names its jobs, so that a lost answer is never taken for a lost state.
+- A site that returned from an outage gave the real agent of 0.7.0 a request that had been spent meanwhile. A node now gives such an agent none until it has once copied the others' rosters.
 
 What is left is an agent that loses its state and then reaches only nodes that have not heard it get the request, within a minute of that request. One of 0.7.0 can also get it by changing site while the link is cut.
 

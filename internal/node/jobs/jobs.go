@@ -11,6 +11,7 @@ import (
 	"iter"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,6 +58,8 @@ type service struct {
 	Config
 	orders orders
 	roster roster
+	// hasCopied says that the node has asked the others for their rosters since its cell compared itself with its twin.
+	hasCopied atomic.Bool
 }
 
 // Register has a node answer the calls. The node must run the result.

@@ -52,6 +52,10 @@ func (s *service) checkIn(ctx context.Context, from *vault.Identity, said *api.M
 			c.jobs = append(c.jobs, job)
 		}
 	}
+	// An agent of 0.7.0 does not remember which requests are spent, and a node that has just started may not know yet.
+	if api.IsOldAgent(said.Release) && !s.hasCopied.Load() {
+		c.run = nil
+	}
 	// An agent may call another node each time, sooner than the nodes copy each other. That matters only if it has lost its state.
 	isFresh := c.level >= vault.LineLevel && len(said.Jobs) == 0 && slices.ContainsFunc(c.jobs, c.canRun)
 	if isFresh {

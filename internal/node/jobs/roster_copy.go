@@ -28,7 +28,9 @@ type copier struct{ last, lastWhole time.Time }
 func (s *service) copyRosters(ctx context.Context) {
 	copiers := map[vault.NodeID]*copier{}
 	for pace.Sleep(ctx, copyEvery) {
+		compared := s.Compared()
 		if s.Peers.Map().Level() < vault.GuardLevel || !s.hasJobs() {
+			s.hasCopied.Store(compared)
 			continue
 		}
 		var all sync.WaitGroup
@@ -42,6 +44,7 @@ func (s *service) copyRosters(ctx context.Context) {
 			}
 		}
 		all.Wait()
+		s.hasCopied.Store(compared)
 	}
 }
 

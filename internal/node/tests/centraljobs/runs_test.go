@@ -152,6 +152,28 @@ func TestZ8_ARequestPassesOverAMachineThatHasLostItsState(t *testing.T) {
 	}
 }
 
+func TestZ8_ASiteThatReturnsGivesAnOldAgentNoSpentRequest(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		east := c.Client("east")
+		require.NoError(t, east.SetJob(c.Ctx, filesJob()))
+		m := newMachine(t, east, "db")
+		m.said.Release = "0.7.0"
+		id := ask(t, east, "db")
+		c.StopSite(nodetest.West)
+		require.Equal(t, id, m.request())
+		m.loseState()
+		require.Empty(t, m.request())
+
+		c.Boot(c.At(nodetest.West))
+		m.to = c.Client("west")
+		for range 20 {
+			require.Empty(t, m.ordersNow().Run)
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, ask(t, east, "db"), m.request())
+	})
+}
+
 func TestZ8_ARequestCountsAsGivenThoughTheLastNodeCalledHadYetToReadIt(t *testing.T) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		east, west := c.Client("east"), c.Client("west")
