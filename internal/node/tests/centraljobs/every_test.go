@@ -16,8 +16,8 @@ func TestARunIsMissedIfItWasSkippedAndNotIfItsBackupHasGone(t *testing.T) {
 		admin := c.Client("")
 		job := &client.Job{Name: "dump", Sources: []string{"db"}, Window: "00:00-00:00", Every: "1h", Command: "dump", File: "db.sql"}
 		require.NoError(t, admin.SetJob(c.Ctx, job))
-		dumpInHour := func(hour time.Duration) client.BackupID {
-			c.Skew(c.Machines, hour*time.Hour)
+		dumpInHour := func(hour int) client.BackupID {
+			c.Skew(c.Machines, time.Duration(hour)*time.Hour)
 			time.Sleep(nodetest.SettleTime)
 			return dumpAs(t, c, "dump")
 		}
