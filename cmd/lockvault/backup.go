@@ -101,9 +101,11 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	// Gains fewer files read again (not measured). Off, since a changed inode is one sign of a replaced file. Turn it on when a share
 	// renumbers its files at each mount. See journal/bugs/C13-no-change-time.md.
 	flags.BoolVar(&f.IgnoreInode, "ignore-inode", false, "do not read a file again only because its inode number has changed")
+	// Gains a complete backup of a running database. Off, since files that are written without a sync may then disagree. Turn it on
+	// where each busy file's program survives a power cut. See journal/bugs/F333-busy-files-in-a-btrfs-snapshot.md.
+	flags.BoolVar(&f.TrustSyncs, "trust-syncs", false, "with --snapshot on btrfs, trust that programs which write meanwhile survive a power cut, as databases do")
 	// Gains reading only the dirty ranges. Off, since a clone in the disk's place would get the other disk's bytes. Turn it on
 	// for a remote server whose bitmaps cannot be named after backups. See journal/bugs/I3-disk-no-longer-in-use.md.
-	flags.BoolVar(&f.TrustSyncs, "trust-syncs", false, "with --snapshot on btrfs, trust that programs which write meanwhile survive a power cut, as databases do")
 	flags.BoolVar(&f.TrustBitmap, "trust-bitmap", false, "use the dirty bitmap, though its name lacks the ID that --since gives")
 	trustRestartsFlag(command, &f.TrustRestarts)
 	// Gains reading a thirtieth of a share's unchanged files, and not all. Off, since a file server can show the
