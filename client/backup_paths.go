@@ -12,7 +12,8 @@ import (
 )
 
 // Snapshot is a file or folder as it is at one moment. The backup takes a snapshot of its file system, saves that
-// under the path's own name, and removes it. It needs root on Linux, and btrfs, or ext4 or XFS on LVM.
+// under the path's own name, and removes it. It needs root on Linux, and btrfs, or ext4 or XFS on LVM,
+// or an administrator on Windows.
 // btrfs stops no writer, so files that are written meanwhile count as torn: see TrustSyncs.
 func Snapshot(path string) Input { return Input{paths: []string{path}, takeSnapshot: true} }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/remote"
@@ -38,12 +39,17 @@ type search struct {
 // Find gives found each entry that matches a pattern, in each backup from the oldest on.
 // The pattern is a glob with *, ?, [...], {a,b} and **. If it has a "/" it must match an entry's whole path, from
 // the backup's top or, with a first slash, from its source's root. Otherwise it must match the name.
+// One that starts with a drive, as C:\Users\*, is from the root too, and ignores case.
 //
 // The servers search, so the compliance role is enough, and entries come without content, inode numbers or
 // extended attributes. Backups that go meanwhile are passed over, and one that is redacted has its copy searched. The audit trail gets one entry.
 // A damaged backup holds up no other: Find searches the rest, and then fails as Damaged.
 func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, found func(*Listing, *Entry) error) (failure error) {
 	defer giveKind(&failure)
+	if api.StartsWithDrive(pattern) {
+		pattern, options.IgnoreCase = api.Slashed([]byte(pattern)), true
+	}
+	pattern = filepath.ToSlash(pattern)
 	if _, err := api.ParsePattern(pattern, options.IgnoreCase); err != nil {
 		return err
 	}

@@ -72,7 +72,14 @@ func (c *Client) detailsOf(ctx context.Context, l *Listing) (*Details, error) {
 }
 
 func (d *Details) names(pattern string) bool {
-	return slices.ContainsFunc(d.Paths, func(path string) bool { return path == pattern || api.MatchSource(pattern, path) })
+	spell := func(path string) string { return path }
+	if api.StartsWithDrive(pattern) {
+		windows := api.Origin{Windows: true}
+		spell = func(path string) string { return windows.Fold(windows.Native(path)) }
+	}
+	return slices.ContainsFunc(d.Paths, func(path string) bool {
+		return spell(path) == spell(pattern) || api.MatchSource(spell(pattern), spell(path))
+	})
 }
 
 // siblingDetails tells what a backup whose key is lost has saved, by a whole one of its series. It returns nil if it finds none.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +23,7 @@ type Windows struct {
 }
 
 // Go needs ProcessPrng, which Wine 8 lacks. The library that this makes only forwards it to RtlGenRandom.
-const bootWine = `wineboot --init
+const installWine = `wineboot --init
 cd "$WINEPREFIX/drive_c"
 cp "$LOCKVAULT_CONFIG" client.json
 [ -e windows/system32/bcryptprimitives.dll ] && exit
@@ -47,15 +48,28 @@ func (u User) OnWindows(t *testing.T) *Windows {
 		stop.Env = append(os.Environ(), u.Env...)
 		_ = stop.Run() // it may have ended by itself
 	})
-	u.Shell("wineserver -p\n" + bootWine)
-	return &Windows{user: &u, exe: exe, Drive: filepath.Join(prefix, "drive_c")}
+	u.Shell(installWine)
+	w := &Windows{user: &u, exe: exe, Drive: filepath.Join(prefix, "drive_c")}
+	w.Restart() // in its very first run, Wine can start no service
+	return w
 }
 
 // Run runs a command of the Windows client to its end.
 func (w *Windows) Run(args ...string) Result {
+	return w.RunProgram(w.exe, append([]string{"--config", `C:\client.json`}, args...)...)
+}
+
+// Command prepares any Windows program.
+func (w *Windows) Command(program string, args ...string) *exec.Cmd {
 	command := w.user.Command()
 	command.Path = needtest.Program(w.user.T, "wine")
-	command.Args = append([]string{"wine", w.exe, "--config", `C:\client.json`}, args...)
+	command.Args = append([]string{"wine", program}, args...)
+	return command
+}
+
+// RunProgram runs any Windows program to its end.
+func (w *Windows) RunProgram(program string, args ...string) Result {
+	command := w.Command(program, args...)
 	var stdout, stderr strings.Builder
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); command.ProcessState == nil {
@@ -71,3 +85,12 @@ func (w *Windows) OK(args ...string) string {
 	require.Zero(w.user.T, r.Code, "lockvault.exe %q: %s", args, r.Stderr)
 	return r.Stdout
 }
+
+// JSON runs a command that must succeed, and decodes what it prints.
+func (w *Windows) JSON(into any, args ...string) {
+	w.user.T.Helper()
+	require.NoError(w.user.T, json.Unmarshal([]byte(w.OK(append(args, "--json")...)), into))
+}
+
+// Restart ends every program without a warning, and starts the machine again.
+func (w *Windows) Restart() { w.user.Shell("wineserver -k; wineserver -w; wineserver -p; wineboot") }

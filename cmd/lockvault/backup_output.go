@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -43,7 +44,8 @@ func sameFile(a, b io.Writer) bool {
 			infos[i], _ = file.Stat() // SameFile says no to nil
 		}
 	}
-	return os.SameFile(infos[0], infos[1])
+	// Windows tells nothing of a pipe, so SameFile takes any two for one.
+	return os.SameFile(infos[0], infos[1]) && (runtime.GOOS != "windows" || infos[0].Mode().IsRegular())
 }
 
 // lossyWriter never fails. Once a write has been stuck for too long, it drops those that come until that one is through.

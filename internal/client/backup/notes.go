@@ -98,6 +98,9 @@ func (r *run) record(n *source.Node) error {
 	if _, busy := slices.BinarySearch(r.Busy, n.Inode); busy && n.Kind == tree.File {
 		n.Busy, n.Torn = true, true
 	}
+	if r.review != nil {
+		r.review.Fit(n)
+	}
 	saved := *n
 	switch {
 	case r.review != nil && r.review.AtMount(n):
@@ -151,6 +154,9 @@ func (r *run) tell(note Note) {
 func (r *run) startReview() {
 	if r.Tree != nil {
 		r.review = r.Tree.Review()
+	}
+	if r.review != nil && r.Cluster.Map().Level() < vault.LineLevel {
+		r.review.KeepToOlderFormat()
 	}
 }
 

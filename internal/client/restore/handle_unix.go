@@ -470,3 +470,5 @@ func (h handle) mayChange(found status) error {
 	}
 	return err
 }
+
+func survivesUTF16(string) bool { return true } // names are bytes here

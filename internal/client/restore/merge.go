@@ -138,7 +138,8 @@ func (j *job) replace(m *merged, name, path string) error {
 	j.replaced++
 	step := moved{name: name, kept: j.replaced, keptIn: m.staging, wasFolder: present.isDir()}
 	kept := j.keptName(step.kept)
-	if !staged.isDir() && !present.isDir() {
+	// Windows renames nothing over a file that is read-only or running, but can move that aside.
+	if !staged.isDir() && !present.isDir() && !onWindows {
 		step.linked = m.to.link(name, m.staging, kept) == nil
 	}
 	if step.linked {

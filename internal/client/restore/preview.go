@@ -98,7 +98,7 @@ func (j *job) previewEntry(e *tree.Entry, t twin, opened *handle, names *linkedN
 	}
 	stays := t.err == nil && (folder != nil && t.isDir() || j.present.of(e.Path).kept != 0)
 	replaces := t.err == nil && !stays
-	switch why = j.clashes[e.Path]; {
+	switch why = j.misnamed(e.Path); {
 	case e.Path == "":
 		j.remember(e)
 	case replaces && !j.Overwrite:

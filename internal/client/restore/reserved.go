@@ -26,8 +26,12 @@ type owed struct {
 // owe notes an entry's reserved attributes. Flags sort last, as they must: they may forbid a change of the ACL.
 func (j *job) owe(e *tree.Entry) {
 	for _, x := range e.Xattrs {
-		if x.IsReserved() && !j.repeating && !e.Implied && j.selection.Contains(e.Path) {
+		switch {
+		case !x.IsReserved() || x.Name == tree.WindowsLink || j.repeating || e.Implied || !j.selection.Contains(e.Path):
+		case onWindows || !x.IsOfWindows():
 			j.owed = append(j.owed, owed{strings.Clone(e.Path), e.Kind, e.Size, e.ModTime.Unix(), unique.Make(x)})
+		case x.Name == tree.WindowsSecurity: // no flaw: the entry's mode lets in only its owner
+			j.fallShort(&j.result.Attributes, e, errForeignACL)
 		}
 	}
 }
@@ -99,6 +103,9 @@ func (o *owed) open(in handle, name string) (handle, error) {
 			return folder, err
 		}
 		return folder.steady()
+	}
+	if onWindows && o.kind == tree.Symlink && found.kind == tree.Symlink { // it is set by its path
+		return handle{}, nil
 	}
 	// Some volumes round a time by up to two seconds.
 	if found.kind != tree.File || found.size != o.size || found.modified.Sub(time.Unix(o.modified, 0)).Abs() > 2*time.Second {

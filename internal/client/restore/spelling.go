@@ -1,7 +1,10 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -14,6 +17,29 @@ import (
 
 // Some volumes take several spellings for one name. Only a folder's listing tells which it holds:
 // any of them can be opened, and FUSE gives each an inode number of its own.
+
+const onWindows = runtime.GOOS == "windows"
+
+var (
+	errSameName  = errors.New("the destination takes it for the same name as another entry of the backup")
+	errShortName = errors.New("the destination takes it for the short name of another file")
+	errNoName    = errors.New(`that name is not allowed on Windows`)
+)
+
+// misnamed says why an entry cannot have its name in the destination, or returns nil.
+func (j *job) misnamed(path string) error {
+	if _, name := tree.Split(path); onWindows && path != "" && !isWindowsName(name) {
+		return errNoName
+	}
+	return j.clashes[path]
+}
+
+// isWindowsName is false for a name that Windows refuses, or takes for a path, a stream, a device or a shorter name.
+// Only Windows can tell.
+func isWindowsName(name string) bool {
+	refused := func(r rune) bool { return r < ' ' || strings.ContainsRune(`\:*?"<>|`, r) }
+	return filepath.IsLocal(name) && !strings.ContainsFunc(name, refused) && strings.TrimRight(name, ". ") == name && survivesUTF16(name)
+}
 
 // Fold gives the same text for all names that some volume may take for one.
 func Fold(name string) string { return norm.NFC.String(cases.Fold().String(strings.ToUpper(name))) }
@@ -71,6 +97,9 @@ func (j *job) checkSpelling(e *tree.Entry, t twin) (exact bool, err error) {
 		t.in.listing, _ = listingOf(*t.in.folder) // then nothing in it is kept
 	}
 	listed := t.in.listing.spelling(t.name)
+	if listed == "" && onWindows && strings.Contains(t.name, "~") {
+		j.clashes[strings.Clone(e.Path)] = errShortName
+	}
 	if listed == t.name || listed == "" {
 		return listed != "", nil
 	}

@@ -23,6 +23,9 @@ type Selection []string
 func CleanPath(name string) string { return api.CleanPath(name) }
 
 func (s *Snapshot) locate(reader *tree.Reader, name string) (string, error) {
+	if s.Manifest.Origin().Windows {
+		return s.locateOnWindows(reader, name)
+	}
 	if !path.IsAbs(api.Slashed([]byte(name))) {
 		return CleanPath(name), nil // without a look at parts of the tree that may be lost
 	}
@@ -31,6 +34,23 @@ func (s *Snapshot) locate(reader *tree.Reader, name string) (string, error) {
 		return "", err
 	}
 	return l.Select(name), nil
+}
+
+// locateOnWindows takes either slash, and any case of the letters that fits only one entry.
+func (s *Snapshot) locateOnWindows(reader *tree.Reader, name string) (string, error) {
+	l, err := s.Manifest.Layout(reader)
+	if err != nil {
+		return "", err
+	}
+	place := l.Select(l.Native(name))
+	if exact, err := l.Entry(place); exact != nil || err != nil {
+		return place, err
+	}
+	spellings, err := reader.Spellings(place, true)
+	if len(spellings) == 1 {
+		place = spellings[0]
+	}
+	return place, err
 }
 
 // Layout says what a path means in the backup.

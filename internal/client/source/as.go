@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -47,7 +48,9 @@ func OpenSnapshot(snapshot, as string, filter Filter) (*Disk, error) {
 	}
 	realPath := realPathOf(snapshot)
 	s := &standIn{osPath: filepath.Clean(filepath.FromSlash(realPath + "/")), realPath: realPath, livePath: realPathOf(as)}
-	s.isFile = !info.IsDir()
+	if s.isFile = !info.IsDir(); !s.isFile && runtime.GOOS == "windows" {
+		s.osPath += `\` // without it, the top of a shadow copy is a device
+	}
 	if (info.IsDir() || info.Mode().IsRegular()) && s.isPlaceholder() {
 		return nil, vault.Errorf(vault.Failed,
 			"cannot back up %s: it is another file system or subvolume, which %s does not hold: take a snapshot of it by itself", as, snapshot)

@@ -103,7 +103,7 @@ func (r *Review) Place(n *Node, old *tree.Entry) {
 	n.displaced = n.adrift || f.exchanged || f.now != f.before && !f.bridge.spans(n, old)
 	n.liveDevice = f.liveDevice
 	// A server that has crashed, or has had a volume exchanged for a clone, can show the same stamps for other bytes.
-	inTurn := !f.volume.local || f.inTurn || f.liveDevice != 0
+	inTurn := !f.volume.local || f.volume.settable || f.inTurn || f.liveDevice != 0
 	n.unproved = !f.volume.local && !d.TrustShareTimes || inTurn && g.round.Has(n.Path)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -255,3 +256,5 @@ func (h handle) describe(name, osPath string, n *Node) (err error) {
 		func(name string, into []byte) (int, error) { return unix.Lgetxattr(osPath, name, into) })
 	return nil
 }
+
+func evalLinks(path string) (string, error) { return filepath.EvalSymlinks(path) }

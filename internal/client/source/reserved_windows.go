@@ -1,48 +1,52 @@
 package source
 
 import (
-	"errors"
+	"cmp"
+	"fmt"
+	"slices"
 
-	"golang.org/x/sys/windows"
-
+	"github.com/lockvault/lockvault/internal/base/winfile"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
+// Stat reads the stamps last, so that they show any change to the attributes meanwhile.
 func (h handle) Stat(n *Node) error {
 	n.Xattrs, n.XattrErr = nil, nil
-	acl, err := h.ownACL()
-	n.addReserved(tree.WindowsACL, acl, err)
-	return n.fill(h.file.Stat())
+	security, err := winfile.Security(h.file)
+	n.addReserved(tree.WindowsSecurity, security, err)
+	streams, streamErr := h.readStreams()
+	info, err := winfile.Stat(h.file)
+	if err != nil {
+		return named(err)
+	}
+	h.fill(n, info)
+	n.addReserved(tree.WindowsAttributes, info.AttributeNames(), nil)
+	n.addReserved(tree.WindowsLink, info.LinkKind(), nil)
+	n.Xattrs, n.XattrErr = append(n.Xattrs, streams...), cmp.Or(n.XattrErr, streamErr)
+	slices.SortFunc(n.Xattrs, byName)
+	return nil
 }
 
-// ownACL returns "" if the entry only inherits its folder's ACL.
-func (h handle) ownACL() (string, error) {
-	file := windows.Handle(h.file.Fd())
-	descriptor, err := windows.GetSecurityInfo(file, windows.SE_FILE_OBJECT, windows.DACL_SECURITY_INFORMATION)
-	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, windows.ERROR_INVALID_FUNCTION) {
-		return "", nil // the volume has no ACLs
+// The reserved attributes take at most this much of an entry's room: a descriptor has up to 64 KiB.
+const reservedCount, reservedBytes = 3, 65 << 10
+
+// readStreams returns the alternate streams that fit in a tree, as attributes, and why any others are missing.
+func (h handle) readStreams() (xattrs []tree.Xattr, missing error) {
+	streams, err := winfile.Streams(h.file)
+	if err != nil {
+		return nil, fmt.Errorf("list its alternate streams: %w", err)
 	}
-	if err != nil || descriptor == nil {
-		return "", err
-	}
-	control, _, err := descriptor.Control()
-	if err != nil || control&windows.SE_DACL_PRESENT == 0 {
-		return "", err
-	}
-	acl, _, err := descriptor.DACL()
-	if err != nil || acl == nil {
-		return "", err
-	}
-	own := control&windows.SE_DACL_PROTECTED != 0
-	for i := range uint32(acl.AceCount) {
-		var entry *windows.ACCESS_ALLOWED_ACE
-		if err := windows.GetAce(acl, i, &entry); err != nil {
-			return "", err
+	room := int64(tree.MaxXattrBytes - reservedBytes)
+	for _, stream := range streams {
+		name := tree.StreamPrefix + stream.Name
+		size := int64(len(name)) + stream.Size
+		if size > room || len(xattrs) == tree.MaxXattrs-reservedCount {
+			missing = cmp.Or(missing, fmt.Errorf("its alternate stream %q does not fit: %w", stream.Name, errTooManyXattrs))
+		} else if content, err := winfile.ReadStream(h.file, stream); err != nil {
+			missing = cmp.Or(missing, fmt.Errorf("read its alternate stream %q: %v", stream.Name, named(err)))
+		} else {
+			xattrs, room = append(xattrs, tree.Xattr{Name: name, Value: content}), room-size
 		}
-		own = own || entry.Header.AceFlags&windows.INHERITED_ACE == 0
 	}
-	if !own {
-		return "", nil
-	}
-	return descriptor.String(), nil
+	return xattrs, missing
 }

@@ -15,6 +15,7 @@ type volume struct {
 	changeTime keeping
 	local      bool // every writer is a process of this machine
 	mapping    mapping
+	settable   bool // a program can set a change time, or keep its writes from moving it
 }
 
 // isShare reports whether it is known to be kept by other machines.

@@ -61,7 +61,7 @@ func (s *symlinks) trace(path string, followed bool) {
 
 // resolve returns a path without symlinks. A link such as /proc/1/root may not lead where it says.
 func resolve(path string) (plain string, ok bool) {
-	plain, err := filepath.EvalSymlinks(path)
+	plain, err := evalLinks(path)
 	if err != nil || len(plain) > maxLinkBytes {
 		return "", false
 	}

@@ -3,6 +3,7 @@
 // A small shell script takes the snapshot, waits until its standard input ends, and removes it. That input ends when
 // the backup does, even by a kill. The script holds a lock on a folder that has the snapshot's name: its holder.
 // If the script is killed too, or the power fails, the lock goes, and the next snapshot of that volume removes what was left.
+// On Windows a process of the same program does the script's work.
 package fssnap
 
 // Prefix starts the name of each snapshot and holder.

@@ -1,8 +1,10 @@
-//go:build !linux
+//go:build !linux && !windows
 
 package fssnap
 
 import "errors"
 
 // Take fails on this system.
-func Take(string, bool, func(error)) (*Snapshot, error) { return nil, errors.New("that needs Linux") }
+func Take(string, bool, func(error)) (*Snapshot, error) {
+	return nil, errors.New("that needs Linux or Windows")
+}
