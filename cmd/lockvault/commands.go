@@ -35,7 +35,7 @@ func (a *app) commands() []commandGroup {
 			a.approvalCommand(),
 			a.auditCommand(),
 		}},
-		{"Running a cluster:", []*cobra.Command{
+		{"Running a cluster:", append([]*cobra.Command{
 			a.gcCommand(),
 			a.statusCommand(),
 			a.reportCommand(),
@@ -44,7 +44,7 @@ func (a *app) commands() []commandGroup {
 			a.checkCommand(),
 			a.jobCommand(), a.agentCommand(), a.quotaCommand(), a.s3KeyCommand(),
 			a.nodeCommand(), a.cellCommand(), a.siteCommand(), a.tiebreakerCommand(), a.upgradeCommand(),
-		}},
+		}, a.serviceCommands()...)},
 		{"Trying and measuring:", []*cobra.Command{
 			a.demoCommand(), a.devCommand(),
 			a.benchCommand(),

@@ -39,22 +39,32 @@ The key is made here and never leaves. Running it again with the same token is s
 			if err != nil {
 				return err
 			}
-			enrolled, err := enrolledBefore(token, path, replace)
-			if err == nil && enrolled == nil {
-				enrolled, err = client.Enrol(command.Context(), token, path, client.Options{Site: a.site})
-			}
-			if vault.Transient(err) {
-				return fmt.Errorf("%w. An ordinary token needs both sites. While one is down, ask for one made with --recovery", err)
-			} else if err != nil {
+			enrolled, err := a.enrol(command.Context(), token, path, replace)
+			if err != nil {
 				return err
 			}
 			return a.printCredentialFile(enrolled, path)
 		},
 	}
+	replaceFlag(command, &replace)
+	return command
+}
+
+func replaceFlag(command *cobra.Command, into *bool) {
 	// Gains enrolment over another config (not measured). Off, since that config's key would be lost. Turn it on when the machine is to have
 	// a new credential. It has no journal entry.
-	command.Flags().BoolVar(&replace, "replace", false, "replace a config that is already there")
-	return command
+	command.Flags().BoolVar(into, "replace", false, "replace a config that is already there")
+}
+
+func (a *app) enrol(ctx context.Context, token, path string, replace bool) (*client.Config, error) {
+	enrolled, err := enrolledBefore(token, path, replace)
+	if err == nil && enrolled == nil {
+		enrolled, err = client.Enrol(ctx, token, path, client.Options{Site: a.site})
+	}
+	if vault.Transient(err) {
+		return nil, fmt.Errorf("%w. An ordinary token needs both sites. While one is down, ask for one made with --recovery", err)
+	}
+	return enrolled, err
 }
 
 func (a *app) readToken() (string, error) {

@@ -57,7 +57,7 @@ func (a *agent) run(ctx context.Context, t *task) {
 		err = errors.Join(context.Cause(running), err)
 		a.Logger.Warn("the job did not save everything", "job", job.Name, "cause", causeOf(job, result, err), "error", err)
 	} else {
-		a.Logger.Info("saved", "job", job.Name, "backup", result.ID)
+		a.Logger.Info("saved", "job", job.Name, "backup", result.ID, "read_bytes", result.ReadBytes)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
