@@ -164,7 +164,7 @@ func TestWhenUnchangedFilesAreRead(t *testing.T) {
 	}
 	require.True(t, reads(false, false))
 	require.False(t, reads(false, false))
-	g.backups[1].manifest.Coverage = nil
+	g.backups[0].manifest.Coverage, g.backups[1].manifest.Coverage = nil, nil
 	require.True(t, reads(false, false), "an older program may have saved it stale, or it may be a credential")
 	require.False(t, reads(true, true))
 	require.True(t, reads(false, false), "its inode number has changed")
