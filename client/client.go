@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/browse"
@@ -15,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -24,7 +26,7 @@ type Options struct {
 	Site string
 	// Cache replaces the folder under XDG_CACHE_HOME.
 	Cache Cache
-	// Network replaces TCP.
+	// Network replaces TCP, and the proxy that HTTPS_PROXY and NO_PROXY may name for it.
 	Network Network
 }
 
@@ -65,17 +67,31 @@ func New(cfg *Config, options Options) (_ *Client, failure error) {
 	sessions := cfg.Trust.NewSessions(cfg.Credential, cfg.Map.GetCredentials().GetDate(), c.cache, c.siteOf)
 	sessions.Departures = func() uint32 { return c.cluster.Map().Departures() }
 	network := &remote.TimedNetwork{Network: options.Network}
+	behindProxy := false
 	if options.Network == nil {
-		network.Network = wire.TCP{}
+		network.Network, behindProxy = systemNetwork(cfg.Map)
 	}
-	c.pool = wire.NewPool(wire.PoolConfig{Network: network, Sessions: sessions, Identify: pki.Identify})
+	dialling := wire.PoolConfig{Network: network, Sessions: sessions, Identify: pki.Identify}
+	dialling.Sparing = func() bool { return behindProxy || c.cluster.IsNarrow() }
+	if behindProxy {
+		dialling.Patience = wire.ProxyPatience
+	}
+	c.pool = wire.NewPool(dialling)
 	var err error
 	if c.cluster, err = remote.New(c.pool, cfg.Map, c.cache, options.Site); err != nil {
 		return nil, err
 	}
 	c.cluster.Self = cfg.Identity
-	c.cluster.PreferNearer(network)
+	c.cluster.Watch(network)
 	return c, nil
+}
+
+func systemNetwork(m *site.Map) (_ wire.Network, behindProxy bool) {
+	proxied := wire.ProxyFromEnvironment(wire.TCP{})
+	if proxied == nil {
+		return wire.TCP{}, false
+	}
+	return proxied, slices.ContainsFunc(m.GetNodes(), func(n *site.Node) bool { return proxied.Carries(n.Address) })
 }
 
 func (c *Client) siteOf(id vault.NodeID) (vault.Site, bool) {

@@ -37,6 +37,7 @@ type Cluster struct {
 	unreached   sync.Map // of storingCell: those whose last dial for a direct call failed
 	askedOfTwin sync.Map // by cellAt: when the last hearOfTwin that has ended began
 	near        nearness
+	reach       reachability
 	mu          sync.Mutex // guards changes of current
 }
 
@@ -102,6 +103,7 @@ func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, startAmon
 	slices.SortStableFunc(nodes, func(a, b *site.Node) int {
 		return c.health.Last(a.NodeID(), site.Failed).Compare(c.health.Last(b.NodeID(), site.Failed))
 	})
+	c.reachedFirst(s, nodes)
 	return nodes
 }
 

@@ -47,8 +47,11 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool)
 		open = c.pool.Queue
 	}
 	dial := func(count int) {
+		if dialled == 1 { // the first choice has failed or is late
+			nodes = c.notedFirst(nodes, dialled)
+		}
 		for end := min(dialled+count, len(nodes)); dialled < end; dialled++ {
-			go func(i int) { outcomes <- outcome{i, open(ctx, nodes[i].Address, nodes[i].NodeID())} }(dialled)
+			go func(i int, node *site.Node) { outcomes <- outcome{i, open(ctx, node.Address, node.NodeID())} }(dialled, nodes[dialled])
 		}
 	}
 	hedge := time.NewTicker(hedgeAfter)
@@ -107,6 +110,7 @@ func (c *Cluster) passOver(ahead []*site.Node, winner *site.Node) {
 	if len(ahead) > 0 && ahead[0].Site != winner.Site {
 		c.preferOther(ahead[0].SiteID())
 	}
+	c.noteReached(winner.SiteID())
 }
 
 // stalledError is a silence that proves nothing, because this process was hardly running.

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -34,7 +35,7 @@ func (r Route) Direct(s vault.Site, cell vault.CellID, gateway wire.Caller) wire
 	}
 	// A job's lanes are shared out among the cells, so that it has about as many connections as with one.
 	nodes := r.cluster.lineUp(m, s, cell, func(nodes []*site.Node) int { return (r.cluster.spread + r.lane/len(m.Cells)) % len(nodes) })
-	if len(nodes) == 0 {
+	if nodes = slices.DeleteFunc(nodes, func(n *site.Node) bool { return r.cluster.outOfReach(n.NodeID()) }); len(nodes) == 0 {
 		return gateway
 	}
 	return direct{r.cluster, storingCell{s, cell}, nodes, gateway}

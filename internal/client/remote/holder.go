@@ -6,11 +6,11 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// Holder returns a way to one node, for the shards that it has. It is nil if the node is unknown, is down, or has lately failed or lagged.
+// Holder returns a way to one node, for the shards that it has. It is nil if the node is unknown, is down or out of reach, or has lately failed or lagged.
 func (r Route) Holder(id vault.NodeID) wire.Caller {
 	c := r.cluster
 	node := c.Map().Node(id)
-	if node == nil || c.health.Has(id, site.Failed) || c.health.Has(id, site.Lagging) {
+	if node == nil || c.health.Has(id, site.Failed) || c.health.Has(id, site.Lagging) || c.outOfReach(id) {
 		return nil
 	}
 	if to := c.pool.At(node.Address, id); !to.Down() {

@@ -34,15 +34,18 @@ const (
 // clearlyLonger allows for the noise of a single measurement.
 func clearlyLonger(trip, than time.Duration) bool { return trip > than+than/2+nearEnough }
 
-// TimedNetwork is a wire.Network that notes the round trip of its first connection to each address.
+// TimedNetwork is a wire.Network that notes the round trip of its first connection to each address, and how the last dial went.
 type TimedNetwork struct {
 	wire.Network
 	trips sync.Map // of time.Duration, by address
+	dials dials
 }
 
 // Dial implements wire.Network.
 func (n *TimedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	end := n.dials.begin(ctx, address)
 	conn, trip, err := n.dialTimed(ctx, address)
+	end(err)
 	if err == nil {
 		n.trips.LoadOrStore(address, trip)
 	}
@@ -91,8 +94,9 @@ type nearness struct {
 	checked pace.Once
 }
 
-// PreferNearer has routes start at the nearer site. The network must be the pool's. Call it before any other method.
-func (c *Cluster) PreferNearer(network *TimedNetwork) {
+// Watch has routes start at the nearer site, and at nodes within reach. The network must be the pool's. Call it before any other method.
+func (c *Cluster) Watch(network *TimedNetwork) {
+	c.reach.network = network
 	if len(c.sites) < vault.Sites {
 		return
 	}

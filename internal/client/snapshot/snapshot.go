@@ -108,7 +108,11 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	if s.parked = s.Backup.Parked; s.Backup.Unconfirmed {
 		route = route.At(opened)
 	}
-	s.chunks.Route, s.chunks.Enter = route.With(remote.RetryPolicy{Patience: patience, NoEffect: true}), s.enter
+	reading := remote.RetryPolicy{Patience: patience, NoEffect: true}
+	if !config.Serving { // whoever is served is waiting, and can ask again
+		reading.WhileOffline = remote.MostPatience
+	}
+	s.chunks.Route, s.chunks.Enter = route.With(reading), s.enter
 	s.chunks.Throttle = fetch.NewThrottle(config.BytesPerSecond)
 	go route.FollowNodes(s.ctx)
 	go s.keep(max(time.Duration(reply.LeaseFor)/renewalsPerLease, shortestRenewal))

@@ -14,8 +14,10 @@ import (
 
 const (
 	tokenPrefix = "lvt1."
-	// tokenNodesPerSite is enough to find a site that has lost two nodes.
-	tokenNodesPerSite = vault.CellFailures + 1
+	// A token lists all of cell 0, since a firewall may allow any few of its nodes. If it would then be too long to paste
+	// into a terminal, it lists fewer, but enough to find a site that has lost two.
+	pastedTokenBytes = 4000
+	fewestTokenNodes = vault.CellFailures + 1
 )
 
 // token is a credential that can only enrol, with enough to find and trust the cluster.
@@ -29,13 +31,21 @@ type token struct {
 }
 
 // Token writes an invited credential as one word. It leaves out the dedup secret.
-func (c *Client) Token(invited *pki.Credential) (string, error) {
+func (c *Client) Token(invited *pki.Credential) (text string, err error) {
+	for perSite := MaxCellNodes; ; perSite-- {
+		if text, err = c.tokenWith(invited, perSite); len(text) <= pastedTokenBytes || perSite == fewestTokenNodes {
+			return text, err
+		}
+	}
+}
+
+func (c *Client) tokenWith(invited *pki.Credential, perSite int) (string, error) {
 	t := token{Certificate: invited.Certificate, Seed: invited.Key.Seed()}
 	t.Root, t.Issuer = c.Trust.DER()
 	for s, info := range c.Map.Sites {
 		t.Sites[s] = info.Name
 		members := c.Map.Members(vault.Site(s), 0)
-		count := min(len(members), tokenNodesPerSite)
+		count := min(len(members), perSite)
 		for i := range count {
 			n := members[i*len(members)/count] // neighbours may share a host
 			t.Nodes = append(t.Nodes, &site.Node{Id: n.Id, Site: n.Site, Address: n.Address})

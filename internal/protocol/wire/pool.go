@@ -31,6 +31,9 @@ type PoolConfig struct {
 	Patience time.Duration
 	// OnSuspect, if set, is told of a node that has stopped, or been silent for SuspectAfter, or longer if it is often slow.
 	OnSuspect func(vault.NodeID)
+	// Sparing, if set, reports whether dials that go unanswered are many or costly. A node that has never answered is then
+	// probed only for as long as it is asked for. It must not call the pool.
+	Sparing func() bool
 	// Lateness is the process's. If nil, the pool has its own.
 	Lateness *pace.Lateness
 }

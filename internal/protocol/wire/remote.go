@@ -23,7 +23,8 @@ const (
 	firstProbePause   = 25 * time.Millisecond
 	longestProbePause = time.Second
 	// until nobody has asked for it for this long. Then its failure is forgotten.
-	forgetAfter = 5 * time.Minute
+	forgetAfter        = 5 * time.Minute
+	sparingForgetAfter = 2 * time.Second // see PoolConfig.Sparing
 	// Slowness adds to a remote's patience for slowMemory, and at most maxExtraPatience.
 	slowMemory       = 10 * time.Second
 	maxExtraPatience = 4 * time.Second
@@ -246,11 +247,18 @@ func (r *Remote) redial() {
 	r.stopProbe()
 	switch {
 	case r.pool.closed.Load() || health(r.state.Load()) == healthy:
-	case r.pool.now()-r.wanted > forgetAfter:
+	case r.pool.now()-r.wanted > r.forgetAfter():
 		r.state.Store(int32(healthy))
 	default:
 		go r.open(0).ping()
 	}
+}
+
+func (r *Remote) forgetAfter() time.Duration {
+	if sparing := r.pool.config.Sparing; sparing != nil && r.lastHeard.Load() == 0 && sparing() {
+		return sparingForgetAfter
+	}
+	return forgetAfter
 }
 
 func (r *Remote) stopProbe() {
