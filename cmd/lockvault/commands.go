@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"slices"
+
+	"github.com/spf13/cobra"
+)
 
 // commands lists the top-level commands under their headings in the help.
 func (a *app) commands() []commandGroup {
@@ -35,19 +39,15 @@ func (a *app) commands() []commandGroup {
 			a.approvalCommand(),
 			a.auditCommand(),
 		}},
-		{"Running a cluster:", append([]*cobra.Command{
+		{"Running a cluster:", slices.Concat([]*cobra.Command{
 			a.gcCommand(),
 			a.statusCommand(),
 			a.reportCommand(),
-			a.dashboardCommand(),
-			a.initCommand(), a.credentialCommand(), a.enrolCommand(),
+			a.enrolCommand(),
 			a.checkCommand(),
 			a.jobCommand(), a.agentCommand(), a.quotaCommand(), a.s3KeyCommand(),
-			a.nodeCommand(), a.cellCommand(), a.siteCommand(), a.tiebreakerCommand(), a.upgradeCommand(),
-		}, a.serviceCommands()...)},
-		{"Trying and measuring:", []*cobra.Command{
-			a.demoCommand(), a.devCommand(),
-			a.benchCommand(),
-		}},
+			a.upgradeCommand(),
+		}, a.serviceCommands(), a.serverCommands())},
+		{"Trying and measuring:", a.trialCommands()},
 	}
 }

@@ -1,15 +1,11 @@
 package main
 
 import (
-	"context"
 	"io"
 
 	"github.com/spf13/cobra"
 
-	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/human"
-	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 func parkedFlag(command *cobra.Command, to *bool) {
@@ -41,26 +37,4 @@ This needs both sites and the compliance role, and goes into the audit trail.`,
 			return nil
 		},
 	}
-}
-
-// parkedLosses says what the replacement of a site, or of some of its cells, would lose.
-func parkedLosses(ctx context.Context, c *client.Client, m *site.Map, at vault.Site) (notes []string) {
-	name := m.Sites[at].Name
-	status, err := c.QuickStatus(ctx)
-	if err == nil && status.Sites[at].Parked > 0 {
-		count := human.Count(status.Sites[at].Parked, "parked backup")
-		notes = append(notes, name+" has "+count+": those in the cells that are replaced will be lost")
-	}
-	if err != nil || len(status.Sites[at].CellsWithoutLeader) > 0 {
-		notes = append(notes, name+" cannot say how many parked backups it has: any that it took while the sites were apart will be lost, and so will such legal holds")
-	}
-	return notes
-}
-
-// noteLosses says them once: before the question, or else when the change is taken. A refused change loses nothing.
-func (r *reshaper) noteLosses() {
-	for _, loss := range r.losses {
-		r.note("%s", loss)
-	}
-	r.losses = nil
 }

@@ -1,3 +1,5 @@
+//go:build !client
+
 package main
 
 import (
@@ -287,4 +289,26 @@ func (r *reshaper) showProgress(ctx context.Context, c *client.Client) error {
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// parkedLosses says what the replacement of a site, or of some of its cells, would lose.
+func parkedLosses(ctx context.Context, c *client.Client, m *site.Map, at vault.Site) (notes []string) {
+	name := m.Sites[at].Name
+	status, err := c.QuickStatus(ctx)
+	if err == nil && status.Sites[at].Parked > 0 {
+		count := human.Count(status.Sites[at].Parked, "parked backup")
+		notes = append(notes, name+" has "+count+": those in the cells that are replaced will be lost")
+	}
+	if err != nil || len(status.Sites[at].CellsWithoutLeader) > 0 {
+		notes = append(notes, name+" cannot say how many parked backups it has: any that it took while the sites were apart will be lost, and so will such legal holds")
+	}
+	return notes
+}
+
+// noteLosses says them once: before the question, or else when the change is taken. A refused change loses nothing.
+func (r *reshaper) noteLosses() {
+	for _, loss := range r.losses {
+		r.note("%s", loss)
+	}
+	r.losses = nil
 }

@@ -83,6 +83,9 @@ func (a *app) rootCommand() *cobra.Command {
 	flags.BoolVar(&a.json, "json", false, "print one JSON value on standard output")
 
 	for _, group := range a.commands() {
+		if len(group.commands) == 0 {
+			continue
+		}
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, command := range group.commands {
 			command.GroupID = group.title

@@ -172,5 +172,8 @@ func TestDebianPackage(t *testing.T) {
 	run("env", "DPKG_ROOT="+root, "../../packaging/debian/postrm", "remove")
 	require.FileExists(t, enabled)
 	run("env", "DPKG_ROOT="+root, "../../packaging/debian/postrm", "purge")
+	require.FileExists(t, enabled, "the program is that of the other package")
+	require.NoError(t, os.Remove(filepath.Join(root, "usr/bin/lockvault")))
+	run("env", "DPKG_ROOT="+root, "../../packaging/debian/postrm", "purge")
 	require.NoFileExists(t, enabled)
 }
