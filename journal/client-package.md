@@ -8,7 +8,7 @@
 | A second `main` package | The commands would have to move to a library first, about 90 files, for the same result. |
 | A build tag, `client` | Chosen. The server's files in `cmd/lockvault` carry `!client`, and a plain `go build` still makes everything. |
 
-The client is 27.2 MB for Windows. Its Debian package is 9.6 MB, and 28.3 MB once installed with the manual. `packaging/build-client` fails at 29 MB a program, and CI runs it.
+The client is 27.6 MB for Windows. Its Debian package is 9.7 MB, and 28.4 MB once installed with the manual. The full package now installs 89 MB. `packaging/build-client` fails at 29 MB a program, and CI runs it.
 
 It keeps every command that needs only the `client` package, such as `status`, `report` and `erase`, since an officer's laptop runs those.
 `credential` went with the server, because its check of names is the node's. `dashboard` went because it links Prometheus.

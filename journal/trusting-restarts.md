@@ -20,6 +20,7 @@ Another volume at the same path is read whole. A round of reading that a trusted
 
 **Stored backups.** Their records of ext4 have an identity that the new one never matches. They serve as parents as before within one boot, where their round goes on.
 If the machine restarts between the last backup by 0.7.0 and the first by 0.8.0, that one reads every file. The same holds for a return to 0.7.0.
+On a real volume with a proof that 0.7.0 had stored, the next backup read 1 file of 90 in the same boot, and all 90 after a new mount. Both releases' backups restored identically.
 
 **The upgrade.** dpkg deletes the hooks, and fires the old package's trigger, which has the initramfs made again. The new `postinst` deletes the notes and stops the two units.
 It does so once the program is replaced: stopping them earlier would have run `note-unmounts --activate-lvm` on a running machine.
