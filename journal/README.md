@@ -28,7 +28,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Resuming a backup](resuming.md) | Cleanup spares what an interrupted upload wrote, for 7 days. | |
 | [Reading the source](reading-the-source.md) | A backup notices memory maps, missing mounts, moved folders and secrets. | |
 | [Snapshots](snapshots.md) | A snapshot is saved under the live name, and only its changed files are read. | |
-| [Restarts](restarts.md) | Clean unmounts are proved from the volume's own count of mounts. | |
+| [Restarts](restarts.md) | Clean unmounts are proved from the volume's own count of mounts. | Its proof for ext4, by [trusting restarts](trusting-restarts.md) |
+| [Trusting restarts](trusting-restarts.md) | ext4's proof and its hooks are gone. The flag trusts file times, and reads a thirtieth each night. | |
 | [Disk images](images.md) | A dirty bitmap spares reading, and samples check it. | |
 | [Lost and duplicate chunks](lost-and-duplicate-chunks.md) | Each cell logs a list of the refs that a backup must not inherit. | |
 | [Bytes go straight to their cell](direct-bytes.md) | Any node takes a Put or a Read, with a one-use permit from the catalog cell. | |
@@ -39,6 +40,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Saving a name once](saving-a-name-once.md) | The log has as few bytes of a name's keyed hash as set it apart, and one site reserves at the other. | |
 | [Objects as backups](objects-as-backups.md) | Order alone hides an overwritten version, two nodes keep a bucket's names in memory, and parts are cut again at their seams. | |
 | [The S3 endpoint](s3-endpoint.md) | A second program on versitygw, which follows ceph/s3-tests where two suites disagree. It lists what remains. | |
+| [The Windows client](windows-client.md) | Reserved attributes, streams as `user.NAME`, the change journal's number for each file, and a second process that removes shadow copies. | |
 
 ## Restores
 
@@ -58,9 +60,9 @@ the design moves on, so it may describe code that has gone. The last column says
 
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
-| [What a backup leaves out](what-a-backup-leaves-out.md) | No backup stands in for one that holds more. | |
+| [What a backup leaves out](what-a-backup-leaves-out.md) | No backup stands in for one that holds more. | Its comparisons across a series, by [lines](lines.md) |
 | [One admission](admission.md) | Every way to become a backup passes each guard that does not spare it by name. | |
-| [Keeping the last good backup](last-good-backup.md) | Each backup is judged against one predecessor, by content, and again if its place changes. | |
+| [Keeping the last good backup](last-good-backup.md) | Each backup is judged against one predecessor, by content, and again if its place changes. | Its choice of that predecessor, by [lines](lines.md) |
 | [One S3 request, one commit](one-request-one-commit.md) | The log refuses a commit whose bucket has changed, or whose multipart upload has ended. | |
 | [Changes at two sites](two-site-changes.md) | Intent, decision and outcome. Refusals and tombstones are logged, and kept. | |
 | [Countdowns](countdowns.md) | A lock counts the cell's logged ticks, so it never ends early. | |
@@ -72,6 +74,19 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Retention policies](retention-policies.md) | A period keeps its first complete backup, and not its last. | |
 | [Audit events](audit-events.md) | The twin keeps each change's event with its verdict. | |
 | [Quotas](quotas.md) | A cheap upper bound, and a measurement only when that would refuse. | |
+
+## Jobs
+
+| Decision | Outcome | Replaced |
+| --- | --- | --- |
+| [Comparing a job only with itself](lines.md) | A line is the backups of the same paths and filters, and its first is compared with donors. | |
+| [Choosing between a source's jobs](choosing-between-jobs.md) | No command picks a job in silence: a read names the others, and the rest exit 2. | |
+| [Giving stored dumps their jobs](jobs-of-stored-dumps.md) | Each site reads its own manifests and logs a local command, so no protocol is needed. | |
+| [What a policy keeps and locks after an alarm](the-last-good-backup-shares-a-period.md) | The last good backup shares each period whose own backup may be bad. | |
+| [When a job is due](job-schedules.md) | The agent and the report share one schedule, and a job keeps its earlier ones. | |
+| [Requests for a run](requests-for-a-run.md) | One record for each pattern, which expires and passes over rebuilt machines. | |
+| [Judging the night by what was saved](judging-the-night.md) | The report starts from the jobs, buckets and running lines. An agent's word only explains a miss. It takes half as long again. | |
+| [A property test of jobs](property-test-of-jobs.md) | A model of the files and a control source judge alarms, expiry and `last-normal`. | |
 
 ## Storage and cleanup
 
@@ -98,6 +113,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Keyed records at two sites](two-site-records.md) | Intent, decision and outcome, over records that merge by one rule. A cancellation is a write. | |
 | [Old and empty disks](old-disks.md) | Every start assumes an old disk. Cells have seven voters, and nodes keep high-water marks. | |
 | [Catching up from the twin](rebuild.md) | A cell that was wholly down compares itself with its twin before it answers. | |
+| [The tiebreaker](tiebreaker.md) | A folder outside both sites gives a replacement its turn, and the nodes check the claim. | |
 | [Choosing a node](client-failover.md) | The client races connections after a delay, and never sends one call to two nodes at once. | |
 | [The nearer site](nearer-site.md) | The connection that a client makes anyway measures one site, and its cache answers for the other. | |
 | [One broken link](broken-links.md) | Calls between two cellmates take a detour through a third. | |
@@ -110,7 +126,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | |
 | [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |
 | [A thousand nodes](thousand-nodes.md) | Convoys and a lazy log for large clusters. The night missed its aim. | Wholly, by [catalog cells](catalog-cells.md) |
-| [Jobs](jobs.md) | Agents call at a pace that the nodes set, and their word is kept only in memory. | |
+| [Jobs](jobs.md) | Agents call at a pace that the nodes set, and their word is kept only in memory. | Its `job run`, by [requests for a run](requests-for-a-run.md); the parent of a second job, by [lines](lines.md#the-parent) |
 | [The full stand-in](full-stand-in.md) | On 128 hosts, one index hub and then one starved host set the pace. | |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
 | [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | Its figures for one machine, by [quiet cells](quiet-cells.md) |
@@ -124,11 +140,13 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The transport](transport.md) | Frames of our own over TLS. gRPC cost too much CPU. | Its session tickets, by [resumed sessions](resumption.md) |
 | [Certificates](credentials.md) | The cluster's own date judges expiry, so no clock stops a restore. | |
 | [A second person](approvals.md) | An approval is a keyed record, used before the act that it allows. | |
-| [Noticing ransomware](ransomware.md) | The gateway counts what a backup replaces, and compares that with its habit. | |
+| [Noticing ransomware](ransomware.md) | The gateway counts what a backup replaces, and compares that with its habit. | Its one habit for all jobs, by [lines](lines.md) |
 | [Changing the master secret](master-secret.md) | Not built: rewrapping keys alone would leave the old file able to make credentials. | |
 | [Resumed sessions](resumption.md) | Ticket keys are random, one site's own, and only in memory. | |
-| [Monitoring](monitoring.md) | The report is made from listings, so a commit pays nothing for it. | |
+| [Monitoring](monitoring.md) | The report is made from listings, so a commit pays nothing for it. | Its verdicts, by [judging the night](judging-the-night.md) |
 | [The package](package.md) | What installing it and running its units found. | |
+| [The client package](client-package.md) | A build tag leaves the server out. | |
+| [Away from the office](away-from-the-office.md) | The client uses CONNECT, and learns from its own dials which nodes are open. | |
 | [Development clusters](dev-clusters.md) | Locked files name the nodes, and faults come by a file and a signal. | |
 
 ## Code, checks and figures

@@ -1,6 +1,6 @@
 # I3: The QEMU recipe saved a disk that the machine had left
 
-Partly fixed. The recipe is right. Outside it, a clone that is copied over the disk's file in place is still taken for the disk. That is [N37](N37-bitmap-of-a-clone.md).
+Fixed. Outside the recipe, 0.7.0 still took a clone that was copied over the disk's file in place for the disk. That is [N37](N37-bitmap-of-a-clone.md), which 0.8.0 fixed.
 
 **Found by** a tester who went by public reports on other tools (a model).
 

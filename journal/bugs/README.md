@@ -2,6 +2,38 @@
 
 One file for each bug: how it showed, the cause, the fix, the test and the cost.
 
+A state that says "known limit" is in [the promises](../../docs/promises.md#known-limits), and what is still open is in [the known issues](../../docs/known-issues.md).
+
+## Found in 0.7.0
+
+| ID | Bug | State |
+| --- | --- | --- |
+| Z1 | [Two jobs' dumps of one name expired each other](Z1-two-dumps-of-one-name.md) | Fixed |
+| Z2 | [Dated folders that were saved on one day expired each other](Z2-dated-folders-expired-each-other.md) | Fixed |
+| Z3 | [Two names could share a series, and the older one's only backup expired](Z3-two-names-shared-a-series.md) | Fixed |
+| Z4 | [Only an encrypted backup got the month's lock](Z4-encrypted-backup-took-the-lock.md) | Fixed |
+| Z5 | [Three attacks raised no alarm, and `last-normal` gave their result](Z5-attacks-that-raised-no-alarm.md) | Fixed |
+| Z6 | [`recover` exited 0 with a quick job's files](Z6-recover-took-the-quick-backup.md) | Fixed |
+| Z7 | [`latest` took one of two jobs in silence](Z7-latest-of-two-jobs.md) | Fixed |
+| Z8 | [A rebuilt machine carried out an old `job run`](Z8-rebuilt-machine-carried-out-an-old-request.md) | Fixed, but for three narrow cases |
+| Z9 | [Dumps that were named by the time of day never expired, and nothing said why](Z9-timed-names-were-never-thinned.md) | Fixed |
+| Z10 | [A case on a Windows path closed while the file still restored](Z10-case-on-a-windows-path.md) | Fixed |
+| Z11 | [Every restore by the Windows client exited 1](Z11-windows-restore-failed.md) | Fixed |
+| Z12 | [One administrator could lock the fleet through a job](Z12-job-locked-without-an-officer.md) | Fixed |
+| Z13 | [On a slow link, MariaDB dropped a dump that was left unread](Z13-slow-link-starved-a-dump.md) | Fixed |
+| Z14 | [A long job starved the others, and a moved window started a run outside it](Z14-long-job-starved-the-others.md) | Fixed |
+| Z15 | [MinIO's clients were refused, and `mc mirror -a` copied nothing](Z15-minio-clients.md) | Fixed |
+| Z16 | [A failed dump in a pipeline was saved](Z16-failed-dump-in-a-pipeline-was-saved.md) | Fixed |
+| Z17 | [An S3 key outlived the administrator who issued it](Z17-s3-key-outlives-its-issuer.md) | Fixed |
+| Z18 | [A restore trusted `syncfs` on kernels where it reports nothing](Z18-syncfs-on-old-kernels.md) | Fixed |
+| Z19 | [A node kept its old state on disk after a snapshot, and slept under Pebble's lock](Z19-old-state-stayed-after-a-snapshot.md) | Fixed |
+| Z20 | [Slips in job files were taken, or refused without a line](Z20-slips-in-job-files.md) | Fixed |
+| M1 to M4 | [The report said that all was well](M1-report-said-all-was-well.md) | Fixed |
+| M4 | [A killed run left no trace, and a failure went with the agent's state](M4-killed-run-left-no-trace.md) | Fixed |
+| M5 | [One laptop's rehearsal cleared the failed rehearsal of all servers](M5-small-rehearsal-hid-a-failed-one.md) | Fixed |
+| M6 to M9 | [The morning rewrote the night, and an outage looked well](M6-the-morning-rewrote-the-night.md) | Fixed |
+| M10 | [`find` and `quota show` answered "nothing" where they had not looked](M10-silent-misses.md) | Fixed |
+
 ## Found in 0.6.0, and in its fixes
 
 | ID | Bug | State |
@@ -37,7 +69,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F9 | [The check for a blank disk read a stale cache](F9-blank-check-read-a-stale-cache.md) | Fixed |
 | F10 | [`cat latest --by-name` said nothing of a newer parked dump](F10-cat-hid-a-parked-dump.md) | Fixed |
 | F11 | [A restore could not resume after the disk filled during its renames](F11-no-resume-after-a-full-disk.md) | Fixed |
-| F12 | [A rollback wiped a folder under the top of which the backup had nothing](F12-rollback-of-an-unsaved-folder.md) | Partly fixed |
+| F12 | [A rollback wiped a folder under the top of which the backup had nothing](F12-rollback-of-an-unsaved-folder.md) | Fixed: see F1a |
 | F13 | [A redaction by a relative path dropped other named paths and mounts](F13-relative-redaction-dropped-namesakes.md) | Fixed |
 | F14 | [A tmpfs without inodes for an attribute was not called full](F14-no-inodes-for-an-attribute.md) | Fixed |
 | F15 | [A backup by `client.FromFS` without times could not be restored cleanly](F15-entry-without-a-time.md) | Fixed |
@@ -47,7 +79,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F21 | [A policy's delay ran out while it could not be undone](F21-delay-ran-while-undo-was-refused.md) | Fixed |
 | F22 | [`site accept-old` revived revoked S3 keys, and took Object Lock off buckets](F22-accept-old-revives-s3-keys.md) | Fixed |
 | F23 | [A case closed while its redactions were unfinished](F23-case-closed-over-unfinished-redactions.md) | Fixed |
-| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Partly fixed |
+| F24 | [In a cut, a working site could be replaced](F24-working-site-replaced-in-a-cut.md) | Fixed in 0.8.0, but for a known limit |
 | F25 | [Key shards of replaced nodes stayed on hosts in service](F25-replaced-nodes-keys-stayed.md) | Fixed |
 | F26 | [Revoking an operator's restore credential silenced a source's missed backups](F26-restore-credential-retired-a-source.md) | Fixed |
 | F27 | [`audit verify --since` took an export of the trail, and checked nothing](F27-export-passed-for-a-check.md) | Fixed |
@@ -128,7 +160,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F164 | [Status and the alerts were wrong about cells in trouble](F164-status-gave-wrong-advice.md) | Fixed |
 | F165 | [Status was healthy for an hour after the volume of the keys had failed](F165-healthy-with-a-dead-key-volume.md) | Fixed |
 | F166 | [A replaced site's disks gave back nothing that cleanup had merged](F166-old-disks-gave-no-merged-pack.md) | Fixed |
-| F167 | [A data folder that was copied elsewhere kept its key shards, and nothing said so](F167-moved-data-folder-keeps-key-shards.md) | Partly fixed |
+| F167 | [A data folder that was copied elsewhere kept its key shards, and nothing said so](F167-moved-data-folder-keeps-key-shards.md) | Partly fixed; the rest is a known limit |
 | F168 | [A site that was to be replaced got one second to answer](F168-old-site-got-one-second-to-answer.md) | Fixed |
 | F169 | [A narrowed refill stuck for a week after three disks had been swapped](F169-refill-stuck-after-three-disk-swaps.md) | Fixed |
 | F170 | [A dump failed beside unreadable chunks if its parent was a folder or an image](F170-dump-after-a-folder-failed.md) | Fixed |
@@ -155,17 +187,17 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F202 | [A file's last whole copy expired on a machine that is always incomplete](F202-last-whole-copy-expired.md) | Fixed |
 | F203 | [A share that came back after ten nights raised a false alarm](F203-returning-share-raised-an-alarm.md) | Fixed |
 | F204 | [A machine with a mount could not park without its last backup's key](F204-machine-with-a-mount-could-not-park.md) | Fixed |
-| F205 | [A gap that the client does not list is kept for only 30 days](F205-unlisted-gap-is-hidden.md) | Open |
+| F205 | [A gap that the client did not list was kept for only 30 days](F205-unlisted-gap-is-hidden.md) | Fixed in 0.8.0 |
 | F206 | [The pause in expiry was shorter than cell 0's outage](F206-pause-was-shorter-than-the-outage.md) | Fixed |
 | F207 | [Old disks held back the expiry of a backup from before the upgrade](F207-old-record-held-an-expiry-back.md) | Fixed |
 | F208 | [A parked backup was listed after a newer S3 object](F208-object-left-no-room-for-parked.md) | Fixed |
 | F209 | [Jobs that ran at the same time forgot one of many mounts](F209-overlapping-jobs-forgot-one-of-many-mounts.md) | Fixed |
-| F210 | [One of many mounts goes unnoticed while jobs overlap](F210-one-of-many-mounts-goes-with-its-folder.md) | Partly fixed |
+| F210 | [One of many mounts goes unnoticed while jobs overlap](F210-one-of-many-mounts-goes-with-its-folder.md) | Fixed in 0.8.0 |
 | F211 | [With 64 files unreadable for good, a policy expired nothing](F211-many-unread-files-stopped-expiry.md) | Fixed |
 | F212 | [A second loss hid files that came back encrypted](F212-second-loss-hid-returning-files.md) | Fixed |
-| F213 | [`last-normal` takes a quick backup if other files were added](F213-last-normal-takes-a-quick-backup.md) | Partly fixed |
-| F220 | [A release that was held up ended a hold that was placed meanwhile](F220-moved-release-ended-a-later-hold.md) | Partly fixed |
-| F221 | [A protected copy keeps a file if the other history's copy goes first](F221-protected-copy-outlives-the-other.md) | Open |
+| F213 | [`last-normal` takes a quick backup if other files were added](F213-last-normal-takes-a-quick-backup.md) | Fixed in 0.8.0 |
+| F220 | [A release that was held up ended a hold that was placed meanwhile](F220-moved-release-ended-a-later-hold.md) | Fixed in 0.8.0 |
+| F221 | [A protected copy keeps a file if the other history's copy goes first](F221-protected-copy-outlives-the-other.md) | Fixed for redactions at format level 4 |
 | F222 | [A node that had lost its copies of holds passed for one that had none](F222-emptied-state-folder-vouched-for-holds.md) | Fixed |
 | F223 | [A case stayed retained although a reinstated backup held its paths](F223-retained-over-a-reinstated-backup.md) | Fixed |
 | F224 | [Erased bytes that were gone were called overdue](F224-erased-bytes-called-overdue.md) | Fixed |
@@ -174,8 +206,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F227 | [restic's recipe could not restore while a site was away](F227-restic-recipe-needed-writes.md) | Fixed |
 | F228 | [The recipes for Barman and pgBackRest could go live without archived rows](F228-s3-recovery-went-live-early.md) | Fixed |
 | F229 | [In a cut, a report counted one site's parked backups as all](F229-report-counted-one-sites-parked.md) | Fixed |
-| F230 | [A ruling by 0.6.0 can pass to another backup of its millisecond](F230-old-ruling-passes-to-a-namesake.md) | Open |
-| F240 | [An erased trial of new paths failed a recovery](F240-erased-trial-failed-a-recovery.md) | Fixed |
+| F230 | [A ruling by 0.6.0 can pass to another backup of its millisecond](F230-old-ruling-passes-to-a-namesake.md) | Fixed in 0.8.0 |
+| F240 | [An erased trial of new paths failed a recovery](F240-erased-trial-failed-a-recovery.md) | Refused again since 0.8.0, on purpose |
 | F241 | [`latest` rolled back only one job's part of a `--path`](F241-rollback-of-part-of-a-path.md) | Fixed |
 | F242 | [`--delete` emptied a locked folder in a place that was no copy of the backup](F242-locked-folder-counted-as-one-file.md) | Fixed |
 | F243 | [The timer stood down for a path inside a folder that the job left out](F243-timer-path-in-a-cache.md) | Fixed |
@@ -187,7 +219,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F249 | [A rollback failed on an unchanged symbolic link in an immutable folder](F249-unchanged-symlink-was-replaced.md) | Fixed |
 | F250 | [A default ACL on the destination stopped an ordinary user's restore](F250-default-acl-stopped-a-restore.md) | Fixed |
 | F251 | [An agent kept the time zone in which it started](F251-agent-kept-its-first-zone.md) | Fixed |
-| F252 | [`errors.Is` finds no kind in the error of a cancelled call](F252-cancelled-calls-lack-a-kind.md) | Open |
+| F252 | [`errors.Is` finds no kind in the error of a cancelled call](F252-cancelled-calls-lack-a-kind.md) | Fixed in 0.8.0 |
 | F260 | [A replacement took silent nodes to have their key shards](F260-unheard-node-vouched-for-keys.md) | Fixed |
 | F261 | [An `accept-old` on old disks stood in for silent nodes](F261-old-accept-old-stood-in-for-marks.md) | Fixed |
 | F262 | [A replacement undid a revocation that the old site had taken alone](F262-replacement-undid-a-lone-revocation.md) | Fixed |
@@ -196,7 +228,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F265 | [Status pointed to a fresh start while nodes with the log were down](F265-status-pointed-to-a-fresh-start.md) | Fixed |
 | F266 | [A cell whose cleanup cycle was ahead of its site's was never swept](F266-cell-ahead-of-its-sites-cleanup.md) | Fixed |
 | F267 | [A replaced site that had missed an upgrade kept erased keys](F267-replaced-site-missed-an-upgrade.md) | Fixed |
-| F268 | [Both cells 0 can be replaced in a crosswise cut](F268-both-cells-zero-replaced-in-a-crosswise-cut.md) | Partly fixed |
+| F268 | [Both cells 0 can be replaced in a crosswise cut](F268-both-cells-zero-replaced-in-a-crosswise-cut.md) | Fixed in 0.8.0, but for a known limit |
 | F280 | [A repeat of `--once` waited for its site's whole refill](F280-repeat-waited-for-the-whole-refill.md) | Fixed |
 | F300 | [A hold was dropped when it met a history with many more changes](F300-hold-lost-behind-many-changes.md) | Fixed |
 | F301 | [`cell add` split a source whose first backup was running or parked](F301-cell-add-splits-a-new-source.md) | Fixed |
@@ -216,7 +248,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | H2 | [Old disks dropped a hold that one site had taken, and the backup expired](H2-old-disks-drop-a-lone-hold.md) | Fixed |
 | H3 | [An officer approved the requests of an administrator whom she had made](H3-officer-approves-her-own-administrator.md) | Fixed |
 | H4 | [Old disks switched the approvals off](H4-old-disks-switch-approvals-off.md) | Fixed |
-| H5 | [An administrator alone read parked backups, and any source while a site was away](H5-administrator-reads-alone.md) | Partly fixed |
+| H5 | [An administrator alone read parked backups, and any source while a site was away](H5-administrator-reads-alone.md) | Fixed in 0.8.0, but for a known limit |
 | H6 | [A revoked machine's parked backup was committed, and locked, with no officer](H6-revoked-machine-parks.md) | Fixed |
 | H7 | [A revocation exited 9 although its lasting copy could not be written](H7-revocation-with-full-state-folders.md) | Fixed |
 | H8 | [Many holds that one site took alone blocked all holds and releases on sources](H8-too-many-lone-holds.md) | Fixed |
@@ -226,7 +258,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | H12 | [A job's short `keep` that was approved for scratch files served for any](H12-approved-keep-serves-any-paths.md) | Fixed |
 | I1 | [A PostgreSQL recovery went live before a failover](I1-recovery-goes-live-before-a-failover.md) | Fixed |
 | I2 | [The QEMU recipe saved zeros for data, and could kill the machine](I2-qemu-recipe-saves-zeros.md) | Fixed |
-| I3 | [The QEMU recipe saved a disk that the machine had left](I3-disk-no-longer-in-use.md) | Partly fixed |
+| I3 | [The QEMU recipe saved a disk that the machine had left](I3-disk-no-longer-in-use.md) | Fixed: see N37 |
 | I3a | [A clone behind a local forwarder gets the other disk's bytes](I3a-clone-behind-a-forwarder.md) | Fixed |
 | I4 | [A nested subvolume was saved as empty](I4-subvolume-saved-as-empty.md) | Fixed |
 | I4a | [A received btrfs snapshot is saved without a nested subvolume, and nothing is said](I4a-received-snapshot-hides-a-subvolume.md) | Fixed |
@@ -234,13 +266,13 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | I6 | [An image or a stream was saved torn, with exit 0](I6-image-or-stream-saved-torn.md) | Fixed |
 | I6a | [A file on a command's standard input is saved cut short](I6a-file-on-a-commands-input-is-saved-cut.md) | Fixed |
 | I7 | [A recovery overwrote a source that was back in use](I7-recovery-overwrites-a-source-in-use.md) | Fixed |
-| I8 | [Files counted as unchanged, or as found, without proof](I8-unchanged-without-proof.md) | Partly fixed |
+| I8 | [Files counted as unchanged, or as found, without proof](I8-unchanged-without-proof.md) | Partly fixed: see C80a |
 | I9 | [The flag on wrong images was dropped or hidden](I9-flags-on-images-dropped.md) | Fixed |
 | I9a | [The flag on wrong images is lost if the next night is parked at the other site](I9a-parked-flag-is-lost.md) | Fixed |
 | I10 | [A preallocated file lost its hard link, and `diff` called it changed](I10-preallocated-file-cut-differently.md) | Fixed |
 | I11 | [A job saved the machine's private key through a link](I11-job-saves-the-key-through-a-link.md) | Fixed |
 | I12 | [A job that had stopped was hidden, and a copy of `latest` mixed two backups](I12-silent-jobs-and-a-moving-latest.md) | Fixed |
-| I13 | [`job set` took mistakes, and a hang-up failed a dump under `nohup`](I13-bad-jobs-and-nohup.md) | Partly fixed |
+| I13 | [`job set` took mistakes, and a hang-up failed a dump under `nohup`](I13-bad-jobs-and-nohup.md) | Partly fixed: see C48 |
 | I14 | [One early run moved a machine's start for good](I14-early-run-moves-the-start.md) | Fixed |
 | J1 | [A ruling on one backup counted for all of the same millisecond](J1-ruling-knew-a-backup-by-date.md) | Fixed |
 | J2 | [Files that the officer had ruled out were destroyed](J2-ruled-out-files-were-redacted.md) | Fixed |
@@ -250,10 +282,10 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | J5 | [A case closed over the patient's data](J5-case-closed-without-proof.md) | Fixed |
 | J6 | [A redaction gave another file's ACL to somebody else](J6-redaction-dropped-an-account.md) | Fixed |
 | J7 | [Cases missed a backup that had been parked](J7-cases-missed-parked-backups.md) | Fixed |
-| J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Partly fixed |
+| J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Partly fixed; the rest is a known limit |
 | J9 | [Erasing a delete marker brought the deleted object back](J9-erasure-uncovered-a-deleted-object.md) | Fixed |
 | N31 | [One source's crowd of large backups slows other sources](N31-crowd-slows-other-sources.md) | Open |
-| N60 | [A source that saves two things in turn reads all its files each time](N60-two-jobs-read-everything.md) | Open |
+| N60 | [A source that saves two things in turn reads all its files each time](N60-two-jobs-read-everything.md) | Fixed in 0.8.0 |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
 | N78 | [A node that freezes again and again stalls backups](N78-node-freezes-again-and-again.md) | Open |
 | N78a | [An entry node that only clients could reach held up its backups](N78a-cut-off-entry-node-held-backups.md) | Partly fixed |
@@ -278,19 +310,19 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Open |
 | V12 | [In an outage the dashboard and the report left out holds and parked backups](V12-dashboard-says-none-in-an-outage.md) | Fixed |
 | Y2 | [Whoever has copied the secrets file keeps their access for ever](Y2-master-secret-cannot-be-changed.md) | Open |
-| Y3 | [Without a quota, one machine can fill the cluster with locked data](Y3-no-default-quota.md) | Open |
+| Y3 | [Without a quota, one machine can fill the cluster with locked data](Y3-no-default-quota.md) | Partly fixed in 0.8.0 |
 | Y9 | [A wide pack that both logs had forgotten was recorded as 4+2](Y9-forgotten-wide-pack-recorded-narrow.md) | Fixed |
 | Y11 | [A parked backup was listed after another source's newer one](Y11-parked-row-after-a-newer-one.md) | Fixed |
 | Y13 | [An exit 6 did not name its backup](Y13-exit-6-named-no-backup.md) | Fixed |
 | Y18 | [A backup of many large attributes took over 400 MB](Y18-attributes-outran-the-collector.md) | Fixed |
-| C80a | [A file that keeps moving unwatched can be missed with exit 0](C80a-moves-that-cannot-be-watched.md) | Open |
+| C80a | [A file that keeps moving unwatched can be missed with exit 0](C80a-moves-that-cannot-be-watched.md) | A known limit |
 | F320 | [A hold on a source was taken for a repeat of one that had been released](F320-repeated-lone-hold-was-released.md) | Fixed |
 | F321 | [An overdue case was called retained while a parked backup held its paths](F321-retained-over-a-parked-backup.md) | Fixed |
-| F322 | [Two full backups in a row took the quick job's habit, and missed an attack](F322-full-backup-took-the-quick-habit.md) | Partly fixed |
-| F323 | [Two jobs that left out different folders raised an alarm](F323-two-excludes-raised-an-alarm.md) | Partly fixed |
-| F324 | [`last-normal` was a quick backup if the quick job saw the attack first](F324-quick-job-saw-the-attack-first.md) | Partly fixed |
+| F322 | [Two full backups in a row took the quick job's habit, and missed an attack](F322-full-backup-took-the-quick-habit.md) | Fixed in 0.8.0 |
+| F323 | [Two jobs that left out different folders raised an alarm](F323-two-excludes-raised-an-alarm.md) | Fixed in 0.8.0 |
+| F324 | [`last-normal` was a quick backup if the quick job saw the attack first](F324-quick-job-saw-the-attack-first.md) | Fixed in 0.8.0 |
 | F325 | [Two alarms for files that came back hid all later ones](F325-habit-of-returns-never-lapsed.md) | Fixed |
-| F326 | [A hold that old machines take alone holds an earlier erasure back](F326-later-hold-held-an-erasure-back.md) | Open |
+| F326 | [A hold that old machines take alone holds an earlier erasure back](F326-later-hold-held-an-erasure-back.md) | A known limit |
 | F340 | [`recover` advised a repeat that could not help](F340-repeat-advised-for-a-lost-key.md) | Fixed |
 | F341 | [An S3 folder marker replaced the folder that it stood for](F341-folder-marker-replaced-a-folder.md) | Fixed |
 | F342 | [`recover` called a source back with one of its `--once` files](F342-once-names-recovered-as-one.md) | Fixed |
@@ -304,13 +336,13 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F350 | [A drill on another cluster passed for the recovery](F350-drill-passed-for-the-recovery.md) | Fixed |
 | F351 | [A job saved a unit's credentials through a bind mount](F351-job-saved-a-units-credentials.md) | Fixed |
 | F352 | [The note on a quick backup was missing in two cases](F352-no-note-on-some-quick-backups.md) | Fixed |
-| F353 | [A recovery overlooked names that only a repeat had saved with `--once`](F353-repeat-of-once-did-not-count.md) | Partly fixed |
+| F353 | [A recovery overlooked names that only a repeat had saved with `--once`](F353-repeat-of-once-did-not-count.md) | Fixed in 0.8.0 |
 | F354 | [A refused completion named a wrong quota](F354-refusal-named-a-wrong-quota.md) | Fixed |
 | F355 | [A series' own sums brought back a retired mount](F355-sums-brought-back-a-retired-mount.md) | Fixed |
 | F356 | [`recover` advised a plain repeat for a step that it had refused](F356-repeat-advised-for-a-refused-step.md) | Fixed |
 | F357 | [A job that was mended during a failing run waited five minutes](F357-job-mended-during-its-run-waited.md) | Fixed |
-| F358 | [Two jobs hand a retired mount back and forth](F358-jobs-hand-a-retired-mount-back.md) | Open |
-| F360 | [A site was replaced through one on old machine images](F360-replaced-through-an-old-survivor.md) | Partly fixed |
+| F358 | [Two jobs hand a retired mount back and forth](F358-jobs-hand-a-retired-mount-back.md) | Fixed in 0.8.0 |
+| F360 | [A site was replaced through one on old machine images](F360-replaced-through-an-old-survivor.md) | Fixed in 0.8.0 |
 | F361 | [A backup that was parked on old disks went before older ones](F361-parked-before-forgotten-backups.md) | Fixed |
 | F362 | [A twin's refusal passed for silence](F362-twins-refusal-passed-for-silence.md) | Fixed |
 | F380 | [A backup that was parked at a site out of reach was said not to exist](F380-parked-out-of-reach-exits-4.md) | Fixed |
@@ -325,15 +357,15 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | F403 | [A mended job was not tried at once](F403-mended-job-not-tried-at-once.md) | Fixed |
 | F330 | [After a large new exclude, a policy expired the last good backup](F330-new-exclude-let-the-last-good-backup-expire.md) | Fixed |
 | F331 | [A guess at what other jobs had seen hid an attack, and raised false alarms](F331-share-between-full-backups-was-a-guess.md) | Fixed |
-| F332 | [A nightly job took the habit of a weekly one, and missed an attack](F332-nightly-job-took-a-weekly-habit.md) | Partly fixed |
-| F370 | [After a crosswise cut, a client moved to the other cluster](F370-a-client-moved-to-the-second-cluster.md) | Partly fixed |
+| F332 | [A nightly job took the habit of a weekly one, and missed an attack](F332-nightly-job-took-a-weekly-habit.md) | Fixed in 0.8.0 |
+| F370 | [After a crosswise cut, a client moved to the other cluster](F370-a-client-moved-to-the-second-cluster.md) | Fixed in 0.8.0 |
 | F371 | [A recovery that chose nothing bound its plan to the wrong cluster](F371-a-try-that-chose-nothing-bound-the-journal.md) | Fixed |
 | F372 | [A request made under a leader of 0.6.0 gave way first](F372-an-old-leaders-request-gave-way-first.md) | Fixed |
 | F65 | [An erasure that had queued was refused for a hold on another source](F65-queued-erasure-refused-for-a-new-hold.md) | Fixed |
-| F333 | [Busy files in a btrfs snapshot are old, and of different moments](F333-busy-files-in-a-btrfs-snapshot.md) | Partly fixed |
+| F333 | [Busy files in a btrfs snapshot are old, and of different moments](F333-busy-files-in-a-btrfs-snapshot.md) | Fixed in 0.8.0 |
 | F334 | [A snapshot lacked a tmpfs, and the backup exited 0](F334-tmpfs-under-a-snapshot.md) | Fixed |
 | F335 | [Pages that are rewritten whole cost more than their fragments](F335-rewritten-pages-cost-whole-chunks.md) | Open |
-| F336 | [A complete job ran in place of the nightly one, and a policy expired every good backup](F336-complete-job-in-place-of-the-nightly-one.md) | Partly fixed |
+| F336 | [A complete job ran in place of the nightly one, and a policy expired every good backup](F336-complete-job-in-place-of-the-nightly-one.md) | Fixed in 0.8.0 |
 | F66 | [A site that was just starting listed a backup that it had as copying](F66-starting-cellmates-made-a-backup-copying.md) | Fixed |
 
 ## Found in 0.5.0
@@ -370,10 +402,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N34c | [A mount that ended in a crash was noted as clean](N34c-crash-noted-as-clean.md) | Fixed |
 | N36 | [A forbidden change was reported as in doubt](N36-forbidden-change-in-doubt.md) | Fixed |
 | N38 | [A full quota hid a clash under `--once`](N38-full-quota-hides-a-clash.md) | Fixed |
-| N37 | [A disk's bitmap was applied to its clone's backup](N37-bitmap-of-a-clone.md) | Partly fixed: see I3 |
-| N38 | [A full quota hides a clash under `--once`](N38-full-quota-hides-a-clash.md) | Open |
-| N39 | [A site took part in a backup before it had the other's hold](N39-change-before-the-hold-arrives.md) | Partly fixed |
-| N38 | [A full quota hides a clash under `--once`](N38-full-quota-hides-a-clash.md) | Open |
+| N37 | [A disk's bitmap was applied to its clone's backup](N37-bitmap-of-a-clone.md) | Fixed in 0.8.0 |
 | N39 | [A site took part in a backup before it had the other's hold](N39-change-before-the-hold-arrives.md) | Fixed |
 | N53 | [A hold was said to stand while its release was in doubt](N53-hold-repeated-beside-its-release.md) | Fixed |
 | N71 | [A site that never stopped was called behind](N71-running-site-called-behind.md) | Fixed |
@@ -393,7 +422,6 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | N19 | [A quota stopped a source at 20,000 backups](N19-quota-counted-backups.md) | Fixed |
 | N28a | [Scarce room goes to packs that still have parity](N28a-scarce-room-misspent.md) | Fixed |
 | N29a | [A refill over a thin link slows small backups over threefold](N29a-refill-slows-small-backups.md) | Fixed |
-| P90 | [A wholly scattered restore from spinning disks misses the hour](P90-scattered-restore-misses-the-hour.md) | Open |
 | P90 | [A wholly scattered restore from spinning disks misses the hour](P90-scattered-restore-misses-the-hour.md) | Partly fixed |
 
 ## Old, empty and mistaken disks
@@ -526,7 +554,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | S35 | [A source far under its quota could not back up while a cell of packs was down](S35-quota-needed-every-cell.md) | Fixed |
 | S36 | [With very small chunks, a source could pass its quota](S36-bound-missed-tree-nodes.md) | Fixed |
 | S37 | [`reinstate` could exit 0 while one site lacked the backup's key](S37-reinstated-key-dropped.md) | Fixed |
-| S38 | [With small chunks, a source far under its quota still needs a cell that is down](S38-loose-bound-needs-the-cell.md) | Partly fixed; the rest has no fix |
+| S38 | [With small chunks, a source far under its quota still needs a cell that is down](S38-loose-bound-needs-the-cell.md) | Partly fixed; the rest is a known limit |
 | S39 | [One failed `stat` had all of a file's shards rebuilt](S39-one-failed-stat.md) | Fixed |
 | S40 | [A full cluster never took its dead space back by itself](S40-full-cell-kept-dead-space.md) | Fixed |
 | S42 | [A site that lost its disks while the cluster was full never finished its copy](S42-full-site-never-rebuilt.md) | Fixed |
@@ -552,8 +580,8 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | L8 | [The client's clock shortened a lock given in months](L8-months-by-client-clock.md) | Fixed |
 | L9 | [A waiting policy never started after a rebuild](L9-policy-waits-on-lost-log.md) | Fixed |
 | L10 | [A policy's lock went to the wrong backup, or came an hour late](L10-policy-lock-misplaced-or-late.md) | Fixed |
-| L11 | [A cut in mid-redaction split the listings, and a committed copy could vanish](L11-redaction-splits-listings.md) | Partly fixed |
-| L12 | [An uncommitted backup was listed, served as `latest`, and then vanished](L12-uncommitted-backup-listed.md) | Partly fixed |
+| L11 | [A cut in mid-redaction split the listings, and a committed copy could vanish](L11-redaction-splits-listings.md) | Partly fixed; the rest is a known limit |
+| L12 | [An uncommitted backup was listed, served as `latest`, and then vanished](L12-uncommitted-backup-listed.md) | Partly fixed; the rest is a known limit |
 | L13 | [Holds on sources, cases and policies changed with no audit entry, or at one site only](L13-interrupted-changes.md) | Fixed |
 | L14 | [Restores and expiries were missing from the trail after a site's loss](L14-trail-loses-restores.md) | Fixed |
 | L15 | [Exit 8 was given for an erasure that was done](L15-denied-repeat.md) | Fixed |
@@ -572,18 +600,18 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | L28 | [The last whole backup before a shrunk one went before its 30 days](L28-whole-backup-goes-before-its-month.md) | Fixed |
 | L29 | [The release of a hold that never stood could exit 0](L29-misspelt-release-exits-0.md) | Fixed |
 | L30 | [A change to the map that was lost with its disks acted when they returned](L30-lost-map-change-returns.md) | Fixed |
-| L31 | [A cancelled lock returns with the twin's disks](L31-cancelled-lock-returns.md) | Open |
+| L31 | [A cancelled lock returns with the twin's disks](L31-cancelled-lock-returns.md) | A known limit |
 | L32 | [A twin omitted a backup whose removal could still be undone](L32-twin-omits-unsettled-removal.md) | Fixed |
 | L33 | [A change to a case that was lost with its disks acted when they returned](L33-lost-case-change-returns.md) | Fixed |
 | L34 | [The trail recorded a change to the map that never acted](L34-trail-records-a-lost-change.md) | Fixed |
 | L35 | [A restore was recorded twice just after a start](L35-restore-recorded-twice.md) | Fixed |
-| L36 | [Closing a case fails a slow small backup of its sources](L36-closing-fails-slow-backup.md) | Partly fixed |
+| L36 | [Closing a case fails a slow small backup of its sources](L36-closing-fails-slow-backup.md) | Partly fixed; the rest is a known limit |
 | L37 | [A cell that began under wrong clocks kept their date for a week after they were put right](L37-new-cell-kept-a-wrong-calendar.md) | Fixed |
 | L38 | [Under fast clocks, a short lock took the place of a policy's longer one](L38-short-lock-hid-a-policys.md) | Fixed |
 | L39 | [Fast clocks ended a running backup whose parent was erased](L39-fast-clocks-ended-an-upload.md) | Fixed |
 | L40 | [A site that had just caught up listed backups without the hold on their source](L40-caught-up-site-omits-source-hold.md) | Fixed |
 | L41 | [With two catalog cells, `list` was out of order after one backup under a fast clock](L41-listing-out-of-order.md) | Fixed |
-| L42 | [The twin lists a backup whose removal is in doubt, and cannot restore it](L42-row-in-doubt-does-not-restore.md) | Open |
+| L42 | [The twin lists a backup whose removal is in doubt, and cannot restore it](L42-row-in-doubt-does-not-restore.md) | A known limit |
 | L43 | [Merging two maps dropped a policy's removal, and backups expired](L43-merge-dropped-a-policys-removal.md) | Fixed |
 | L44 | [After both sites went back, a client listed policies and quotas from its cache](L44-client-listed-a-lost-map.md) | Fixed |
 | L45 | [A repeated hold that exited 5 undid a later release](L45-repeated-hold-undid-a-release.md) | Fixed |
@@ -595,7 +623,7 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | L51 | [A late copy of `accept-old` covered a loss that had shown since](L51-late-accept-old.md) | Fixed |
 | L52 | [`case redact` said that nothing had changed, after it had redacted backups](L52-case-redact-said-nothing-changed.md) | Fixed |
 | L53 | [`case open` exited 5 for a case that was open](L53-open-case-said-not-open.md) | Fixed |
-| L54 | [With several catalog cells, a backup that is dated ahead puts `list` out of order](L54-row-dated-ahead.md) | Open |
+| L54 | [With several catalog cells, a backup that is dated ahead puts `list` out of order](L54-row-dated-ahead.md) | A known limit |
 | L55 | [An erasure that was under way at the upgrade exited 1, though the backup was erased](L55-old-client-told-nothing-changed.md) | Fixed |
 | L56 | [`gc --wait` could exit 0 while the twin still listed an expired backup](L56-gc-left-an-expired-row.md) | Fixed |
 | L57 | [A config without the map's lineage stopped `policy list` and `quota list` at a lone site](L57-config-without-lineage-stopped-listings.md) | Fixed |
@@ -656,13 +684,13 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 | C39 | [A restore of files with attributes could hang for good](C39-restore-hung-on-attributes.md) | Fixed |
 | C40 | [A resume kept bytes that were not the backup's](C40-resume-kept-foreign-bytes.md) | Fixed |
 | C41 | [A stopped restore lost what programs had written](C41-stopped-restore-lost-writes.md) | Fixed |
-| C42 | [After a kill at its very end, the same restore is refused](C42-kill-after-last-rename.md) | Partly fixed |
+| C42 | [After a kill at its very end, the same restore is refused](C42-kill-after-last-rename.md) | Partly fixed; the rest is a known limit |
 | C43 | [One of thousands of mounts could go missing unnoticed after a stream](C43-mounts-forgotten-after-stream.md) | Fixed |
 | C44 | [A long file came back with another's bytes](C44-long-links-with-other-bytes.md) | Fixed |
 | C45 | [A subvolume or a folder of hard links that was renamed during a backup was left out](C45-moved-subvolume-missed.md) | Fixed |
 | C46 | [A resume after a kill in the final renames placed unchecked files](C46-resume-placed-unchecked-files.md) | Fixed |
 | C47 | [A rollback reset the metadata of a folder that the backup had not read](C47-rollback-strips-unread-folder.md) | Fixed |
-| C48 | [A lost terminal committed a cut-off dump](C48-hang-up-cuts-dump.md) | Partly fixed |
+| C48 | [A lost terminal committed a cut-off dump](C48-hang-up-cuts-dump.md) | Partly fixed; the rest is a known limit |
 | C49 | [A restored stream went to whichever account had its old number](C49-stream-owner-by-number.md) | Fixed |
 | C50 | [An archive of some paths lacked the folders that lead to them](C50-tar-path-omits-folders.md) | Fixed |
 | C51 | [An incremental backup parted two hard links](C51-older-link-comes-later.md) | Fixed |
@@ -866,15 +894,15 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 
 | ID | Bug | State |
 | --- | --- | --- |
-| X1 | [A site that goes back together with its marks restores erased backups](X1-whole-machines-go-back.md) | Open |
-| X2 | [A frozen restore finishes one write or rename after an erasure](X2-frozen-restore.md) | Open |
-| X3 | [A machine can find another's short, predictable content by guessing](X3-guessing-content.md) | Partly fixed |
-| X4 | [What a site recorded while cut off is lost with it](X4-trail-of-cut-off-site.md) | Partly fixed |
+| X1 | [A site that goes back together with its marks restores erased backups](X1-whole-machines-go-back.md) | A known limit |
+| X2 | [A frozen restore finishes one write or rename after an erasure](X2-frozen-restore.md) | A known limit |
+| X3 | [A machine can find another's short, predictable content by guessing](X3-guessing-content.md) | Partly fixed; the rest is a known limit |
+| X4 | [What a site recorded while cut off is lost with it](X4-trail-of-cut-off-site.md) | Partly fixed; the rest is a known limit |
 | N14 | [Revoked recovery credentials and spent tokens worked again on old images](N14-credentials-end-with-a-life.md) | Fixed |
 | N51 | [A listing of versions started again](N51-listing-of-versions-starts-again.md) | Fixed |
 | N74 | [Two runs of an approved command withdrew each other](N74-two-runs-withdraw-each-other.md) | Fixed |
 | N63 | [A job that saved hid one that failed](N63-one-job-hides-another.md) | Fixed |
-| N65 | [An administrator read everything, one name at a time](N65-one-name-at-a-time.md) | Partly fixed: see H5 |
+| N65 | [An administrator read everything, one name at a time](N65-one-name-at-a-time.md) | Fixed, but for a known limit: see H5 |
 | N89 | [An unknown S3 call overwrote its object](N89-unknown-call-overwrites-object.md) | Fixed |
 | N52 | [A redaction uncovered a deleted object](N52-redaction-uncovers-a-deleted-object.md) | Fixed |
 | N64 | [A mount's `latest` moves during a copy](N64-latest-moves-during-a-copy.md) | Fixed: see I12 |
