@@ -34,13 +34,14 @@ Both bugs also have a written history in `testdata`, so CI does not depend on th
 
 ## What it found in the new rules
 
-All three were fixed before the release, and have a history in `testdata`.
+All four were fixed before the release, and have a history in `testdata`.
 
 | Finding | Found by |
 | --- | --- |
 | A line's donor was chosen by size. After an edit on the night of an attack, that could be another job which lacked the files, and 156 of 158 encrypted files raised no mark. | Seed 23 of an earlier draw |
 | A full and a quick job that took turns under one name counted as one, so `last-normal` gave the quick backup. | Reading the code behind seed 37 |
 | After the first of two unusual backups was erased, `last-normal` gave another job's encrypted backup, and policies expired its last good one. | Seed 27 |
+| That fix let an earlier backup stand in for an erased cut. Another job's good backup between the two then lost its 30 days. Both are now kept. | Seed 127 |
 
 The four invariants alone allowed the first, since a line's first backup has no threshold of its own. So the test also demands that an edit hides no attack which the job would have marked without it.
 

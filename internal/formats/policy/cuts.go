@@ -17,6 +17,8 @@ type alarm struct {
 	shownBy int
 	// So many of the backups came before it, and so many are no later than its cut.
 	before, upToCut int
+	// upToDate is upToCut by the cut's date alone. It is greater if the cut has gone, and an earlier backup stands in.
+	upToDate int
 	// firm is unset for a suspicion that a comparison may yet clear. That must lock nothing.
 	firm bool
 }
@@ -28,7 +30,7 @@ func alarmsAmong(backups []Backup) (alarms []alarm) {
 		a := alarm{date: b.Created, shownBy: i, before: i, firm: b.Unusual || b.Doubtful}
 		switch {
 		case b.Unusual || b.Suspect:
-			a.upToCut = countUpToCut(backups[:i], b)
+			a.upToCut, a.upToDate = countUpToCut(backups[:i], b)
 		case !b.Alarmed.IsZero() && !known[b.Alarmed.UnixMilli()]:
 			a.date, a.before, a.firm = b.Alarmed, countUpTo(backups[:i], b.Alarmed), true
 			a.upToCut = countUpToPredecessor(backups[:a.before], b)
@@ -43,16 +45,17 @@ func alarmsAmong(backups []Backup) (alarms []alarm) {
 
 // countUpToCut returns how many of the earlier backups are no later than the cut of an alarm that b has raised.
 // If the cut has gone, it may itself have been unusual, so the one before it in b's line stands in.
-func countUpToCut(earlier []Backup, b Backup) int {
+// It may also have been good, so the second count goes by its date.
+func countUpToCut(earlier []Backup, b Backup) (upToCut, upToDate int) {
 	cut := cmp.Or(b.ReplacedSince, b.Cut)
 	if cut.IsZero() {
-		return countUpToPredecessor(earlier, b)
+		return countUpToPredecessor(earlier, b), 0
 	}
 	count := countUpTo(earlier, cut)
 	if count > 0 && earlier[count-1].Created.Equal(cut) {
-		return count
+		return count, count
 	}
-	return cmp.Or(countUpToLast(earlier[:count], func(other Backup) bool { return other.line().Same(b.line()) }), count)
+	return cmp.Or(countUpToLast(earlier[:count], func(other Backup) bool { return other.line().Same(b.line()) }), count), count
 }
 
 // countUpTo prefers a backup of that very date, since wrong clocks may have given later ones earlier dates.
@@ -130,7 +133,7 @@ func spareCuts(backups []Backup, fates []Fate) {
 	for _, a := range alarms {
 		shown, good := backups[a.shownBy], lines.lastAmong(a.upToCut)
 		window := AlarmWindow - max(shown.Created.Sub(a.date), 0)
-		for _, at := range slices.Concat(good, lines.lastAmong(a.before)) {
+		for _, at := range slices.Concat(good, lines.lastAmong(a.upToDate), lines.lastAmong(a.before)) {
 			fates[at].Age = max(fates[at].Age, window+shown.since(backups[at]))
 		}
 		if a.firm {
