@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/health"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
@@ -21,6 +22,7 @@ func TestStatusNamesWhatIsWrong(t *testing.T) {
 	// Nodes 1-8 and 17-24 are east, and the first of each eight leads.
 	net, dir := testnet.New(t.Context(), 2, 8, nil), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "file"), []byte("ten bytes."), 0o600))
+	net.Nodes[0].Map().Settings.Tiebreaker = new(site.Tiebreaker)
 	var lost uint64
 	full := map[int]bool{}
 	clocks, missing := make([]clock.Wall, len(net.Nodes)), uint32(0)
