@@ -83,3 +83,16 @@ func TestOnWindowsANameThatCannotBeOpenedIsNamed(t *testing.T) {
 		require.Equal(t, name, c.OK("cat", c.List()[0].ID, name))
 	}
 }
+
+func TestOnWindowsAWholeDriveIsSaved(t *testing.T) {
+	c := e2e.StartCluster(t)
+	w := c.OnWindows(t)
+	e2e.WriteFile(t, w.Drive+"/Data/letter", []byte("dear"))
+	id := backUp(w, `C:\`, "--exclude", `C:\*`, "--exclude", `!C:\Data`).ID
+	require.Equal(t, "dear", w.OK("cat", id, `C:\Data\letter`))
+	require.Equal(t, "dear", c.Shell("lockvault restore "+id+" --tar - 2>/dev/null | tar -xO 2>/dev/null"))
+
+	e2e.WriteFile(t, w.Drive+"/Data/letter", []byte("spoilt"))
+	w.OK("restore", id, `C:\`, "--path", `C:\Data`, "--delete", "--yes")
+	require.Equal(t, "dear", c.Shell("cat "+w.Drive+"/Data/letter"))
+}

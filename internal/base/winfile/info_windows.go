@@ -65,7 +65,8 @@ func (i Info) IsFolder() bool { return i.Attributes&windows.FILE_ATTRIBUTE_DIREC
 // IsInCloud reports whether a file is only a placeholder, which a read would download.
 func (i Info) IsInCloud() bool {
 	const cloudTag, cloudVariants = 0x9000001A, 0xF000
-	return !i.IsFolder() && i.Tag&^cloudVariants == cloudTag && i.Attributes&windows.FILE_ATTRIBUTE_RECALL_ON_DATA_ACCESS != 0
+	ofCloudDrive := i.Tag == 0 || i.Tag&^cloudVariants == cloudTag // Windows hides that tag from most programs
+	return !i.IsFolder() && ofCloudDrive && i.Attributes&windows.FILE_ATTRIBUTE_RECALL_ON_DATA_ACCESS != 0
 }
 
 // Mode is the nearest Unix mode. It gives others nothing, so that a restore on Unix, which cannot set the ACL, exposes nothing.

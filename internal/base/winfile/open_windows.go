@@ -22,7 +22,9 @@ func extended(path string) (*uint16, error) {
 	if path == "" {
 		return nil, fs.ErrNotExist
 	}
-	path = filepath.FromSlash(path)
+	if path = filepath.FromSlash(path); path == filepath.VolumeName(path) {
+		path += `\` // the top of the drive, and not its working folder
+	}
 	if rest, onDevice := strings.CutPrefix(path, DevicePrefix); onDevice && !strings.Contains(rest, `\`) {
 		path += `\` // its top folder, and not the device
 	} else if !strings.HasPrefix(path, `\\?\`) && !strings.HasPrefix(path, `\\.\`) {

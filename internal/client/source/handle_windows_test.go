@@ -109,3 +109,14 @@ func TestOnWindowsAShadowCopyIsJudgedAsItsVolume(t *testing.T) {
 		require.NotZero(t, disk.historyOf(live).GetPosition())
 	}
 }
+
+func TestOnWindowsTheTopOfADriveIsNotItsWorkingFolder(t *testing.T) {
+	folder := needtest.TempDir(t)
+	t.Chdir(folder)
+	drive := filepath.VolumeName(folder)
+	require.Equal(t, drive, realPathOf(drive+`\`))
+	var top, found Node
+	require.NoError(t, statNamed(drive+`\`, &top))
+	require.NoError(t, statNamed(drive, &found))
+	require.Equal(t, top.Inode, found.Inode)
+}

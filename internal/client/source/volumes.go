@@ -184,7 +184,10 @@ func same(recorded, found uint64) bool { return recorded != 0 && recorded == fou
 // realPathOf returns an absolute path like Disk.top, without symlinks if it exists.
 func realPathOf(osPath string) string {
 	absolute, _ := absolutePath(osPath) // the restore meets that error too
-	if resolved, err := filepath.EvalSymlinks(cmp.Or(absolute, string(os.PathSeparator))); err == nil {
+	if absolute == filepath.VolumeName(absolute) { // the root, or the top of a drive
+		absolute += string(os.PathSeparator)
+	}
+	if resolved, err := filepath.EvalSymlinks(absolute); err == nil {
 		absolute = resolved
 	}
 	return strings.TrimSuffix(filepath.ToSlash(absolute), "/")
