@@ -28,10 +28,10 @@ func (j *job) owe(e *tree.Entry) {
 	for _, x := range e.Xattrs {
 		switch {
 		case !x.IsReserved() || x.Name == tree.WindowsLink || j.repeating || e.Implied || !j.selection.Contains(e.Path):
+		case !onWindows && (x.Name == tree.WindowsSecurity || x.Name == tree.WindowsACL && (e.Mode&othersAll == 0 || e.Kind == tree.Symlink)):
+			j.fallShort(&j.result.Attributes, e, errForeignACL) // no flaw, since its mode lets in only its owner
 		case onWindows || !x.IsOfWindows():
 			j.owed = append(j.owed, owed{strings.Clone(e.Path), e.Kind, e.Size, e.ModTime.Unix(), unique.Make(x)})
-		case x.Name == tree.WindowsSecurity: // no flaw: the entry's mode lets in only its owner
-			j.fallShort(&j.result.Attributes, e, errForeignACL)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package restore_test
 import (
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,4 +88,16 @@ func TestAStorageHintThatTheVolumeLacksIsOnlyNoted(t *testing.T) {
 	result, err := g.client("").Restore(t.Context(), id, t.TempDir(), client.RestoreOptions{})
 	require.NoError(t, err)
 	require.ErrorIs(t, result.Attributes.Why, fileflags.ErrOnlyHints)
+}
+
+func TestAnACLOfWindowsFailsNoRestoreOfAFileThatOnlyItsOwnerMayRead(t *testing.T) {
+	g := newGateways(t)
+	for _, name := range []string{tree.WindowsACL, tree.WindowsSecurity} {
+		e := g.file("record", []byte("1"))
+		e.Mode, e.Xattrs = 0o600, []tree.Xattr{{Name: name, Value: "D:"}, {Name: tree.WindowsAttributes, Value: "hidden"}}
+		slices.SortFunc(e.Xattrs, func(a, b tree.Xattr) int { return strings.Compare(a.Name, b.Name) })
+		result, err := g.client("").Restore(t.Context(), g.save(e), t.TempDir(), client.RestoreOptions{})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.Attributes.Count)
+	}
 }
