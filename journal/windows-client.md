@@ -38,3 +38,4 @@ Under Wine, a second backup of 300 files of 10,000 bytes reads under a tenth of 
 - `RtlValidRelativeSecurityDescriptor` accepts a truncated descriptor under Wine, so the bounds are checked in Go.
 - Wine 8 has no `\\?\GLOBALROOT`, so not even the form of a shadow copy's path could be tried.
 - After Wine's server was killed outright, `--trust-restarts` still read everything. Ending it in the ordinary way, which saves its registry, mended the test.
+- The backup waited for the end of its keeper's output, and hung once under Wine: the keeper had gone, but programs that COM had started for it were still running, and seem to have held the pipe. The keeper now says when it is done.

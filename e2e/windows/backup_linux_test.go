@@ -48,7 +48,7 @@ func TestR17_OnWindowsAFileInUseIsNamedOrReadEachNight(t *testing.T) {
 
 	r = w.Run("backup", `C:\Data`, "--source", "pc", "--snapshot")
 	require.Equal(t, 1, r.Code, "Wine makes no shadow copy: %s", r.Stderr)
-	require.Contains(t, r.Stderr, "cannot take a snapshot")
+	require.Regexp(t, "cannot take a snapshot.*: vss: ", r.Stderr)
 	require.Len(t, c.List(), 1)
 	release()
 

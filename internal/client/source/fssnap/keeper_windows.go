@@ -2,7 +2,6 @@ package fssnap
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,13 +20,18 @@ import (
 // keeperVariable holds the volume, in the environment of a keeper.
 const keeperVariable = "LOCKVAULT_KEEP_SHADOW_COPY_OF"
 
+// lastLine starts a keeper's last line, whose rest says why it has failed, if it has. The end of its output could not tell
+// that it is done, since a program that COM starts for it may inherit that.
+const lastLine = "ended: "
+
 // A keeper never reaches main, so any program that uses this package can serve as one.
 func init() {
 	if volume := os.Getenv(keeperVariable); volume != "" {
+		var failure string
 		if err := keep(volume, os.Stdin, os.Stdout); err != nil {
-			fmt.Fprint(os.Stderr, err)
-			os.Exit(1)
+			failure = strings.ReplaceAll(err.Error(), "\n", "; ")
 		}
+		fmt.Println(lastLine + failure)
 		os.Exit(0)
 	}
 }
@@ -104,9 +108,8 @@ func startKeeper(volume string) (device string, remove func() error, err error) 
 	if err != nil {
 		return "", nil, err
 	}
-	var complaint strings.Builder
 	keeper := exec.Command(self) //nolint:noctx // it must outlive the backup
-	keeper.Env, keeper.Stderr = append(os.Environ(), keeperVariable+"="+volume), &complaint
+	keeper.Env = append(os.Environ(), keeperVariable+"="+volume)
 	keeper.SysProcAttr = &syscall.SysProcAttr{CreationFlags: windows.DETACHED_PROCESS} // Ctrl-C and a closed console do not reach it
 	input, err := keeper.StdinPipe()
 	if err != nil {
@@ -119,15 +122,24 @@ func startKeeper(volume string) (device string, remove func() error, err error) 
 	if err != nil {
 		return "", nil, err
 	}
-	remove = func() error {
-		if err := errors.Join(input.Close(), keeper.Wait()); err != nil {
-			return fmt.Errorf("%s (%w)", complaint.String(), err)
+	lines := bufio.NewScanner(output)
+	// end follows the keeper's last line.
+	end := func() error {
+		_ = input.Close() // Wait does too
+		err := keeper.Wait()
+		if failure, ended := strings.CutPrefix(lines.Text(), lastLine); !ended {
+			return fmt.Errorf("the process that keeps the shadow copy has ended early: %v", err)
+		} else if failure != "" {
+			return errors.New(failure)
 		}
 		return nil
 	}
-	line, err := bufio.NewReader(output).ReadString('\n')
-	if err != nil {
-		return "", nil, cmp.Or(remove(), err)
+	if !lines.Scan() || strings.HasPrefix(lines.Text(), lastLine) {
+		return "", nil, end()
 	}
-	return strings.TrimSpace(line), remove, nil
+	return lines.Text(), func() error {
+		_ = input.Close() // the keeper meets the end of its input either way
+		lines.Scan()
+		return end()
+	}, nil
 }
