@@ -183,7 +183,7 @@ func same(recorded, found uint64) bool { return recorded != 0 && recorded == fou
 
 // realPathOf returns an absolute path like Disk.top, without symlinks if it exists.
 func realPathOf(osPath string) string {
-	absolute, _ := absolutePath(osPath) // the restore meets that error too
+	absolute, _ := absolutePath(osPath)            // the restore meets that error too
 	if absolute == filepath.VolumeName(absolute) { // the root, or the top of a drive
 		absolute += string(os.PathSeparator)
 	}
