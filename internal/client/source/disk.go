@@ -183,7 +183,12 @@ func absolutePath(path string) (string, error) {
 			return "", err
 		}
 	}
-	path, err = filepath.Abs(path)
+	if path, err = filepath.Abs(path); runtime.GOOS == "windows" {
+		// It is spelled as the disk has it, or c:\data and C:\Data would be two series.
+		if spelled, _ := evalLinks(path); strings.EqualFold(spelled, path) {
+			path = spelled
+		}
+	}
 	return strings.TrimSuffix(filepath.ToSlash(path), "/"), err
 }
 

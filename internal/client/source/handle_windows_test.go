@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -119,4 +120,15 @@ func TestOnWindowsTheTopOfADriveIsNotItsWorkingFolder(t *testing.T) {
 	require.NoError(t, statNamed(drive+`\`, &top))
 	require.NoError(t, statNamed(drive, &found))
 	require.Equal(t, top.Inode, found.Inode)
+}
+
+func TestOnWindowsANamedPathIsSpelledAsTheDiskHasIt(t *testing.T) {
+	folder, err := winfile.Resolve(needtest.TempDir(t))
+	require.NoError(t, err)
+	for _, typed := range []string{strings.ToLower(folder), strings.ToUpper(folder)} {
+		disk, err := OpenDisk([]string{typed}, Filter{})
+		require.NoError(t, err)
+		require.Equal(t, []string{folder}, disk.Named())
+		disk.Close()
+	}
 }
