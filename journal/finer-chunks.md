@@ -104,3 +104,7 @@ Deltas win by far at first, and then decay: each frame carries every edit since 
 An earlier estimate of a factor of 11 had left out the tree, which alone takes about a third of their bytes for the database. Chains would not decay, but a restore would have to read every link.
 
 A base keeps overwritten rows readable after their backups are erased. To ship deltas, the nodes would have to rewrite them after each erasure, and each source would have to accept that delay. That would buy 0.08 for the database's folder, and nothing for the image.
+
+## Rewritten pages
+
+An edit that rewrites whole pages can move the cuts between chunks, and then costs whole chunks again. The second rewrite of 40 pages of 8 KiB stored 4.9 times their bytes, and the seventh 1.5 times.

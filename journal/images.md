@@ -67,3 +67,15 @@ It is written here, beside the server, and shares that one's messages. A structu
 Only the flag for zeros makes a hole: an unallocated range may still have a backing file's bytes.
 
 A wrong guess: the test of a bad sector expected an error reply. qemu-nbd 7.2 closes the connection instead. A scripted server covers the reply.
+
+## Telling one export from another
+
+Each backup records where it was read from. The next uses a bitmap only if the export has the same name, and:
+
+| Server | What must be as at the last backup |
+| --- | --- |
+| The same process as then | Each open qcow2 file that stores bitmaps |
+| Another process that has qcow2 files open | All of those files, and one of them must store bitmaps. So give it a raw scratch file. |
+| Any other | Its address. For a local one, this machine's name too. |
+
+If the server has files or devices of the disk's size open, raw ones too, one of them must also be as then. A file is known by its path, inode, birth time and generation, and by its volume or subvolume. The backup sees a server's process and files only if that runs on the same Linux machine, and you are its user or root.

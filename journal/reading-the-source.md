@@ -63,3 +63,10 @@ At first that doubled the cost of patterns (200 of them: 0.7 to 1.3 CPU-seconds 
 
 A file whose attributes cannot all be read is saved with those that can, and the backup exits 7, since a lost ACL is a real loss. Its saved change time is 0, or the next
 backup would inherit the gap with exit 0.
+
+## The rules for moves
+
+- If folders change during each of eight searches for moved files, the backup names those folders, and exits 7. So it does if, all through those searches, a hundred further folders change each second.
+- In a quieter tree that still never rests, a backup on Linux watches every folder for renames during one more search. It cannot see them on other systems, on a share, among folders that are made meanwhile, by links, or in more folders than half of `fs.inotify.max_user_watches`. There a file that keeps moving can elude all the searches by chance. So whenever no search finds the tree at rest, the backup warns.
+- A backup lists its PATHs once before it reads them, unless they are a snapshot. It names a new file that has the size and time of one which has since gone from another folder.
+- Some moves always make a new file: those between mounts, on an overlay, and into a folder with a project quota or an encryption key. In such places a backup names a new file that has an old time, if a folder that the file may have left has changed and was listed after the file was made. It does the same for a new hard link to a file that has further names.

@@ -61,3 +61,5 @@ The nodes are idle meanwhile, so the allowance doubles until all have begun. A t
 | Widen the allowance only as uploads end | Not built. A source's many slow streams would begin one by one on idle nodes. |
 | Rest after each put of a crowd, while the cell is busy | Not built. Each of sixteen nodes still runs one put before it knows of a crowd, and an S3 endpoint looks like one. |
 | Have each put, and not each backup, ask a leader for its turn | Not built. It is the one that would bound the load, and needs a new call on the path of every large backup. |
+
+In today's code, the allowance of one fresh turn and four in all doubles four times a second, while every node of the source's cell answers within 10 ms.
