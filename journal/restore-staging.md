@@ -65,3 +65,8 @@ These programs are not part of the project. They ran against real clusters, once
 | `scopes.py` | 120, from 70100 and 72100 | Random paths, patterns, caches and mounts |
 
 None differed, nor did 12 more seeds of the first, four of them with large files. `scopes.py links` misjudges: see [C8](bugs/C8-link-replaced-by-folder.md). Its replacement passed 80 seeds, and fails 6 of 20 on 0.4.0.
+
+## A failed sync, and a slow reader
+
+If a sync of the whole file system reports a failed write, the restore syncs and reads back each of its own files, and fails only if one of those is affected.
+`cat` and `--tar` wait for room in a pipe, a socket or a terminal before they check the lease, so that no write is left waiting for a slow reader.
