@@ -39,3 +39,10 @@ seven-year one, and a real extension under slow clocks would be refused.
 
 A commit needs both sites' clocks but must not wait for the link. Each node keeps the last agreed date and carries it forward on its
 monotonic clock for up to 2 s. Begin renews it in the background, at most four times a second.
+
+## The rules for dates
+
+- To date a new lock, each site takes the median of its clocks. The later of the two counts, or the earlier if they are over a day apart.
+- A cell's leader measures run time on the raw monotonic clock, which neither setting nor slewing moves.
+- A cell ignores clocks that are over a year from its calendar for seven days.
+- A new or rebuilt cell takes its calendar from its twin or from cell 0. In its first week it also believes clocks that are within a year of the cluster's date. A brand-new cluster has no calendar.

@@ -139,3 +139,10 @@ Two kinds still fail soon. One that began in the cut has nothing to lose, and a 
 
 After a longer cut, the next try finds the chunks in the index. The last checkpoint cannot be logged without the twin, so a cleanup in between may take up to the last minute's.
 Logging those at one site would have needed a new command, for a minute of sending.
+
+## The rules for wrong clocks
+
+- A backup that the other site saved goes before a parked one if its date is earlier, since its commit may have been in doubt throughout.
+- Where a site's clocks are seen to be wrong, the client's clock counts, within the bounds that the servers know.
+- Two dates are too close to order if they lie within `max-skew`, plus whatever error the clocks have been seen to have.
+- If the sites' clocks are over a day apart at a parked backup's commit, the earlier site counts only if the client's clock agreed with it too.

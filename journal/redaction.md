@@ -47,3 +47,12 @@ Paths were relative to each backup's top, which is the deepest folder that holds
 
 Redaction drops the names that repeat a path, which could move the top that is worked out from them, so it now adds the top as a name. A copy that 0.2.0 made
 of a backup that had named the redacted folder itself lacks that, and only relative paths are sure to work in it.
+
+## Details of a case
+
+- **The order of lookalikes.** Those that both end like the case's paths and hold its files unchanged show first. Then come those that only hold such a file, which may be a form that everybody got at once, and then those with the longest matching end.
+- **When names are learned.** A case learns them when it opens, whenever the servers check or close it, and before a backup is redacted or erased for it. A ruling teaches it nothing about any other backup.
+- **Searching again.** Each node remembers the parts of file lists in which it found nothing, and does not read them again for another backup or command.
+- **Small backups.** The servers do not know of one while it reads. Each opens an upload after one second, as does an S3 PUT, counted from its first byte. A closing waits two seconds for that.
+- **Reopening.** In doubt a case is reopened: at least one site must be able to show that the backup was there when the case closed.
+- **A redaction in a cut.** The site where the backup began lists the original as `unconfirmed`. The other lists the original, or the copy as `unconfirmed`. If only the last step failed, the first site lists the copy.
