@@ -40,3 +40,12 @@ Reading the code showed a second way to that exit: two slow refusals ended a cal
 tries each site before it gives up (`TestACallTriesTheOtherSiteHoweverSlowlyTheFirstRefuses`).
 
 A restore with `--site` still fails if three of its shards are across the split. That flag promises to read one site only.
+
+## Dialling, maps and tickets in detail
+
+- A small job uses one connection to one node. A large backup is striped over its cell, and a large restore over up to eight nodes.
+- After 0.4 s of silence the client dials two more nodes, one at the other site, and then twice as many each time. A backup, being one of thousands, adds them singly and ever more slowly.
+- After a failed read it asks for fewer packs, so that each can come from the site that has it.
+- It fetches a newer map when a reply names one or a whole cell is silent. A running backup or restore asks for new nodes every five seconds.
+- A change carries a ticket from the cell that judges it (R18). If that has perished, the client takes a new one, up to three times. A change to the holds on sources, a policy or a quota, or a revocation, takes none from a cell that has started again, since it could then act twice.
+- A backup gets its ticket with its ID, and fetches a new one if that is over a minute old at the commit. A node renews the ticket of a commit or a redaction for as long as it works on that.

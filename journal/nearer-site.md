@@ -32,3 +32,9 @@ Sites that are about as far as each other are still chosen at random, which keep
 | For 20 commands of a machine that is new or has moved | 20 | 22 at most |
 
 The real runs are one each. `stalls/nearer_test.go` has the rest, and the failover.
+
+## The numbers
+
+A site counts as nearer if the other's round trip is over one and a half times as long, and 1 ms more. The figures are kept for 30 days, or for an hour if the other site did not answer.
+They are measured again at once if a site turns out to be clearly farther than it was. A client without a cache measures in each command that starts at a site over 1 ms away.
+On macOS and Windows the figure includes the time to look the node's name up.
