@@ -25,6 +25,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The backup pipeline](backup-pipeline.md) | Memory bounds the bytes under way, and so the speed. | Its one buffer from read to put, by [the real night](real-night.md) |
 | [A night of large machines](real-night.md) | Puts wait at the gateway, packs follow the new bytes, and the last one takes the tree. The aim for its window was missed. | |
 | [Committing by the change](commit-by-change.md) | Each ref's uses are counted, so a commit reads only the nodes that differ. | |
+| [One committer](one-committer.md) | Small and large backups hand one candidate to one package, which builds the record. It only moves code. | |
 | [Resuming a backup](resuming.md) | Cleanup spares what an interrupted upload wrote, for 7 days. | |
 | [Reading the source](reading-the-source.md) | A backup notices memory maps, missing mounts, moved folders and secrets. | |
 | [Snapshots](snapshots.md) | A snapshot is saved under the live name, and only its changed files are read. | |
@@ -87,6 +88,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Requests for a run](requests-for-a-run.md) | One record for each pattern, which expires and passes over rebuilt machines. | |
 | [Judging the night by what was saved](judging-the-night.md) | The report starts from the jobs, buckets and running lines. An agent's word only explains a miss. It takes half as long again. | |
 | [A property test of jobs](property-test-of-jobs.md) | A model of the files and a control source judge alarms, expiry and `last-normal`. | |
+| [What the rules for jobs cost](cost-of-lines.md) | On a busy host, a night with cleanup costs the nodes about a quarter less CPU, and a first night about 6% more. Real trees show no change. | |
 
 ## Storage and cleanup
 
