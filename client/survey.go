@@ -126,8 +126,11 @@ func (s *survey) newestTakenIn(ctx context.Context) (*Listing, error) {
 	} else if len(backups) > 0 {
 		newest = backups[len(backups)-1]
 	}
-	mayNotBeRead := KindOf(err) == Denied && s.saved == s.options.Job
-	if newest == nil && (err == nil || mayNotBeRead) {
+	switch {
+	case KindOf(err) == Denied && s.saved == s.options.Job:
+		return nil, vault.Errorf(Denied, "no backup of source %q is known to be of a job named %.200q, and only a credential that may restore "+
+			`can choose by a path, or by a name from before "upgrade finish": give an ID; it has %s`, s.chosen.Source, s.options.Job, s.describeJobs(ctx))
+	case newest == nil && err == nil:
 		return nil, s.errNoSuchJob(ctx)
 	}
 	return newest, err
@@ -175,10 +178,14 @@ func (s *survey) errNoSuchJob(ctx context.Context) error {
 	if !s.options.At.IsZero() {
 		wanted += " by then"
 	}
+	return vault.Errorf(NotFound, "no such backup: source %q has none %s%s; it has %s", s.chosen.Source, wanted, s.c.unheardNote(), s.describeJobs(ctx))
+}
+
+// describeJobs names the newest backup of each current job, when none could be chosen.
+func (s *survey) describeJobs(ctx context.Context) string {
 	s.line = s.lines.Of(s.chosen)
 	s.describeLines(ctx)
-	return vault.Errorf(NotFound, "no such backup: source %q has none %s%s; it has %s",
-		s.chosen.Source, wanted, s.c.unheardNote(), DescribeAll(lastBackups(append([]*Line{s.line}, s.current()...))))
+	return DescribeAll(lastBackups(append([]*Line{s.line}, s.current()...)))
 }
 
 // isOfJob reports whether options.Job takes in another line than the chosen one.

@@ -54,3 +54,17 @@ func TestJobsAreChosenByTheirLabelsAcrossAnUpgrade(t *testing.T) {
 		check()
 	})
 }
+
+func TestAnOfficerWhoCannotChooseByANameOrAPathIsOfferedIDs(t *testing.T) {
+	t.Parallel()
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		saved, err := o.Backup(o.Ctx, nodetest.Text("rows"), client.BackupOptions{Source: "db", Job: "orders"})
+		require.NoError(o, err)
+		officer := o.As(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
+		_, err = officer.Newest(o.Ctx, client.NewestOptions{Source: "db", Job: "orders", OneJob: true})
+		require.NoError(o, err)
+		_, err = officer.Newest(o.Ctx, client.NewestOptions{Source: "db", Job: "order", OneJob: true})
+		require.ErrorIs(o, err, client.Denied)
+		require.ErrorContains(o, err, saved.ID.String())
+	})
+}
