@@ -79,9 +79,9 @@ func (s *Service) otherLines(source string, line policy.Line, hasPaths bool, nex
 		return nil
 	}
 	if hasPaths {
+		// Only its manifest tells a stream from a path of Windows, whose record has a name's hash too.
 		heads = slices.DeleteFunc(catalog.RecentLines(state, source, next, mostRelatives), func(b *catalog.Backup) bool {
-			isStream := len(b.NameHash) > 0
-			return isStream || b.HasLine() && b.Line().Same(line)
+			return b.HasLine() && b.Line().Same(line)
 		})
 	}
 	if slices.ContainsFunc(heads, func(b *catalog.Backup) bool { return b.Line().SameSeries(line) }) {
@@ -181,7 +181,7 @@ func (s *Service) sharesFiles(ctx context.Context, n Newcomer, r *relative) (boo
 		return false, err
 	}
 	for _, shared := range sharedPaths(n.Manifest.Origin(), *r.origin) {
-		place, _ := below(topOf(b.manifest), shared)
+		place, _ := placeOf(b.manifest, shared)
 		has, err := b.hasFile(place)
 		if !has && err == nil {
 			has, err = b.reader.HasContents(place)
@@ -274,7 +274,7 @@ func (p pairing) placeIn(b *openBackup, entry string) (place string, shared bool
 		return entry, true
 	}
 	onSource := path.Join(topOf(p.Manifest), entry)
-	place, shared = below(topOf(b.manifest), onSource)
+	place, shared = placeOf(b.manifest, onSource)
 	return place, shared && names(*p.donor.origin, onSource)
 }
 
@@ -286,10 +286,11 @@ func topOf(m *api.Manifest) string {
 	return strings.Trim(api.Slashed([]byte(m.TopFolder())), "/")
 }
 
-// below returns the rest of a path that is a folder or lies under it.
-func below(folder, path string) (rest string, found bool) {
-	if !tree.Within(path, folder) {
+// placeOf returns where a path of the source would be in a backup's tree, if it is the top or lies under that.
+func placeOf(m *api.Manifest, path string) (place string, found bool) {
+	o := m.Origin()
+	if o.Top = topOf(m); !o.Within(path, o.Top) {
 		return "", false
 	}
-	return strings.TrimPrefix(path[len(folder):], "/"), true
+	return o.Place("/" + path)
 }
