@@ -388,3 +388,25 @@ A tester (a model) who wrote none of them read each change, and ran those where 
 | Helpers: nodetest/holds.go, steered.go, bench/history/check.go | A flag, `KnownLevel` passed on, a longer message | As strict. |
 | `judge/logs.py` and `judge/space.py` | Parked logs are judged for phantoms. Over a fifth of a site's chunks stored twice is no longer the known issue. | Stricter, by another tester (a model). The first rule for phantoms missed a planted one, so only an unknown outcome now accounts for an unknown ID. |
 | `TestN66_AJobThatKeepsToOneFileSystem…` | Its tmpfs is no longer named `disk`. | A tester (a model) advised it: that name made `mkfs.btrfs disk` refuse in other tests, which then skipped. No check changed. |
+
+## Changes with jobs that are compared apart
+
+A tester (a model) who wrote none of them read each change since 0.7.0 to the tests below. Expected failures that became ordinary tests are stricter, and are not listed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestF240_...` | An erased trial of new paths makes `recover` exit 2 with both IDs, and pass with `--job` | **Not the same claim.** No command picks between jobs any more. |
+| `TestF355_...`, `TestR17_EachJobAcceptsTheLossOfItsOwnFiles` | Each job accepts a loss for itself | A changed rule. F355's case of a third job and an edit had gone, and is back. |
+| `requireLastNormal` | Asks by job, and without one takes the same answer or a refusal that offers it | As strict, for a changed rule. |
+| `TestR17_APatternThatMatchesNothingChangesNoVerdict` | The good backup is the job's own | A changed rule. |
+| `e2e.User.Fails`, `TestF241_...` | A note on the job may come before the error. F241 checks only the exit code of one refusal | As strict, but for that message's length. |
+| The tests of carried mounts | Three run at level 3, and one no longer requires that a mount is forgotten | As strict: each still requires the missing mount's note. Level 4 has a test of its own. |
+| `TestR17_ABackupHasShrunkOnlyAgainstItsOwnSeries`, `...WhenACatalogCellIsAdded` | A job's first backup is not shrunk, so the second test empties its own folder | A changed rule. |
+| `TestR25_NoPolicyExpiresAnIndependentBackup` | Runs at level 4 | As strict. Below that level its control, a stream, no longer expires. |
+| `keepsLastNormal` | The last good backup stays two days longer | A changed rule (Z4), and still exact. |
+| The tests of two clusters and of a crosswise cut | They override the tiebreaker | As strict: they now test the override. |
+| `TestJ1_ARulingWithoutAnIDCountsForNoBackup` | No such ruling counts | Stricter. |
+| `TestWhenUnchangedFilesAreRead` | Both earlier backups lose their record | As strict: the mock would otherwise offer the older one. |
+| `TestI8_...` | Without the proof's hooks, and also after a power cut | Stricter. |
+| Four `TestR28_` tests of ext4's proof, and the guest's steps | Replaced by one, in which `--trust-restarts` reads a thirtieth | **Less strict, on purpose.** [The proof is gone](trusting-restarts.md), and the default still reads everything. |
+| The checker's `find`, images and lone sites | "Nothing was searched" is judged as no match, bitmaps are trusted, and `job run` must work at one site | As strict, or stricter. |

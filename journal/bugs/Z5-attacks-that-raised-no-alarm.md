@@ -10,6 +10,9 @@ Fixed in 0.8.0. Released in 0.7.0 and earlier.
 | Three backups saw 9%, 40% and 51% of a quiet source replaced. | Each raised the usual change for the next. | A rise that raised no alarm [counts only after 20 hours](../lines.md#the-usual-change). This needs format level 4. |
 | A disk was wiped into holes. | The record said `suspect`, but only policies read that. | Listings say `doubtful`, and `last-normal` exits 2. |
 
+The first fix missed Windows, as a tester (a model) saw under Wine. The search for donors skipped each record with a name's hash as a stream's, and a backup of `C:\Data` has one too, since that path has no forward slash.
+Now the manifest decides. The price is that a line's first backup also reads the keys of the source's recent dumps.
+
 An attack that is spread over several days can still pass, as the manual says.
 
 **Tests.** Those that begin `TestZ5_`, and `TestR17_AFileThatIsWipedIntoHolesSparesItsLastBackup`.

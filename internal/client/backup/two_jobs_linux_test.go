@@ -201,6 +201,12 @@ func TestF355_EachJobAcceptsARetiredMountOnce(t *testing.T) {
 	require.Empty(t, outer.run(accept))
 	require.Empty(t, inner.run(nil))
 	require.Empty(t, outer.run(nil))
+
+	third := &turnJob{g: inner.g, path: t.TempDir()}
+	writeFiles(t, third.path, map[string]string{"f": "3"})
+	require.Empty(t, third.run(nil))
+	outer.filter.Exclude = []string{"x*"}
+	require.Empty(t, outer.run(nil), "an edit does not bring it back")
 }
 
 func TestF358_TwoJobsDoNotHandARetiredMountBackAndForth(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -67,4 +68,20 @@ func TestAnOfficerWhoCannotChooseByANameOrAPathIsOfferedIDs(t *testing.T) {
 		require.ErrorIs(o, err, client.Denied)
 		require.ErrorContains(o, err, saved.ID.String())
 	})
+}
+
+func TestKnownBug_Z7a_BeforeTheUpgradeAnOfficerTakesTwoDumpsOfOneNameForOneJob(t *testing.T) {
+	t.Parallel()
+	var failure error
+	atLevel3 := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel) }
+	nodetest.WithSteeredMap(t, 1, atLevel3, func(t *testing.T, s *nodetest.Steered) {
+		o := nodetest.Office{T: t, Client: s.Client(""), Cluster: s.Cluster, Ctx: t.Context()}
+		for _, job := range []string{"orders", "payroll", "orders", "payroll"} {
+			_, err := o.Backup(o.Ctx, client.Stream("dump.sql", strings.NewReader(job)), client.BackupOptions{Source: "db", Job: job})
+			require.NoError(t, err)
+		}
+		officer := o.As(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
+		_, failure = officer.Newest(o.Ctx, client.NewestOptions{Source: "db", OneJob: true})
+	})
+	knowntest.Expect(t, errors.Is(failure, client.Invalid), "no command that holds, locks or erases picks one of two jobs")
 }
