@@ -21,6 +21,12 @@ No Windows machine was at hand, and Wine 8 has no VSS, change journal, streams o
 | Replacing a file | It is moved aside first. | Windows renames nothing over a read-only or running file. |
 | The restore's calls | By path, as before. A junction that is made between a look and a write is followed, which the manual says. | Calls from open folders would close that. But Windows renames no folder while something under it is open, and Wine does, so a mistake would have passed every test. |
 
+## Several drives
+
+A model that tested the client found that a backup of `C:\Data` and `D:\Docs` restored nothing on Windows, since its top has the folders `C:` and `D:`. They are now restored as `C` and `D`.
+Only the destination's top and its staging swap those names, and only for such a backup: a swap everywhere would have had `--delete` remove any folder called `C`.
+A `C` that is in the destination already may be anybody's too, so this restore never overwrites or deletes. A rollback in place would need a destination for each drive, and is not built.
+
 ## VSS
 
 Two libraries that ask VSS through COM could not be obtained. By their descriptions they act as backup requesters, whose shadow copies Windows removes when the process ends, and for which writers prepare their data. One of them is the better design.

@@ -472,3 +472,6 @@ func (h handle) mayChange(found status) error {
 }
 
 func survivesUTF16(string) bool { return true } // names are bytes here
+
+// holdDrives has nothing to do, since "C:" is a name like any other here.
+func (*handle) holdDrives(bool) {}

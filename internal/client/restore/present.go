@@ -39,7 +39,7 @@ func IsBlank(path string) bool {
 func FindPresence(s *snapshot.Snapshot, selection snapshot.Selection, dest string) (p Presence, err error) {
 	p.Blank = true
 	for _, path := range selection {
-		p.Blank = p.Blank && IsBlank(filepath.Join(dest, path))
+		p.Blank = p.Blank && IsBlank(placeIn(dest, s.Manifest, path))
 	}
 	for _, path := range append(blankVolumes(s.Manifest, dest, selection), selection...) {
 		there, err := holdsSome(s, dest, path)
@@ -47,10 +47,18 @@ func FindPresence(s *snapshot.Snapshot, selection snapshot.Selection, dest strin
 			return p, err
 		}
 		if !there {
-			p.Lacking = filepath.Join(dest, path)
+			p.Lacking = placeIn(dest, s.Manifest, path)
 		}
 	}
 	return p, nil
+}
+
+// placeIn returns where a restore to dest puts a path of a backup.
+func placeIn(dest string, manifest *api.Manifest, path string) string {
+	if renamesDrives(manifest) {
+		path = swapDrive(path)
+	}
+	return filepath.Join(dest, path)
 }
 
 // blankVolumes returns the chosen paths that hold nothing, and at which a volume is mounted now or was at the backup.
@@ -64,7 +72,7 @@ func blankVolumes(manifest *api.Manifest, dest string, selection snapshot.Select
 		}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool {
-		return !selection.Contains(path) || !IsBlank(filepath.Join(dest, path))
+		return !selection.Contains(path) || !IsBlank(placeIn(dest, manifest, path))
 	})
 }
 
@@ -72,7 +80,7 @@ func blankVolumes(manifest *api.Manifest, dest string, selection snapshot.Select
 func holdsSome(s *snapshot.Snapshot, dest, path string) (there bool, err error) {
 	wanted, found := false, errors.New("found")
 	look := func(path string) error {
-		_, err := os.Lstat(filepath.Join(dest, path))
+		_, err := os.Lstat(placeIn(dest, s.Manifest, path))
 		if wanted = true; err == nil {
 			return found
 		} else if errors.Is(err, fs.ErrNotExist) {
@@ -96,7 +104,7 @@ func holdsSome(s *snapshot.Snapshot, dest, path string) (there bool, err error) 
 	case vault.KindOf(err) == vault.NotFound && !s.Gone():
 		return true, nil // a mount of which the backup has nothing
 	case err == nil && !wanted:
-		_, err = os.Lstat(filepath.Join(dest, path))
+		_, err = os.Lstat(placeIn(dest, s.Manifest, path))
 		return err == nil, nil
 	}
 	return false, err

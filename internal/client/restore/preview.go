@@ -29,6 +29,7 @@ func (j *job) preview(path string) (err error) {
 	m := &mirror{at: &level{entry: impliedFolder("")}}
 	if j.root, j.before, err = openPath(path); err == nil {
 		defer j.root.closeTop()
+		j.root.holdDrives(j.drives)
 		if m, err = j.previewMirror(); err != nil {
 			return err
 		}

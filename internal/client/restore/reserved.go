@@ -28,6 +28,7 @@ func (j *job) owe(e *tree.Entry) {
 	for _, x := range e.Xattrs {
 		switch {
 		case !x.IsReserved() || x.Name == tree.WindowsLink || j.repeating || e.Implied || !j.selection.Contains(e.Path):
+		case j.drives && isDrive(e.Path) && x.Name == tree.WindowsAttributes: // the top of a drive is marked as hidden
 		case !onWindows && (x.Name == tree.WindowsSecurity || x.Name == tree.WindowsACL && (e.Mode&othersAll == 0 || e.Kind == tree.Symlink)):
 			j.fallShort(&j.result.Attributes, e, errForeignACL) // no flaw, since its mode lets in only its owner
 		case onWindows || !x.IsOfWindows():

@@ -28,7 +28,11 @@ var (
 
 // misnamed says why an entry cannot have its name in the destination, or returns nil.
 func (j *job) misnamed(path string) error {
-	if _, name := tree.Split(path); onWindows && path != "" && !isWindowsName(name) {
+	_, name := tree.Split(path)
+	if j.drives && name == path {
+		name = swapDrive(name)
+	}
+	if onWindows && path != "" && !isWindowsName(name) {
 		return errNoName
 	}
 	return j.clashes[path]

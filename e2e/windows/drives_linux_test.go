@@ -1,0 +1,61 @@
+package windows
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/e2e"
+)
+
+func TestOnWindowsABackupOfSeveralDrivesRestoresToAFolderForEach(t *testing.T) {
+	c := e2e.StartCluster(t)
+	w := c.OnWindows(t)
+	second := t.TempDir()
+	require.NoError(t, os.Symlink(second, w.Drive+"/../dosdevices/d:"))
+	w.Restart()
+	e2e.WriteFile(t, w.Drive+"/Data/C/main.c", []byte("int main;"))
+	e2e.WriteFile(t, w.Drive+"/Data/large", e2e.RandomBytes(1, 1<<20))
+	e2e.WriteFile(t, second+"/Docs/Letter.txt", []byte("dear"))
+	require.NoError(t, os.Link(second+"/Docs/Letter.txt", second+"/Docs/Linked.txt"))
+	data, docs := contents(t, w.Drive+"/Data"), contents(t, second+"/Docs")
+	id := backUp(w, `C:\Data`, `d:\Docs`).ID
+
+	w.OK("restore", id, `C:\Back`, "--dry-run")
+	require.NoDirExists(t, w.Drive+"/Back")
+	w.OK("restore", id, `C:\Back`)
+	require.Equal(t, "C\nD\n", c.Shell("ls -A "+w.Drive+"/Back"))
+	require.Equal(t, data, contents(t, w.Drive+"/Back/C/Data"))
+	require.Equal(t, docs, contents(t, w.Drive+"/Back/D/Docs"))
+
+	w.OK("restore", id, `C:\Part`, "--path", `D:\docs`, "--delete", "--yes")
+	require.Equal(t, "D\n", c.Shell("ls -A "+w.Drive+"/Part"))
+	require.Equal(t, docs, contents(t, w.Drive+"/Part/D/Docs"))
+
+	// A folder that is merely called C is no drive.
+	e2e.WriteFile(t, w.Drive+"/Languages/C/Data/large", []byte("mine"))
+	e2e.WriteFile(t, w.Drive+"/Languages/C/Data/extra", []byte("mine"))
+	languages := contents(t, w.Drive+"/Languages")
+	for _, args := range [][]string{
+		{`C:\Languages`},
+		{`C:\Languages`, "--overwrite"},
+		{`C:\Languages`, "--delete", "--yes"},
+		{`C:\Languages`, "--delete", "--dry-run"},
+		{`C:\Languages`, "--delete", "--yes", "--path", `C:\Data`},
+		{`D:\`, "--delete", "--yes"},
+	} {
+		r := w.Run(append([]string{"restore", id}, args...)...)
+		require.Equal(t, 1, r.Code, "%q: %s", args, r.Stderr)
+		require.Contains(t, r.Stderr, "several drives", args)
+		require.Equal(t, languages, contents(t, w.Drive+"/Languages"), args)
+		require.Equal(t, docs, contents(t, second+"/Docs"), args)
+	}
+
+	// In any other backup it keeps its name.
+	one := backUp(w, `C:\Languages`).ID
+	e2e.WriteFile(t, w.Drive+"/Languages/D/new", []byte("new"))
+	c.Shell("rm " + w.Drive + "/Languages/C/Data/extra")
+	w.OK("restore", one, `C:\Languages`, "--delete", "--yes")
+	require.Equal(t, languages, contents(t, w.Drive+"/Languages"))
+}
