@@ -280,7 +280,7 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 		options.Missed = func(path string, why error) { r.locked(func() { r.Missed(t.Source, path, why) }) }
 	}
 	restored, err := c.Restore(ctx, t.Backup.ID, t.Dest, options)
-	if errors.Is(err, restore.ErrNotEmpty) {
+	if errors.Is(err, restore.ErrNotEmpty) || errors.Is(err, restore.ErrDrives) {
 		// An earlier try may have placed all of it without noting that, or all but what it could not read.
 		found, would := c.preview(ctx, t.Backup.ID, t.Dest, options)
 		hasAll := !would[Replaced] && !would[Added] && found.Files > 0

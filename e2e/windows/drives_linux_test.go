@@ -1,12 +1,15 @@
 package windows
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 func TestOnWindowsABackupOfSeveralDrivesRestoresToAFolderForEach(t *testing.T) {
@@ -32,6 +35,22 @@ func TestOnWindowsABackupOfSeveralDrivesRestoresToAFolderForEach(t *testing.T) {
 	w.OK("restore", id, `C:\Part`, "--path", `D:\docs`, "--delete", "--yes")
 	require.Equal(t, "D\n", c.Shell("ls -A "+w.Drive+"/Part"))
 	require.Equal(t, docs, contents(t, w.Drive+"/Part/D/Docs"))
+
+	// An interrupted restore has left half a file in its staging.
+	allPaths := sha256.Sum256(nil)
+	staging := fmt.Sprintf("%s/Again/%s%s-%x", w.Drive, tree.StagingMark, id, allPaths[:8])
+	e2e.WriteFile(t, staging+"/C/Data/large", e2e.RandomBytes(1, 1<<20)[:1<<19])
+	e2e.WriteFile(t, staging+"/D/Docs/Letter.txt", []byte("de"))
+	w.OK("restore", id, `C:\Again`, "--overwrite")
+	require.Equal(t, "C\nD\n", c.Shell("ls -A "+w.Drive+"/Again"))
+	require.Equal(t, data, contents(t, w.Drive+"/Again/C/Data"))
+	require.Equal(t, docs, contents(t, w.Drive+"/Again/D/Docs"))
+
+	e2e.WriteFile(t, w.Drive+"/plan.yaml", []byte(`restore: [{sources: pc, to: 'C:\Recovered'}]`))
+	for range 2 { // the second run finds it in place
+		w.OK("recover", `C:\plan.yaml`)
+		require.Equal(t, docs, contents(t, w.Drive+"/Recovered/D/Docs"))
+	}
 
 	// A folder that is merely called C is no drive.
 	e2e.WriteFile(t, w.Drive+"/Languages/C/Data/large", []byte("mine"))

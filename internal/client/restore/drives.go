@@ -10,7 +10,8 @@ import (
 // The top of a backup of several drives has folders such as "C:", which Windows cannot make. There each is restored as "C".
 // A folder that has such a name already may be anybody's, so that restore neither overwrites nor deletes.
 
-var errDrives = errors.New("the destination is not empty, and a backup of several drives cannot overwrite or delete on Windows: " +
+// ErrDrives takes the place of ErrNotEmpty, whose advice would not help.
+var ErrDrives = errors.New("the destination is not empty, and a backup of several drives cannot overwrite or delete on Windows: " +
 	"restore to an empty folder, which gets a folder for each drive, and copy from there")
 
 // renamesDrives reports whether a backup's top holds drives, and this system cannot give folders their names.
