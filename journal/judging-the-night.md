@@ -17,10 +17,10 @@ credits each backup to its source and its job. `verdict.go` turns those facts in
 | Which hours does a central job answer for? | The report's window alone calls a weekly job missed on six days of seven, and a noon job every night. The job's last run alone makes `--window 7d` meaningless. | The window, widened to take in the last run that was due, in the machine's time zone. The agent and the report get that run from one function. |
 | A job's hours outlast the window | Judging by the run before shows a stale green. Calling it missed is early. | `waiting`, which is grey, until the run closes or fails. |
 | A new job's first run | The schedule owes none that had opened before the job was set. A run that was killed three times would then show nothing (M4). | A failure in the window makes the run owed. So an agent's word can make a verdict worse, and never better. |
-| A job from cron | Silent for twice its last interval finds a nightly dump only on its second bad night. A tighter factor flags every job with a random delay. | Twice the interval. With set hours, a job that ran in the window before, at most 36 hours after its previous run, is owed in this one too. |
+| A job from cron | Silent for twice its last interval finds a nightly dump only on its second bad night. A tighter factor flags every job with a random delay. | Twice the interval, which is the median of the last seven. The last one alone made a weekly job `missed` after two runs by hand, and a nightly one weekly after an outage. The longest would hide a job that often fails. With set hours, a job that ran in the window before, at most 36 hours after its previous run, is owed in this one too. |
 | A removed central job | Its line looks like a cron job that has stopped, on every machine, for 65 days. A flag in each record would need new agents. | The nodes list the names of removed jobs. A line with such a name is over, if its source has an agent and it has not run twice since the job left it. The name alone hid a failing cron job of that name. |
 | Backups from below level 4 | Trusting the agents, as before, is the bug. Guessing the job from the series is what this release deletes. | `unknown`, with a note that names `upgrade finish`. A job that failed in the window and still fails is `missed`, or it would hide among the whole fleet. |
-| A job with `every` | Wanting a listed backup in each part would blame a policy that thins them. | A part is skipped if it lies between a backup and the one before it, whose date the record keeps. |
+| A job with `every` | Wanting a listed backup in each part would blame a policy that thins them. | A part is skipped if it lies between a backup and the one before it, whose date the record keeps. If `keep` had ended all earlier backups, there is no such date. Then only those parts count whose backups would still have been there. |
 | A site that has restarted alone | It could serve its own copy of the jobs, but may be on old disks. | `unknown`. |
 | The cause of a miss | The nodes kept two failures, which the morning's hourly retries overwrote. | They keep four spells of one cause each. The cause is that of the last spell which touches the window. |
 

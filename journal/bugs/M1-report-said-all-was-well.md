@@ -13,5 +13,8 @@ Fixed. 0.7.0 has them. M2 and M4 show as "not known" until format level 4.
 
 **Cause.** Any backup stood for its whole source, and only an agent could say otherwise. [Judging the night](../judging-the-night.md) has the new design.
 
+**The limit, and why it has no fix.** The cluster is not told cron's schedule. A weekly job that is run by hand on four days in a row leaves the same records as one that was made nightly and broke on the fifth.
+One is well and the other is not, so any rule misjudges one of them, and the same holds for any number of days. The median of seven intervals draws the line at four.
+
 **Tests.** `TestEachJobIsJudgedByWhatWasSavedInTheWindow` has a row for each, and `TestM3_ABucketThatGetsOnlyDeletesIsMissed` runs on real nodes at levels 3 and 4.
 That table replaces the report's tests of N63, N63a, I12, F141 and V12, whose backups named no job. Each of their cases is a row, under the same ID.

@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/human"
 	"github.com/lockvault/lockvault/internal/protocol/jobfile"
 )
 
@@ -203,6 +204,9 @@ func (c *circumstances) scheduleIn(zone *time.Location, job *client.Job, source 
 			from = earlier(from, last.Closes.Add(-24*time.Hour))
 		}
 		s.parts = jobfile.Expected(job, source, from, end, zone)
+		if keep, err := human.ParseSpan(job.Keep); err == nil && keep.Years == 0 && keep.Months == 0 { // a month outlasts any gap
+			s.keep = keep.Duration
+		}
 	}
 	return s
 }
@@ -274,6 +278,11 @@ func (t *tally) credit(h *history, l *client.Listing) {
 		t.lines[line] = job
 	}
 	if job.add(l, t.window); job.last == l && !line.Previous.IsZero() {
-		job.interval = max(l.Created.Sub(line.Previous), time.Millisecond)
+		// A record below level 4 does not name the backup before it, so its gap may span some that a policy has thinned out.
+		if job.gapIsDoubtful {
+			job.gaps = job.gaps[:0]
+		}
+		job.gapIsDoubtful = l.JobUnknown || t.Made.Sub(l.Created) > client.RunningWindow
+		job.gaps = append(job.gaps[max(len(job.gaps)+1-keptGaps, 0):], max(l.Created.Sub(line.Previous), time.Millisecond))
 	}
 }

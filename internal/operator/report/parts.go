@@ -16,6 +16,9 @@ func (j *centralJob) noteRun(l *client.Listing, previous time.Time) {
 	if l.Parked || len(j.parts) == 0 {
 		return
 	}
+	if previous.IsZero() && j.keep > 0 { // any backup from before then had expired, and left no date
+		previous = l.Created.Add(-j.keep)
+	}
 	if previous.After(j.ranUntil) {
 		j.ranUntil = previous
 	}

@@ -32,6 +32,9 @@ var JobStates = []string{OK, Missed, Incomplete, Unknown, Waiting}
 // longestNightlyGap is the longest time between two backups of a job that runs every night.
 const longestNightlyGap = 36 * time.Hour
 
+// keptGaps is how many of the gaps between a job's backups give its interval.
+const keptGaps = 7
+
 // Job is the verdict on one job of one source.
 type Job struct {
 	// Name is empty for a job that runs without one, as from cron.
@@ -133,14 +136,18 @@ type schedule struct {
 	openFrom time.Time
 	// parts are the runs that a job with "every" owed, oldest first. Each needs a backup of its own.
 	parts []jobfile.Run
+	// keep is how long that job's backups stay, or 0 if it is left to a policy.
+	keep time.Duration
 }
 
 // ownJob is a running line that no central job accounts for, such as a dump from cron.
 type ownJob struct {
 	name string
 	record
-	// interval is the time between last and the backup before it, or 0 if there was none.
-	interval time.Duration
+	// gaps are the times between its last few backups up to last, oldest first.
+	gaps []time.Duration
+	// gapIsDoubtful says that the last of them is too old or too vague to count once there is another.
+	gapIsDoubtful bool
 	// mayBeRemoved says that it may be a central job's, which is no longer meant to run.
 	mayBeRemoved bool
 }
@@ -254,11 +261,12 @@ func (c *circumstances) judgeOwn(j *ownJob) Job {
 
 // isOverdue reports whether a job that has no backup in the window should have had one, by its own rhythm.
 func (c *circumstances) isOverdue(j *ownJob) bool {
-	if j.interval == 0 {
+	if len(j.gaps) == 0 {
 		return false
 	}
-	nightly := j.interval <= longestNightlyGap && c.nightBefore.holds(j.last)
-	return nightly || c.end(c.window).Sub(j.last.Created) > 2*j.interval
+	interval := slices.Sorted(slices.Values(j.gaps))[len(j.gaps)/2] // neither a run by hand nor an outage moves the median
+	nightly := interval <= longestNightlyGap && c.nightBefore.holds(j.last)
+	return nightly || c.end(c.window).Sub(j.last.Created) > 2*interval
 }
 
 // end returns a span's end, or the present if that is earlier.

@@ -77,6 +77,12 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 	dump, files := central("dump", "22:00-06:00"), central("files", "22:00-06:00")
 	both, weekly := jobs{dump, files}, central("full", "22:00-06:00", "wed")
 	sixHourly := jobs{{Name: "dump", Sources: []string{"db"}, Window: "00:00-00:00", Every: "6h"}}
+	keptFor := func(keep string) jobs {
+		job := sixHourly[0].CloneVT()
+		job.Keep = keep
+		return jobs{job}
+	}
+	sinceLastWeek := func(l *client.Listing) { l.SourceSince = hour(-168) }
 	filesSaved, timer := saved("files", -23, 1), saved("/etc", -47, -23, 1)
 	dumpStopped := slices.Concat(filesSaved, saved("dump", -46, -22))
 	dumpRan := states{{Job: "dump", Ended: hour(2)}}
@@ -286,6 +292,14 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 			jobs: sixHourly, backups: slices.Concat(saved("dump", -23, -17, 1), with(saved("dump", -5), func(l *client.Listing) { l.Took = 6 * time.Hour })),
 			want: "ok [dump ok]",
 		},
+		"each backup expires before the next": {
+			jobs: keptFor("5h"), backups: with(saved("dump", 1), sinceLastWeek),
+			want: "ok [dump ok]",
+		},
+		"a part has none that would still be kept": {
+			jobs: keptFor("15h"), backups: with(saved("dump", 1), sinceLastWeek),
+			want: "incomplete: no-agent, caught up [dump incomplete: no-agent, caught up]",
+		},
 		"a source owes no part from before its time": {
 			jobs: sixHourly, backups: saved("dump", -5, 1),
 			want: "ok [dump ok]",
@@ -310,6 +324,22 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 		"cron's weekly job is not due": {
 			backups: slices.Concat(timer, saved("/p", -190, -22)),
 			want:    "ok [ waiting] [ ok]",
+		},
+		"nor is it after two runs by hand": {
+			backups: slices.Concat(saved("/etc", -600), timer, saved("/p", -598, -430, -262, -94, -60, -59.9)),
+			want:    "ok [ waiting] [ ok]",
+		},
+		"but they do not excuse it for good": {
+			backups: slices.Concat(saved("/etc", -999), timer, saved("/p", -998, -830, -662, -494, -460, -459.9)),
+			want:    "incomplete: silent [ missed: silent] [ ok]",
+		},
+		"an outage does not make a nightly job a weekly one": {
+			backups: slices.Concat(timer, saved("/p", -238, -214, -190, -22)),
+			want:    "incomplete: silent [ missed: silent] [ ok]",
+		},
+		"nor does a policy that has thinned its records from below level 4": {
+			backups: slices.Concat(timer, with(saved("/p", -550, -382, -214, -46), unlabelled), saved("/p", -22)),
+			want:    "incomplete: silent [ missed: silent] [ ok]",
 		},
 		"nor is its job at noon": {
 			backups: slices.Concat(timer, saved("/p", -36, -12)),

@@ -36,3 +36,23 @@ func TestARunIsMissedIfItWasSkippedAndNotIfItsBackupHasGone(t *testing.T) {
 		require.Equal(t, report.Incomplete, state())
 	})
 }
+
+func TestNoRunIsMissedIfEachBackupExpiresBeforeTheNext(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		admin := c.Client("")
+		job := &client.Job{Name: "dump", Sources: []string{"db"}, Window: "00:00-00:00", Every: "1h", Keep: "30min", Command: "dump", File: "db.sql"}
+		require.NoError(t, admin.SetJob(c.Ctx, job))
+		c.Issue("db", client.RoleSource)
+		for hour := range 3 {
+			c.Skew(c.Machines, time.Duration(hour+1)*time.Hour)
+			time.Sleep(nodetest.SettleTime)
+			if id := dumpAs(t, c, "dump"); hour < 2 {
+				_, err := admin.Erase(c.Ctx, id) // as its expiry would
+				require.NoError(t, err)
+			}
+		}
+		made, err := report.MakeWithCatalogue(c.Ctx, admin, report.LastDay, time.UTC)
+		require.NoError(t, err)
+		require.Equal(t, report.OK, made.Catalogue.Source("db").State)
+	})
+}
