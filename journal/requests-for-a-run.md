@@ -35,12 +35,14 @@ We guessed that this was enough, since an agent mostly calls one node. It failed
   A request also goes only to an agent that names its jobs, so that a lost answer is never taken for a lost state.
 - A site that returned from an outage gave the real agent of 0.7.0 a request that had been spent meanwhile. A node now gives such an agent none until it has once copied the others' rosters.
 
-What is left is an agent that loses its state and then reaches only nodes that have not heard it get the request, within a minute of that request. One of 0.7.0 can also get it by changing site while the link is cut.
+A fourth failure was found by reading: only one call showed the loss, and in a cut it could go to the other site. So every call now shows it. A new agent sends a random ID of its state, and takes no request from a call that lacked the ID.
+An agent of 0.7.0 has lost its state if it told of a run and now tells of none. What is left has [no fix](bugs/Z8-rebuilt-machine-carried-out-an-old-request.md).
 
 Our first rule was that an agent takes no request older than its state. It would have ignored `job run` followed by starting the agent, which is how people try a job.
-So a first agent takes any request that stands. After a loss of state, it takes one that is under a minute old and that no agent was given.
+So a first agent takes any request that stands. After a loss of state it takes none. We first let it take one that was under a minute old and that no agent had been given, but a node that is cut off cannot know that.
 
 A credential that was dated by a fast clock would miss the next request. So a request takes the date of the newest credential, if that is up to an hour ahead.
+One that was dated by a slow clock got an earlier request. So each log also notes in a new credential the order of its last request. Moving the credential's date past that request would have spread one fast clock's date to all later credentials.
 
 ## One site
 

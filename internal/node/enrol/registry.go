@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -77,6 +78,7 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 	restores := list.Kept > countIn(store.Get(countKey))
 	values, running, counted := make([][]byte, len(list.Credentials)), make([]bool, len(list.Credentials)), make([]bool, len(list.Credentials))
 	var watched []string
+	lastRequest := sync.OnceValue(func() uint64 { return lastRequestIn(store) })
 	for i, update := range list.Credentials {
 		stored := store.Get(recordKey(update.Serial))
 		if list.Meets && stored != nil {
@@ -95,6 +97,9 @@ func Apply(store rsm.Writer, entry *rsm.Entry, command []byte) ([]byte, error) {
 		}
 		if err != nil {
 			return nil, err
+		}
+		if list.enrols(stored, merged) {
+			merged.LastRequest = lastRequest()
 		}
 		if list.Issues {
 			dates.Made = append(dates.Made, merged.Made)

@@ -46,23 +46,25 @@ func (s *service) checkIn(ctx context.Context, from *vault.Identity, said *api.M
 	if err != nil {
 		return nil, err
 	}
-	c := call{said: said, level: standing.level, date: s.Clock.OwnDate(), run: s.standingRun(from, standing.runs.newestFor(said.Source))}
+	c := call{said: said, level: standing.level, run: s.standingRun(from, standing.runs.newestFor(said.Source))}
 	for _, job := range standing.jobs {
 		if policy.Matches(job.Sources, said.Source) {
 			c.jobs = append(c.jobs, job)
 		}
 	}
 	// An agent of 0.7.0 does not remember which requests are spent, and a node that has just started may not know yet.
-	if api.IsOldAgent(said.Release) && !s.hasCopied.Load() {
-		c.run = nil
-	}
+	mayBeSpent := api.IsOldAgent(said.Release) && !s.hasCopied.Load()
 	// An agent may call another node each time, sooner than the nodes copy each other. That matters only if it has lost its state.
-	isFresh := c.level >= vault.LineLevel && len(said.Jobs) == 0 && slices.ContainsFunc(c.jobs, c.canRun)
+	isFresh := len(said.Jobs) == 0 || c.run != nil && hasLostState(s.roster.lastOf(said.Source), said)
+	isFresh = isFresh && c.level >= vault.LineLevel && slices.ContainsFunc(c.jobs, c.canRun)
 	if isFresh {
 		s.catchUpOn(ctx, said.Source)
 	}
 	reply := s.roster.answer(c)
-	if isFresh && s.roster.hasSpentRequests(said.Source) {
+	if mayBeSpent {
+		reply.Run = nil
+	}
+	if isFresh && s.roster.lastOf(said.Source).GetDelivery().GetSpent() > 0 {
 		s.spread(ctx, said.Source)
 	}
 	switch {

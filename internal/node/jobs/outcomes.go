@@ -26,7 +26,6 @@ type call struct {
 	jobs  []*api.Job      // those that cover the machine
 	run   *api.RunRequest // the request that reaches it, if any
 	level vault.Level
-	date  int64
 }
 
 func (c call) canRun(job *api.Job) bool {
@@ -55,7 +54,7 @@ func (r *roster) answer(c call) *api.Orders {
 		if offset := c.said.GetUtcOffset(); c.said.UtcOffset != nil && -maxUTCOffset < offset && offset < maxUTCOffset {
 			kept.UtcOffset = &offset
 		}
-		kept.Delivery, orders.FormatLevel = deliver(last.machine.GetDelivery(), c.said, c.run, c.date, orders), uint32(c.level)
+		kept.Delivery, orders.FormatLevel = deliver(last.machine, c.said, c.run, orders), uint32(c.level)
 	}
 	r.keep(heard{kept, time.Now(), true})
 	for _, state := range kept.Jobs {

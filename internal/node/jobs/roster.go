@@ -80,11 +80,12 @@ func (r *roster) keep(h heard) {
 	}
 }
 
-func (r *roster) hasSpentRequests(source string) bool {
+// lastOf returns a machine's last report, which never changes, or nil.
+func (r *roster) lastOf(source string) *api.Machine {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	h, _ := r.bySource.Get(source)
-	return h.machine.GetDelivery().GetSpent() > 0
+	return h.machine
 }
 
 func (h heard) calls() int {

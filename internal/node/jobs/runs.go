@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,8 +22,6 @@ import (
 // So it expires, it passes over credentials that are newer than it, and it passes over an agent that has since lost its state.
 
 const (
-	// startGrace lets a request reach an agent without state that starts at about the same time, if no agent has had it yet.
-	startGrace = time.Minute
 	// enrolmentSkew is how far ahead the clock may be that dated a credential, for a later request to reach it all the same.
 	enrolmentSkew = time.Hour
 	// A site that is alone can only add values, and a record takes few. So a pattern has up to maxRunRecords.
@@ -139,26 +138,47 @@ func (s *service) standingRun(from *vault.Identity, run *api.RunRequest) *api.Ru
 	if run == nil || s.Clock.OwnDate() >= run.Expires {
 		return nil
 	}
-	var enrolled int64
-	s.Log.View(func(state rsm.Reader) { enrolled = enrol.DateOf(state, from) })
-	if enrolled > run.Made {
+	var cameAfter bool
+	s.Log.View(func(state rsm.Reader) { cameAfter = enrol.CameAfter(state, from, run) })
+	if cameAfter {
 		return nil
 	}
 	return run
 }
 
+// hasLostState reports whether a machine's agent has lost the state that it had at its last call, which may be nil.
+// Its first call without state may have gone to nodes that this one cannot ask, so later calls must show the loss too.
+func hasLostState(last, said *api.Machine) bool {
+	had := last.GetDelivery()
+	switch {
+	case len(said.Jobs) == 0:
+		return had.GetHasState()
+	case api.IsOldAgent(said.Release): // it has no ID, and the nodes cannot remind it of its runs
+		forgot := func(job *api.JobState) bool { return stateOf(last, job.GetJob()).GetEnded() != 0 }
+		return had.GetHasRun() && !tellsOfRun(said) && slices.ContainsFunc(said.Jobs, forgot)
+	}
+	return had.GetStateId() != 0 && said.StateId != 0 && said.StateId != had.GetStateId()
+}
+
+func tellsOfRun(said *api.Machine) bool {
+	return slices.ContainsFunc(said.Jobs, func(job *api.JobState) bool { return job.GetEnded() != 0 })
+}
+
 // deliver puts a standing request into a machine's orders, unless it is spent, and returns what to remember of that.
 // Only an agent that names its jobs is given one. So if it later names none, it has lost its state, and not just an answer.
-func deliver(last *api.Delivery, said *api.Machine, run *api.RunRequest, date int64, orders *api.Orders) *api.Delivery {
-	next := &api.Delivery{Given: last.GetGiven(), Spent: last.GetSpent(), HasState: len(said.Jobs) > 0 && len(orders.Jobs) > 0}
-	if len(said.Jobs) == 0 {
+func deliver(last, said *api.Machine, run *api.RunRequest, orders *api.Orders) *api.Delivery {
+	had, lost := last.GetDelivery(), hasLostState(last, said)
+	next := &api.Delivery{Given: had.GetGiven(), Spent: had.GetSpent(), HasState: len(said.Jobs) > 0 && len(orders.Jobs) > 0, HasRun: tellsOfRun(said)}
+	if len(said.Jobs) > 0 {
+		next.StateId = cmp.Or(said.StateId, had.GetStateId()) // the first call after a restart has none
+	}
+	if lost || len(said.Jobs) == 0 {
 		next.Spent = max(next.Spent, next.Given)
 	}
 	if run == nil {
 		return next
 	}
-	wasForAnEarlierAgent := last.GetHasState() && len(said.Jobs) == 0 && run.Made < date-startGrace.Milliseconds()
-	if wasForAnEarlierAgent || len(orders.Jobs) == 0 {
+	if lost || len(orders.Jobs) == 0 {
 		next.Spent = max(next.Spent, run.Order)
 	}
 	if run.Order <= next.Spent {
@@ -174,7 +194,10 @@ func joinDeliveries(later, earlier *api.Delivery) *api.Delivery {
 	if earlier == nil {
 		return later
 	}
-	return &api.Delivery{Given: max(later.GetGiven(), earlier.Given), Spent: max(later.GetSpent(), earlier.Spent), HasState: later.GetHasState()}
+	return &api.Delivery{
+		Given: max(later.GetGiven(), earlier.Given), Spent: max(later.GetSpent(), earlier.Spent),
+		HasState: later.GetHasState(), StateId: later.GetStateId(), HasRun: later.GetHasRun(),
+	}
 }
 
 // askBelowLineLevel writes the record that nodes of 0.7.0 read, which has no date.

@@ -140,7 +140,7 @@ func (a *agent) report() *api.Machine {
 	m := &api.Machine{Source: a.Source, Release: vault.Release}
 	if a.level >= vault.LineLevel {
 		_, offset := wallClock().Zone()
-		m.UtcOffset = new(int32(offset))
+		m.UtcOffset, m.StateId = new(int32(offset)), a.ID
 	}
 	for _, t := range a.Tasks {
 		m.Jobs = append(m.Jobs, t.Last.CloneVT())
@@ -153,10 +153,14 @@ func (a *agent) report() *api.Machine {
 func (a *agent) obey(orders *api.Orders) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.level = vault.Level(orders.FormatLevel)
+	// A call without the state's ID may have passed for an earlier agent's. So a request is taken only from the next call, which has it.
+	mustCallAgain := a.level < vault.LineLevel && vault.Level(orders.FormatLevel) >= vault.LineLevel
+	if a.level = vault.Level(orders.FormatLevel); mustCallAgain {
+		a.news.Ring()
+	}
 	changed := !orders.KeepJobs && a.takeJobs(orders)
 	spent := a.takeRequest(orders.Spent)
-	asked := a.takeRequest(orders.Run)
+	asked := !mustCallAgain && a.takeRequest(orders.Run)
 	if !changed && !spent && !asked {
 		return
 	}

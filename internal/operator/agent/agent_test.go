@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -147,6 +148,24 @@ func TestZ8_ASpentRequestIsNotTakenFromANodeThatHasYetToHearOfThat(t *testing.T)
 	a.obey(first)
 	a.obey(orders("1"))
 	require.False(t, a.Tasks[0].Asked)
+}
+
+func TestZ8_AnAgentTakesARequestOnlyOnceItHasNamedItsState(t *testing.T) {
+	dir, run := t.TempDir(), orders("1")
+	run.FormatLevel = uint32(vault.LineLevel)
+	idIn := func(dir string, asked bool) uint64 {
+		a, stop := agentIn(t, dir)
+		defer stop()
+		require.Zero(t, a.report().StateId, "a node of 0.7.0 would refuse it")
+		a.obey(run)
+		require.Equal(t, asked, a.Tasks[0].Asked)
+		a.obey(run)
+		require.True(t, a.Tasks[0].Asked)
+		return a.report().StateId
+	}
+	first := idIn(dir, false)
+	require.Equal(t, first, idIn(dir, true))
+	require.NotContains(t, []uint64{0, first}, idIn(t.TempDir(), false))
 }
 
 func TestAnAgentGoesOnFromTheStateOfRelease07(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -23,8 +24,10 @@ var errKilled = errors.New("the agent was killed during the run, or its machine 
 
 // state is what an agent keeps across restarts. Losing it costs at most the catching up of one night.
 type state struct {
-	Version int     `json:"version"`
-	Tasks   []*task `json:"jobs"`
+	Version int `json:"version"`
+	// ID shows the nodes when the state has been lost. It is not 0.
+	ID    uint64  `json:"id,string"`
+	Tasks []*task `json:"jobs"`
 	// Requests are the last few requests for a run that it has taken.
 	Requests [][]byte `json:"requests"`
 }
@@ -51,6 +54,9 @@ func (a *agent) open() (unlock func(), _ error) {
 			a.Logger.Warn("starting afresh, since the saved jobs cannot be read", "error", err)
 		}
 		a.state = &state{Version: stateVersion}
+	}
+	for a.ID == 0 {
+		a.ID = rand.Uint64()
 	}
 	for _, t := range a.Tasks {
 		if t.Last.Running {

@@ -58,8 +58,10 @@ type Credential struct {
 	Met int64 `protobuf:"varint,701,opt,name=met,proto3" json:"met,omitempty"`
 	// See vault.Identity. In nanoseconds.
 	MaxLock int64 `protobuf:"varint,702,opt,name=max_lock,json=maxLock,proto3" json:"max_lock,omitempty"`
-	// Level 4: when its token was spent, in Unix milliseconds by the node that took it.
+	// Level 4: when it got its key, in Unix milliseconds by the node that took it.
 	Enrolled int64 `protobuf:"varint,1400,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
+	// Level 4, set by each log: the greatest order of a request for a run that it had then.
+	LastRequest uint64 `protobuf:"varint,1401,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	// Level 4, for a machine's: an officer has approved it, or its issuer needs no second person. Its token may then be spent freely.
 	Approved      bool `protobuf:"varint,1510,opt,name=approved,proto3" json:"approved,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -225,6 +227,13 @@ func (x *Credential) GetMaxLock() int64 {
 func (x *Credential) GetEnrolled() int64 {
 	if x != nil {
 		return x.Enrolled
+	}
+	return 0
+}
+
+func (x *Credential) GetLastRequest() uint64 {
+	if x != nil {
+		return x.LastRequest
 	}
 	return 0
 }
@@ -1020,7 +1029,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xbc\x04\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xe0\x04\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -1044,7 +1053,9 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\x03met\x18\xbd\x05 \x01(\x03R\x03met\x12\x1a\n" +
 	"\bmax_lock\x18\xbe\x05 \x01(\x03R\amaxLock\x12\x1b\n" +
 	"\benrolled\x18\xf8\n" +
-	" \x01(\x03R\benrolled\x12\x1b\n" +
+	" \x01(\x03R\benrolled\x12\"\n" +
+	"\flast_request\x18\xf9\n" +
+	" \x01(\x04R\vlastRequest\x12\x1b\n" +
 	"\bapproved\x18\xe6\v \x01(\bR\bapproved\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +

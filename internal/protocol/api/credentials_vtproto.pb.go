@@ -42,6 +42,7 @@ func (m *Credential) CloneVT() *Credential {
 	r.Met = m.Met
 	r.MaxLock = m.MaxLock
 	r.Enrolled = m.Enrolled
+	r.LastRequest = m.LastRequest
 	r.Approved = m.Approved
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -415,6 +416,13 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5e
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.LastRequest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRequest))
+		i--
+		dAtA[i] = 0x57
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Enrolled != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Enrolled))
@@ -1416,6 +1424,9 @@ func (m *Credential) SizeVT() (n int) {
 	if m.Enrolled != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Enrolled))
 	}
+	if m.LastRequest != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRequest))
+	}
 	if m.Approved {
 		n += 3
 	}
@@ -2259,6 +2270,25 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Enrolled |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequest", wireType)
+			}
+			m.LastRequest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRequest |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4504,6 +4534,25 @@ func (m *Credential) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Enrolled |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequest", wireType)
+			}
+			m.LastRequest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRequest |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

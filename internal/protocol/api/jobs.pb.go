@@ -792,7 +792,9 @@ type Machine struct {
 	// Level 4: the seconds by which the machine's clock is ahead of UTC.
 	UtcOffset *int32 `protobuf:"zigzag32,1400,opt,name=utc_offset,json=utcOffset,proto3,oneof" json:"utc_offset,omitempty"`
 	// Level 4, only between nodes.
-	Delivery      *Delivery `protobuf:"bytes,1401,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	Delivery *Delivery `protobuf:"bytes,1401,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	// Level 4: a random number, which the agent keeps with its state.
+	StateId       uint64 `protobuf:"fixed64,1402,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +871,13 @@ func (x *Machine) GetDelivery() *Delivery {
 	return nil
 }
 
+func (x *Machine) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
 // Delivery is what nodes remember of a machine, so that it gets no request for a run twice.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -877,7 +886,11 @@ type Delivery struct {
 	// It is given no request of this order or a lower one.
 	Spent uint64 `protobuf:"varint,2,opt,name=spent,proto3" json:"spent,omitempty"`
 	// At its last call the agent knew of its jobs. If it knows of none at the next, it has lost its state.
-	HasState      bool `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	HasState bool `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	// The ID of that state, if the agent has given one.
+	StateId uint64 `protobuf:"fixed64,4,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// At its last call the agent told of a run that had ended.
+	HasRun        bool `protobuf:"varint,5,opt,name=has_run,json=hasRun,proto3" json:"has_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +942,20 @@ func (x *Delivery) GetSpent() uint64 {
 func (x *Delivery) GetHasState() bool {
 	if x != nil {
 		return x.HasState
+	}
+	return false
+}
+
+func (x *Delivery) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *Delivery) GetHasRun() bool {
+	if x != nil {
+		return x.HasRun
 	}
 	return false
 }
@@ -1235,7 +1262,7 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\fFailureSpell\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x03R\x04last\"\xf1\x01\n" +
+	"\x04last\x18\x03 \x01(\x03R\x04last\"\x8d\x02\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12+\n" +
@@ -1246,12 +1273,16 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"utc_offset\x18\xf8\n" +
 	" \x01(\x11H\x00R\tutcOffset\x88\x01\x01\x124\n" +
 	"\bdelivery\x18\xf9\n" +
-	" \x01(\v2\x17.lockvault.api.DeliveryR\bdeliveryB\r\n" +
-	"\v_utc_offset\"S\n" +
+	" \x01(\v2\x17.lockvault.api.DeliveryR\bdelivery\x12\x1a\n" +
+	"\bstate_id\x18\xfa\n" +
+	" \x01(\x06R\astateIdB\r\n" +
+	"\v_utc_offset\"\x87\x01\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05given\x18\x01 \x01(\x04R\x05given\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x04R\x05spent\x12\x1b\n" +
-	"\thas_state\x18\x03 \x01(\bR\bhasState\"\xe9\x01\n" +
+	"\thas_state\x18\x03 \x01(\bR\bhasState\x12\x19\n" +
+	"\bstate_id\x18\x04 \x01(\x06R\astateId\x12\x17\n" +
+	"\ahas_run\x18\x05 \x01(\bR\x06hasRun\"\xe9\x01\n" +
 	"\x06Orders\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.lockvault.api.JobR\x04jobs\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12\x14\n" +

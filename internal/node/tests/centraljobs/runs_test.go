@@ -24,10 +24,12 @@ type machine struct {
 	t    *testing.T
 	to   *client.Client
 	said *api.Machine
+	// ended is the date of its last run.
+	ended int64
 }
 
 func newMachine(t *testing.T, to *client.Client, source string) *machine {
-	return &machine{t, to, &api.Machine{Source: source, Release: vault.Release}}
+	return &machine{t: t, to: to, said: &api.Machine{Source: source, Release: vault.Release}}
 }
 
 func (m *machine) orders() *api.Orders {
@@ -42,7 +44,7 @@ func (m *machine) ordersNow() *api.Orders {
 	require.NoError(m.t, err)
 	m.said.Jobs = nil
 	for _, job := range orders.Jobs {
-		m.said.Jobs = append(m.said.Jobs, &api.JobState{Job: job.Name})
+		m.said.Jobs = append(m.said.Jobs, &api.JobState{Job: job.Name, Ended: m.ended})
 	}
 	return orders
 }
@@ -56,7 +58,7 @@ func (m *machine) request() string {
 	return hex.EncodeToString(m.orders().Run)
 }
 
-func (m *machine) loseState() { m.said.Jobs = nil }
+func (m *machine) loseState() { m.said.Jobs, m.ended = nil, 0 }
 
 func ask(t *testing.T, admin *client.Client, sources string) string {
 	t.Helper()
@@ -87,7 +89,13 @@ func TestZ8_ARequestReachesItsPatternUntilItExpires(t *testing.T) {
 	})
 }
 
-func TestZ8_ARequestPassesOverAMachineThatEnrolsAfterIt(t *testing.T) {
+func TestZ8_ARequestPassesOverAMachineThatEnrolsAfterIt(t *testing.T) { enrolAfterARequest(t, 0) }
+
+func TestZ8_ARequestPassesOverAMachineThatEnrolsUnderSlowClocks(t *testing.T) {
+	enrolAfterARequest(t, -5*time.Minute)
+}
+
+func enrolAfterARequest(t *testing.T, skew time.Duration) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		admin, options := c.Client(""), client.Options{Cache: client.NoCache{}, Network: &c.Network}
 		require.NoError(t, admin.SetJob(c.Ctx, filesJob()))
@@ -104,6 +112,7 @@ func TestZ8_ARequestPassesOverAMachineThatEnrolsAfterIt(t *testing.T) {
 		early := enrolled(tokens[0], "early")
 		first := ask(t, admin, "*")
 		time.Sleep(time.Second)
+		c.Skew(c.Machines, skew)
 		late, issued := enrolled(tokens[1], "late"), newMachine(t, c.Issue("issued", client.RoleSource)[nodetest.West], "issued")
 		require.Equal(t, []string{first, "", ""}, []string{early.request(), late.request(), issued.request()})
 
@@ -144,11 +153,47 @@ func TestZ8_ARequestPassesOverAMachineThatHasLostItsState(t *testing.T) {
 				c.Healthy()
 				require.Empty(t, m.request())
 
-				asItStarts := ask(t, admin, "db")
+				ask(t, admin, "db") // a moment before the rebuilt machine starts
 				m.loseState()
-				require.Equal(t, asItStarts, m.request())
+				require.Empty(t, m.request())
+				require.Equal(t, ask(t, admin, "db"), m.request())
 			})
 		})
+	}
+}
+
+func TestZ8_ARebuiltMachineThatChangesSiteInACutGetsNoSpentRequest(t *testing.T) {
+	for _, release := range []string{"0.7.0", vault.Release} {
+		for _, firstCall := range nodetest.SiteNames {
+			t.Run(release+" first calls "+firstCall, func(t *testing.T) {
+				nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+					to := map[string]*client.Client{"east": c.Client("east"), "west": c.Client("west")}
+					require.NoError(t, to["east"].SetJob(c.Ctx, filesJob()))
+					m := newMachine(t, to["east"], "db")
+					if m.said.Release = release; release == vault.Release {
+						m.said.StateId = 1
+					}
+					m.ended = time.Now().UnixMilli()
+					m.orders()
+					m.orders()
+					time.Sleep(10 * time.Second) // west copies that
+					id := ask(t, to["east"], "db")
+					c.Cut()
+					require.Equal(t, id, m.request())
+
+					m.loseState()
+					m.to = to[firstCall]
+					require.Empty(t, m.orders().Run)
+					m.to, m.said.StateId = to["west"], 2*m.said.StateId
+					require.Equal(t, []string{"", ""}, []string{m.request(), m.request()})
+
+					time.Sleep(nodetest.SettleTime)
+					next, err := m.to.RequestRun(c.Ctx, "db")
+					require.ErrorIs(t, err, client.OneSite)
+					require.Equal(t, next.ID, m.request())
+				})
+			})
+		}
 	}
 }
 
