@@ -17,6 +17,6 @@ The other design was to log the owed paths under the held copy's key when the hi
 
 **Cost.** A few bytes in each redaction's tombstone. A redaction now reads the entries below a removed folder, to count them.
 
-**What is left.** A redaction from before level 4 has no runs, and neither has one that removes over 8,000 separate stretches of a tree. Those leave the warning, as before.
+**What is left.** A redaction from before level 4 has no runs, and neither has one that removes over 8,000 separate stretches of a tree. Those leave the warning, as before. This is no limit: once the histories have met, removing the other copy could be refused while a protected one still has its files. That rule belongs in the two-site removal and in expiry, and has not been built.
 
-**Tests.** `TestF221_AHeldCopyLosesAFileThoughTheOtherCopyGoesFirst`, which restarts every node before the release, and `TestF221_PositionsTellWhatTheOtherCopyLacked`.
+**Tests.** `TestF221_AHeldCopyLosesAFileThoughTheOtherCopyGoesFirst`, which restarts every node before the release, and `TestF221_PositionsTellWhatTheOtherCopyLacked`. `TestKnownBug_F221_AHeldCopyKeepsAFileThatWasRedactedBelowLevel4` shows what is left.

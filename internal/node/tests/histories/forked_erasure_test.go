@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -167,4 +170,39 @@ func TestF221_AHeldCopyLosesAFileThoughTheOtherCopyGoesFirst(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBug_F221_AHeldCopyKeepsAFileThatWasRedactedBelowLevel4(t *testing.T) {
+	atLevel3 := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel) }
+	nodetest.WithSteeredMap(t, 1, atLevel3, func(t *testing.T, s *nodetest.Steered) {
+		ctx, top := t.Context(), t.TempDir()
+		require.NoError(t, os.CopyFS(top, fstest.MapFS{"ann": {}, "chart": {}, "rota": {}}))
+		saved, err := s.Client("east").Backup(ctx, client.Paths(top), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		var held client.BackupID
+		partHistories(s, func() {
+			held = redactChart(s, saved.ID)
+			_, err := s.Client("").Hold(ctx, held, "court", "an order")
+			require.NoError(t, err)
+		}, func() {
+			_, _, err := s.Client("").Redact(ctx, saved.ID, []string{"ann"})
+			require.NoError(t, err)
+		})
+		time.Sleep(time.Minute)
+		for _, b := range nodetest.Collect(t, s.Client("").List(ctx, "ward")) {
+			if b.ID != held {
+				_, err = s.Client("").Erase(ctx, b.ID)
+				require.NoError(t, err)
+			}
+		}
+		_, err = s.Client("").Release(ctx, held, "court", "settled")
+		require.NoError(t, err)
+		time.Sleep(3 * time.Minute)
+		listed, dest := nodetest.Collect(t, s.Client("").List(ctx, "ward")), t.TempDir()
+		require.Len(t, listed, 1)
+		_, err = s.Client("").Restore(ctx, listed[0].ID, dest, client.RestoreOptions{})
+		require.NoError(t, err)
+		_, err = fs.Stat(os.DirFS(dest), "ann")
+		knowntest.Expect(t, err != nil, "a copy loses the files that another history redacted")
+	})
 }
