@@ -23,16 +23,26 @@ func ReadJob(name, file string) (_ *Job, failure error) {
 	return jobfile.Read(name, file)
 }
 
-// SetJob adds a job, or replaces the one of its name.
+// SetJob adds a job, or replaces the one of its name. It refuses another command or image for a file that the job has saved.
 func (c *Client) SetJob(ctx context.Context, job *Job) (failure error) {
 	defer giveKind(&failure)
+	return c.setJob(ctx, job, false)
+}
+
+// SetJobOfSameData is SetJob for a new command or image that gives the same database or disk. Its backups expire the earlier ones.
+func (c *Client) SetJobOfSameData(ctx context.Context, job *Job) (failure error) {
+	defer giveKind(&failure)
+	return c.setJob(ctx, job, true)
+}
+
+func (c *Client) setJob(ctx context.Context, job *Job, sameData bool) error {
 	if err := checkExclusions(job); err != nil {
 		return err
 	}
 	if err := c.checkNotGlobs(ctx, job.Sources...); err != nil {
 		return err
 	}
-	return c.changeJob(ctx, &api.JobChange{Set: job})
+	return c.changeJob(ctx, &api.JobChange{Set: job, SameData: sameData})
 }
 
 // checkExclusions refuses the patterns that the job's machines would. Those may run another system than this one.

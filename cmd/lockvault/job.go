@@ -21,11 +21,13 @@ func (a *app) jobCommand() *cobra.Command {
 	command := &cobra.Command{Use: "job", Short: "Say what groups of machines back up, and when"}
 	add := a.adderTo(command)
 	var file, sources string
+	var sameData bool
 	set := add("set NAME --file FILE", "Add or replace a job", "set laptops --file laptops.yaml", 1,
 		func(ctx context.Context, c *client.Client, args []string) error {
-			return a.setJob(ctx, c, args[0], file)
+			return a.setJob(ctx, c, args[0], file, sameData)
 		})
 	set.Flags().StringVar(&file, "file", "", "the YAML `FILE` that describes the job")
+	set.Flags().BoolVar(&sameData, "same-data", false, "a changed command or image gives the same database or disk, so its backups may expire the earlier ones")
 	_ = set.MarkFlagRequired("file") // it exists
 	add("remove NAME", "Remove a job, and none of its backups", "remove laptops", 1,
 		func(ctx context.Context, c *client.Client, args []string) error {
@@ -40,13 +42,17 @@ func (a *app) jobCommand() *cobra.Command {
 	return command
 }
 
-func (a *app) setJob(ctx context.Context, c *client.Client, name, file string) error {
+func (a *app) setJob(ctx context.Context, c *client.Client, name, file string, sameData bool) error {
 	job, err := client.ReadJob(name, file)
 	if err != nil {
 		return err
 	}
 	before, _ := c.Jobs(ctx) // it serves only for advice
-	if err := c.SetJob(ctx, job); err != nil {
+	set := c.SetJob
+	if sameData {
+		set = c.SetJobOfSameData
+	}
+	if err := set(ctx, job); err != nil {
 		return err
 	}
 	if job.File != "" && !slices.ContainsFunc(before, func(old *client.Job) bool { return old.Name == name && old.File == job.File }) {

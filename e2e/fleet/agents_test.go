@@ -83,7 +83,7 @@ func TestJobSetSaysThatANewNameStartsANewSeries(t *testing.T) {
 		says        bool
 	}{
 		{"records", "command: a\nfile: a.sql", true},
-		{"records", "command: b\nfile: a.sql", false},
+		{"records", "command: a\nfile: a.sql\nrate: 1MiB", false},
 		{"renamed", "command: b\nfile: a.sql", true},
 		{"vm", "image: /dev/vdb\nfile: disk", true},
 		{"files", "paths: /srv", false},
@@ -93,4 +93,17 @@ func TestJobSetSaysThatANewNameStartsANewSeries(t *testing.T) {
 		require.Zero(t, set.Code, set.Stderr)
 		require.Equal(t, step.says, regexp.MustCompile("new series.*old backups stay").MatchString(set.Stderr), step)
 	}
+}
+
+func TestJobSetTakesAnotherCommandOnlyForTheSameData(t *testing.T) {
+	t.Parallel()
+	c, file := e2e.StartCluster(t), filepath.Join(t.TempDir(), "job.yaml")
+	setJob(c, "records", "sources: db\ncommand: a\nfile: a.sql\n")
+	e2e.WriteFile(t, file, []byte("sources: db\nwindow: 22:00-06:00\ncommand: b\nfile: a.sql"))
+	refused := c.Run("job", "set", "records", "--file", file)
+	require.Equal(t, 2, refused.Code, refused.Stderr)
+	require.Contains(t, refused.Stderr, "--same-data")
+	set := c.Run("job", "set", "records", "--file", file, "--same-data")
+	require.Zero(t, set.Code, set.Stderr)
+	require.NotContains(t, set.Stderr, "new series")
 }

@@ -49,6 +49,8 @@ const (
 	RetiredJob Kind = 100
 	// JobRemoval has a job's name as its key, and the date of its last removal as such a value.
 	JobRemoval Kind = 101
+	// JobInput has a job's name, the byte 0 and a file that it no longer saves as its key, and that file's command or disk as its value.
+	JobInput Kind = 140
 	// Officer has a name that has had the compliance role as its key, and the byte 1 as its value. It is never removed.
 	Officer Kind = 60
 )

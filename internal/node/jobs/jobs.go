@@ -159,6 +159,9 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 		} else if old == nil {
 			err = vault.Errorf(vault.NotFound, "there is no job %.64q", name)
 		}
+		if err == nil && job != nil && !change.SameData {
+			err = checkInput(tx, old, job)
+		}
 		if err != nil {
 			return err
 		}
@@ -167,10 +170,13 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 		}
 		event := &catalog.Event{Action: "job", By: from.Name, Detail: fmt.Sprintf("%q: removed", name)}
 		request.Events = []*catalog.Event{event}
+		s.keepInput(tx, old, job)
 		if job == nil {
 			return s.remove(ctx, tx, name)
 		}
-		event.Detail, err = s.set(ctx, from, tx, job)
+		if event.Detail, err = s.set(ctx, from, tx, job); change.SameData {
+			event.Detail += ", vouched for as the same data"
+		}
 		return err
 	})
 }

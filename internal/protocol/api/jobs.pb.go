@@ -405,7 +405,9 @@ type JobChange struct {
 	// Level 4: the site that gave the ticket takes the request for a run by itself.
 	Alone bool `protobuf:"varint,1400,opt,name=alone,proto3" json:"alone,omitempty"`
 	// Level 4: the ID of the last backup of a job that no agent runs, and that is meant to run no more.
-	Retire        []byte `protobuf:"bytes,1300,opt,name=retire,proto3" json:"retire,omitempty"`
+	Retire []byte `protobuf:"bytes,1300,opt,name=retire,proto3" json:"retire,omitempty"`
+	// With set: the job's new command or image gives the same database or disk as its last. A node of 0.7.0 refuses this field.
+	SameData      bool `protobuf:"varint,1000,opt,name=same_data,json=sameData,proto3" json:"same_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,13 @@ func (x *JobChange) GetRetire() []byte {
 		return x.Retire
 	}
 	return nil
+}
+
+func (x *JobChange) GetSameData() bool {
+	if x != nil {
+		return x.SameData
+	}
+	return false
 }
 
 type JobChanged struct {
@@ -1221,7 +1230,7 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\asources\x18\x02 \x01(\tR\asources\x12\x12\n" +
 	"\x04made\x18\x03 \x01(\x03R\x04made\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x14\n" +
-	"\x05order\x18\x05 \x01(\x04R\x05order\"\xbb\x01\n" +
+	"\x05order\x18\x05 \x01(\x04R\x05order\"\xd9\x01\n" +
 	"\tJobChange\x12$\n" +
 	"\x03set\x18\x01 \x01(\v2\x12.lockvault.api.JobR\x03set\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x10\n" +
@@ -1230,7 +1239,8 @@ const file_internal_protocol_api_jobs_proto_rawDesc = "" +
 	"\x05alone\x18\xf8\n" +
 	" \x01(\bR\x05alone\x12\x17\n" +
 	"\x06retire\x18\x94\n" +
-	" \x01(\fR\x06retire\":\n" +
+	" \x01(\fR\x06retire\x12\x1c\n" +
+	"\tsame_data\x18\xe8\a \x01(\bR\bsameData\":\n" +
 	"\n" +
 	"JobChanged\x12,\n" +
 	"\x03run\x18\xf8\n" +
