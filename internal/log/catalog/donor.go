@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -15,6 +16,9 @@ type Donor struct {
 	// Named is what is new under this one's names. For all but the first donor, it counts only what no donor has:
 	// their lines may have been retired long ago, and the others have judged the change since.
 	Named Amount
+	// SharedAlone and NamedAlone count what this donor lacks, whatever the others have. They are set if it may be the new line's
+	// former self. Another job may have saved an attack without an alarm, as a small share of its own files.
+	SharedAlone, NamedAlone Amount
 	// Alike says that the new line may be this one's after an edit, by its size or by its paths and filters.
 	Alike bool
 }
@@ -44,7 +48,9 @@ func (c Comparison) judgeByDonors(v *verdict, b *Backup) {
 	worst := c.Donors[0].opinionOf(b, 1)
 	for _, d := range c.Donors[1:] {
 		turns := min(max((b.Created-d.Created)/d.interval(), 1), wholeShare)
-		if o := d.opinionOf(b, uint32(turns)); !worst.unusual && (o.unusual || o.doubtful && !worst.doubtful) {
+		o := d.opinionOf(b, uint32(turns))
+		o.doubtful = o.doubtful || !o.unusual && c.doubtsAlone(d, b, uint32(turns))
+		if !worst.unusual && (o.unusual || o.doubtful && !worst.doubtful) {
 			worst = o
 		}
 	}
@@ -58,6 +64,17 @@ func (c Comparison) judgeByDonors(v *verdict, b *Backup) {
 	if c.Place != nil {
 		v.churn.DonorInterval = worst.interval()
 	}
+}
+
+// doubtsAlone reports whether a donor would have marked the new backup, had no other line run. Its own may just be retired,
+// so that is only a doubt. An alarm that came since covers it already.
+func (c Comparison) doubtsAlone(d Donor, b *Backup, turns uint32) bool {
+	if slices.ContainsFunc(c.Donors, func(other Donor) bool { return other.Churn.GetAlarmed() > d.Created }) {
+		return false
+	}
+	d.Shared, d.Named = d.SharedAlone, d.NamedAlone
+	o := d.opinionOf(b, turns)
+	return o.unusual || o.doubtful
 }
 
 // FirstDonor returns Last as a donor, without the counts by path and by name.

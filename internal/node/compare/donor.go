@@ -23,6 +23,8 @@ const (
 	mostRelatives = 16
 	// mostExtensions is how many ransomware may add to a name that is still recognised.
 	mostExtensions = 2
+	// sameName is the distance of the last relative whose job has the new backup's name.
+	sameName = -1
 )
 
 // relative is the last backup of another line whose paths overlap a new backup's.
@@ -161,7 +163,7 @@ func (s *Service) ranked(others []*relative, n Newcomer) []*relative {
 		refs, _ := s.Twin.Refs(r.ID()) // one that has gone comes last
 		switch its := refs.Len(); {
 		case job != "" && r.Job == job:
-			r.distance, job = -1, ""
+			r.distance, job = sameName, ""
 		case 10*its < 9*chunks:
 			r.distance = 1 + chunks - its
 		case 9*its > 10*chunks:
@@ -196,7 +198,8 @@ func (s *Service) sharesFiles(ctx context.Context, n Newcomer, r *relative) (boo
 // countForDonors fills in the donors' counts. The earlier backups are the first donor, and its fuller ones.
 func (s *Service) countForDonors(ctx context.Context, p pairing, earlier []*openBackup, c *catalog.Comparison) (err error) {
 	first := c.FirstDonor()
-	if first.New.Files == 0 || p.Manifest.IsStream() { // a stream's name may hold a date
+	isFormerSelf := p.donor.distance == sameName && p.donor.Tracked
+	if first.New.Files == 0 && (isFormerSelf || len(p.further) == 0) || p.Manifest.IsStream() { // a stream's name may hold a date
 		first.Shared, first.Named = first.New, first.New
 		c.Donors = []catalog.Donor{first}
 		return nil
@@ -214,9 +217,9 @@ func (s *Service) countForDonors(ctx context.Context, p pairing, earlier []*open
 	}
 	c.Donors = []catalog.Donor{first}
 	for _, r := range p.further {
-		if b := further[r]; b != nil && err == nil && catalog.Amount(unseen).CanAlarm() {
+		if b := further[r]; b != nil && err == nil && (!isFormerSelf || catalog.Amount(unseen).CanAlarm()) {
 			var d catalog.Donor
-			d, err = pairing{Newcomer: p.Newcomer, last: r.Backup, donor: r}.countForFurther(ctx, b, all)
+			d, err = pairing{Newcomer: p.Newcomer, last: r.Backup, donor: r}.countForFurther(ctx, b, all, !isFormerSelf)
 			c.Donors = append(c.Donors, d)
 		}
 	}
@@ -224,12 +227,16 @@ func (s *Service) countForDonors(ctx context.Context, p pairing, earlier []*open
 }
 
 // countForFurther counts for one of the donors after the first. all has the trees of every donor.
-func (p pairing) countForFurther(ctx context.Context, b *openBackup, all []tree.Surveyed) (catalog.Donor, error) {
+func (p pairing) countForFurther(ctx context.Context, b *openBackup, all []tree.Surveyed, mayBeFormerSelf bool) (catalog.Donor, error) {
 	d := b.AsDonor()
 	fresh, err := p.NewSince(ctx, b.tree)
 	d.New, d.Alike = catalog.Amount(fresh), p.donor.distance <= 0 || p.donor.covered
-	if err == nil {
-		d.Shared, d.Named, err = p.countAgainst(ctx, []*openBackup{b}, all, all)
+	if err != nil || !d.New.CanAlarm() {
+		return d, err
+	}
+	alone := []*openBackup{b}
+	if d.Shared, d.Named, err = p.countAgainst(ctx, alone, all, all); err == nil && mayBeFormerSelf {
+		d.SharedAlone, d.NamedAlone, err = p.countAgainst(ctx, alone, treesOf(alone), treesOf(alone))
 	}
 	return d, err
 }
