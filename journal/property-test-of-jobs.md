@@ -51,9 +51,8 @@ The four invariants alone allowed the first, since a line's first backup has no 
 | --- | --- | --- |
 | 1 | It holds while the line's last backup is kept. | A fuller job can make that one expire, and the next is then compared with an earlier one. |
 | 2 | A line's first backup needs no mark if another job has marked that attack. | The alarm counts for the whole source. |
-| 2 | An edit of a job without a name may hide an attack that another job has saved without an alarm. So may the upgrade of a record of 0.6.0. | Nothing tells that edit from a new job. The manual lists it. |
+| 2 | The first backup after a record of 0.6.0 may miss an attack that another job has saved without an alarm. | Such records have one line for each series, so the job's own last backup may be no donor. |
 | 2 | A larger line's further files start at 20%, and its second backup may go by that if it comes late. | Nothing is known of them. The model first lacked this, and called two such attacks missed. |
-| 3 | Any later backup of its series may displace a record of 0.6.0. | It does not say what it leaves out. |
 | 4 | A line is not running once its named job has run it for one stretch and gone back to another. | That is an edit which was taken back, and there is no second job to choose. |
 | 4 | If the only running line has no whole backup up to the cut, an earlier line's may stand for it. | Its donor is then the last good backup. |
 

@@ -52,7 +52,7 @@ func spareUnidentified(backups []Backup, fates []Fate) {
 	}
 }
 
-// mayMixJobs finds the series of streams, and those with several sets of filters, that have an unidentified backup.
+// mayMixJobs finds the series of streams, and those with unknown filters or several sets of them, that have an unidentified backup.
 func mayMixJobs(backups []Backup) map[uint32]bool {
 	unidentified, mixed, lastOf := map[uint32]bool{}, map[uint32]bool{}, map[uint32]Line{}
 	for _, b := range backups {
@@ -60,10 +60,7 @@ func mayMixJobs(backups []Backup) map[uint32]bool {
 			continue
 		}
 		unidentified[b.Series] = unidentified[b.Series] || b.Unidentified
-		mixed[b.Series] = mixed[b.Series] || b.Stream
-		if b.OmitsUnknown {
-			continue
-		}
+		mixed[b.Series] = mixed[b.Series] || b.Stream || b.OmitsUnknown
 		if last, known := lastOf[b.Series]; known && !last.Same(b.line()) {
 			mixed[b.Series] = true
 		}

@@ -112,7 +112,8 @@ func (b *Backup) facts(r rsm.Reader) policy.Backup {
 		Unusual: b.Churn.GetUnusual(), Alarmed: dateIfAny(b.Churn.GetAlarmed()),
 		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series, Unparked: dateIfAny(b.Unparked),
 		Strand: b.Strand, Site: b.ID().Home(), Leeway: time.Duration(b.Placing.GetLeeway()) * time.Millisecond,
-		Omits: b.Omits(), OmitsUnknown: !b.Tracked, Lacks: b.Lacks, ReplacedSince: dateIfAny(b.Churn.ReplacedSince()),
+		Omits: append(b.Omits(), b.ReadFilters...), OmitsUnknown: !b.Tracked && !b.Identified,
+		Lacks: b.Lacks, ReplacedSince: dateIfAny(b.Churn.ReplacedSince()),
 		SeriesRest: b.SeriesRest, Unidentified: b.awaitsIdentity(), Stream: len(b.NameHash) > 0, NamedDay: b.NamedDay, Filters: b.Filters,
 		Doubtful: b.Doubtful, Cut: dateIfAny(b.Place.GetComparedWith()), Previous: dateIfAny(b.Place.GetPrevious()),
 		// Beside its original, a redacted copy that an earlier release left would look like a spare.

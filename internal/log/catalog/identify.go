@@ -56,6 +56,7 @@ func (x *Identity) Line(filters policy.Omissions) policy.Line {
 func (b *Backup) SetIdentity(x *Identity) {
 	b.Series, b.Strand = x.GetSeries(), x.GetStrand()
 	b.Job, b.SeriesRest, b.NamedDay, b.Identified = x.GetJob(), x.GetSeriesRest(), x.GetNamedDay(), x.GetIdentified()
+	b.ReadFilters = x.GetReadFilters()
 }
 
 // ToIdentify returns the command that gives a stored backup its identity at this site.

@@ -62,7 +62,11 @@ func (s *Service) identifyAt(level vault.Level, source string, manifest *api.Man
 // IdentifyStored is Identify for a backup that was recorded below level 4. It leaves the strand, so that no backup
 // which policies kept by its time of day expires by an upgrade.
 func (s *Service) IdentifyStored(b *catalog.Backup, manifest *api.Manifest) *catalog.Identity {
-	return s.identity(b.Source, manifest, time.UnixMilli(b.Created), b.Series, b.Strand)
+	x := s.identity(b.Source, manifest, time.UnixMilli(b.Created), b.Series, b.Strand)
+	if !b.Tracked {
+		x.ReadFilters = s.Filters(b.Source, manifest, time.UnixMilli(b.Created))
+	}
+	return x
 }
 
 // identity completes the short tags of a backup's paths. A stream or an image has only its job to tell it from

@@ -92,10 +92,10 @@ func (b *backup) overlaps(other *backup) bool {
 	})
 }
 
-// standsInFor reports whether b is of another's series and leaves out no more, as far as that one's record says.
+// standsInFor reports whether b is of another's series and leaves out no more.
 func (b *backup) standsInFor(other *backup) bool {
 	leavesOutMore := slices.ContainsFunc(b.Without, func(pattern string) bool { return !slices.Contains(other.Without, pattern) })
-	return b.sameSeries(other) && (!leavesOutMore || other.level < filtersLevel)
+	return b.sameSeries(other) && !leavesOutMore
 }
 
 func (b *backup) replacedMuch() bool { return b.mostReplaced >= leastFiles }
