@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // planOmissions plans one backup every 12 hours, and returns the places of those that stay and of those that are locked.
@@ -45,4 +47,15 @@ func TestR17_NoBackupGivesWayToOneThatLeavesOutMore(t *testing.T) {
 		require.Equal(t, test.kept, kept, name)
 		require.Equal(t, test.locked, locked, name)
 	}
+}
+
+func TestKnownBug_F330a_AnExcludeExpiresTheLastBackupThatHasNoSeries(t *testing.T) {
+	planner, err := NewPlanner([]*Rules{{Sources: []string{"pc"}, Zone: "UTC", Within: 1, Tiers: []*Tier{{Keep: 1}, {}, {}, {}}}})
+	require.NoError(t, err)
+	made := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	fates := planner.Plan("pc", []Backup{
+		{Created: made, Counted: 2 * day, OmitsUnknown: true},
+		{Created: made.Add(day), Counted: day, Series: 1, Omits: Omissions{1}},
+	})
+	knowntest.Expect(t, !fates[0].Expire, "no backup gives way to one that leaves out more")
 }
