@@ -35,7 +35,7 @@ A first backup used to be called shrunk if it was half the size of its source's 
 Now up to eight related lines are asked, and the worst verdict counts. All but the first count only contents that no donor has, so drift that a later line has saved is not judged twice. A doubt likewise counts only those, which ended a false one for a job whose first donor was the wrong one.
 
 **Another job may have saved the attack first,** as a small share of its own files and without an alarm. Those contents then counted for no further donor. So unless the first donor has the new backup's job's name, each further one is also asked alone, and what it would have marked is a doubt.
-An alarm would be false whenever that line is merely retired. A donor is not asked if one of the others has had an alarm since, which counts for the whole source already. The price is a doubt at an unnamed or new job's first backup, if the files of a job that stopped in the last 30 days have changed far more than it was used to.
+An alarm would be false whenever that line is merely retired. A donor is not asked if one of the others has had an alarm since, which counts for the whole source already. Nor is one that only lines of its own size have followed: the first version asked it, and an older test showed a false doubt after two edits. The price is a doubt at an unnamed or new job's first backup, if the files of a job that stopped in the last 30 days have changed far more than it was used to.
 
 ## The usual change
 

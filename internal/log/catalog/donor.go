@@ -69,12 +69,20 @@ func (c Comparison) judgeByDonors(v *verdict, b *Backup) {
 // doubtsAlone reports whether a donor would have marked the new backup, had no other line run. Its own may just be retired,
 // so that is only a doubt. An alarm that came since covers it already.
 func (c Comparison) doubtsAlone(d Donor, b *Backup, turns uint32) bool {
-	if slices.ContainsFunc(c.Donors, func(other Donor) bool { return other.Churn.GetAlarmed() > d.Created }) {
+	if !slices.ContainsFunc(c.Donors, d.mayBeHiddenBy) ||
+		slices.ContainsFunc(c.Donors, func(other Donor) bool { return other.Churn.GetAlarmed() > d.Created }) {
 		return false
 	}
 	d.Shared, d.Named = d.SharedAlone, d.NamedAlone
 	o := d.opinionOf(b, turns)
 	return o.unusual || o.doubtful
+}
+
+// mayBeHiddenBy reports whether another donor may have saved since, without an alarm, what this one's line would have marked.
+// A line that has taken over from it, at much the same size, has judged that change as strictly.
+func (d Donor) mayBeHiddenBy(other Donor) bool {
+	isLarger := 9*other.Size.Files > 10*d.Size.Files || 9*other.Size.Bytes > 10*d.Size.Bytes
+	return other.Created > d.Created && (isLarger || other.Place.GetBegan() <= d.Created)
 }
 
 // FirstDonor returns Last as a donor, without the counts by path and by name.
