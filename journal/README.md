@@ -84,6 +84,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Choosing between a source's jobs](choosing-between-jobs.md) | No command picks a job in silence: a read names the others, and the rest exit 2. | |
 | [Giving stored dumps their jobs](jobs-of-stored-dumps.md) | Each site reads its own manifests and logs a local command, so no protocol is needed. | |
 | [What a policy keeps and locks after an alarm](the-last-good-backup-shares-a-period.md) | The last good backup shares each period whose own backup may be bad. | |
+| [Two edits of a job that could still expire its backups](edits-that-expired-backups.md) | Policies read the excludes of 0.6.0's records from their manifests, and `job set` refuses other data under a saved name. | |
 | [When a job is due](job-schedules.md) | The agent and the report share one schedule, and a job keeps its earlier ones. | |
 | [Requests for a run](requests-for-a-run.md) | One record for each pattern, which expires and passes over rebuilt machines. | |
 | [Judging the night by what was saved](judging-the-night.md) | The report starts from the jobs, buckets and running lines. An agent's word only explains a miss. It takes half as long again. | |
