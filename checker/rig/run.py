@@ -58,6 +58,7 @@ class Run:
         self.known: list[Backup] = []  # oldest first; some are gone
         self.acked: list[Ack] = []  # the backups that exited 0 or 7
         self.erased: list[str] = []  # the IDs whose erasure was acknowledged
+        self.repeated: dict[str, float] = {}  # by request: when a removal last set out to use its approval
         self.revoked: list[str] = []  # the credentials whose revocation was acknowledged
         self.revoked_at_one_site: list[str] = []
         self.kept_until = 0.0  # when the last --keep of a Source's backup ends
@@ -244,9 +245,11 @@ class Run:
         if not request:
             return first
         grant = self.call("grant", "approval", "grant", request, who=SECOND_OFFICER, site=first["site"])
-        self.demand(grant["rc"] != 4 or self.may_have_lapsed(first["t0"]), "request-forgotten", grant)
+        used = self.repeated.get(request, 0) > first["t0"]  # by a rival who was shown the same request
+        self.demand(grant["rc"] != 4 or used or self.may_have_lapsed(first["t0"]), "request-forgotten", grant)
         if grant["rc"] != 0:
             return first
+        self.repeated[request] = now()
         second = remove()
         if "id" in second:  # a case may have gained backups meanwhile
             self.demand(second["rc"] != 8 or self.may_have_lapsed(first["t0"]), "approval-forgotten", second)
