@@ -2,6 +2,7 @@
 
 `upgrade finish` is then run, after which the old release must not start. Each call of the fault does a part of that.
 """
+import os
 import time
 
 from checker.faults import outages
@@ -32,6 +33,15 @@ def finish(f: Fault) -> None:
     event = f.run.persist(lambda: f.run.call("upgrade", "upgrade", "finish"))
     if event["rc"] in (0, 6):
         f.run.binary = f.cluster.binary = f.run.args.upgrade_to
+        set_tiebreaker(f)
+
+
+def set_tiebreaker(f: Fault) -> None:
+    """An upgraded cluster may have none, and then refuses to replace a site."""
+    folder = f"{f.run.work}/tiebreaker"
+    os.makedirs(folder, exist_ok=True)
+    event = f.run.persist(lambda: f.run.call("tiebreaker", "tiebreaker", "set", folder))
+    f.run.demand(event["rc"] == 0, "tiebreaker-not-set", event)
 
 
 def try_old_release(f: Fault, old_binary: str) -> None:
