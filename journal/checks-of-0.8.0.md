@@ -23,7 +23,7 @@ No run lost a saved backup, broke a lock or a hold, or served wrong or erased by
 | `duplicates` | 13 of 3,059 chunks. That is [S16](bugs/S16-chunks-stored-twice.md), or the same data parked at both sites. |
 | `keys-left-on-disk` | Four key shards of a parked backup, whose site went back to older disks a second after it was parked. Losing that backup is a known limit, and nobody had erased it. Only a log's word destroys a shard, as in run 13104 of 0.6.0. |
 | `refused-by-lone-site` | A client had last run before west was replaced, and east was then killed. It knew no live node. The check of 0.6.0 met the same. |
-| `rig` | A helper process that reads from a mount ended without a word. **The cause was not found.** Process IDs were being reused quickly, so a stray signal is possible. |
+| `rig` | The checker's process that reads from a mount ended without a word. **The cause was not found.** Process IDs were being reused quickly, so a stray signal is possible. |
 | Stalls | They took 3.6 to 6.5 s, with the cores 83% to 100% busy, and one came with no fault. They were not traced one by one. |
 
 In 80102, just after five nodes went back to older disks, west logged ten times within a second that `a pack has chunks that neither site can read`. That was not traced. `status` never showed a lost pack, and the last `check --read-data` passed.
