@@ -37,3 +37,11 @@ The test of convergence first stores part of its data in packs too small to have
 ## Tables for the entries that have no owner
 A query's chunks that no owner had answered for were then sought in the tables of the packs of its hits. That takes no space, and passed the known bug's test in two runs of two.
 It was not kept. It misses a chunk whose pack has no other hit, and it was not built for groups of small backups. Its cost is unmeasured: while both sites' indexes refill, each query would read a table for every pack that it hits.
+
+## Races on slow disks
+
+Fixed. 0.7.0 has it. `TestUploadsThatRaceLeaveOneCopy` failed once in a full suite, with 48 second copies.
+
+A small backup that lost a race for a chunk waited for the winner's pack until 0.4 s after it had joined its own group. On slow disks that group took longer than that, so it asked once, and then stored a second copy. It now waits as long again as its own group took, up to 5 s, as a large backup does. Groups of under 0.2 s wait as before.
+
+`TestS16_SmallBackupsThatRaceOnSlowDisksLeaveOneCopy` failed in 22 of 64 runs without the fix, and in none of 64 with it. Its first two forms saved streams, which join no group, and never failed.

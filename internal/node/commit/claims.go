@@ -34,8 +34,9 @@ func (c *Committer) ClaimsIf(alone bool) Claims {
 // misses a young pack is repeated. Giving up only costs space.
 const (
 	youngPackAge = 30 * time.Second
-	// LeastPatience is how long a backup that has lost a race for a chunk waits for the winner's pack, at least.
+	// LeastPatience and MostPatience bound how long a backup that has lost a race for a chunk waits for the winner's pack.
 	LeastPatience = 400 * time.Millisecond
+	MostPatience  = 5 * time.Second
 )
 
 // TryClaim claims refs that the backup can do without, and returns those that it did not get.

@@ -42,14 +42,14 @@ func (c *Committer) commitInGroup(ctx context.Context, b *Candidate) (*api.Commi
 	}
 	copy(m.Parent[:], b.Upload.Parent)
 	groups, weight := c.groupsIf(b.Alone), b.weight()
-	var joined time.Time // a winner's pack was on its way by then, so the wait for it runs beside the member's group
+	var joined time.Time
 	err := m.Save(
 		func(*group.Member) error {
 			joined = time.Now()
 			return groups.join(ctx, &m.Member, weight)
 		},
 		func(refs refset.Set) refset.Set {
-			return c.TryClaim(ctx, c.ClaimsIf(b.Alone), refs, groups.Epochs(), LeastPatience-time.Since(joined))
+			return c.TryClaim(ctx, c.ClaimsIf(b.Alone), refs, groups.Epochs(), winnerPatience(time.Since(joined)))
 		},
 	)
 	if err != nil {
@@ -62,6 +62,12 @@ func (c *Committer) commitInGroup(ctx context.Context, b *Candidate) (*api.Commi
 		return reply, err
 	}
 	return reply, c.confirmAgain(ctx, m.ID, joined)
+}
+
+// winnerPatience returns how long a member waits for the pack that has won a race, after its own group has taken so long.
+// That pack was on its way meanwhile, so the least wait runs beside the group. Where disks are slow, it may need as long again.
+func winnerPatience(took time.Duration) time.Duration {
+	return min(max(LeastPatience-took, took), MostPatience)
 }
 
 // Root implements group.Content.
