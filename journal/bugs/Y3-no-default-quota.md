@@ -21,3 +21,5 @@ A tester (a model) got round the first version by saving a name with `--once` an
 **Cost.** A locked backup reads its node's own figures. That node asks both sites for theirs once a minute, or when its disk has changed by a 64th. Backups without a lock cost nothing.
 
 **Test.** `TestY3_OneMachineCannotLockAwayTheLastOfTheSpace` replaces the expected failure, whose nodes had 4 MiB each. One shard was a seventh of such a disk, so random placement often found the cell full at 71%, and one refused upload took half of what was left. The new test has larger disks and the same backups. It also tries small backups, the warning, and a quota that lifts the limit.
+
+That test failed once in a full suite: it demanded a refusal at once, of a node whose figures could still be from just under 80%. It now waits out the minute for which they count.

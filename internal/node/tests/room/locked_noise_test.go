@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +41,7 @@ func TestY3_OneMachineCannotLockAwayTheLastOfTheSpace(t *testing.T) {
 				require.Contains(t, status.Warnings, `Source "greedy" is not being backed up: its quota, or the limit on locks in a nearly full cluster, refused its last backup. See lockvault quota show.`)
 
 				require.NoError(t, backUp("modest", 2<<20, sevenYears))
+				time.Sleep(time.Minute) // until then, a node whose own disk has not grown goes by older figures
 				require.NoError(t, backUp("greedy", 100<<10, client.Span{}))
 				require.ErrorIs(t, backUp("greedy", 100<<10, sevenYears), client.Full)
 				saveOnce := func(lock client.Span) error {
