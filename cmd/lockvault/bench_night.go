@@ -4,7 +4,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +24,7 @@ func (a *app) benchNightCommand() *cobra.Command {
 	options := night.Options{Report: a.printNight}
 	var killLeader, killEntry, pauseLeader, pauseEntry bool
 	var profileNight, killNodes int
+	var record string
 	cmd := &cobra.Command{
 		Use:   "night",
 		Short: "Back up 52,000 machines for five nights, with cleanup in the last",
@@ -69,7 +72,8 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	// sizing for the night after a whole site's restart. See journal/resumption.md.
 	cmd.Flags().BoolVar(&options.NoResume, "no-resume", false, "let no machine resume its TLS session in night 5")
 	cmd.Flags().IntVar(&profileNight, "profile", 0, "write CPU profiles of this night into the cluster's --dir")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.Flags().StringVar(&record, "record", "", "write when each backup began and ended to this `FILE`, as lines of JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if !(options.Scale > 0 && options.Scale <= maxScale) || options.AtOnce < 1 {
 			return vault.Errorf(vault.Invalid, "--scale must be above 0 and at most %d, and --at-once at least 1", maxScale)
 		}
@@ -80,6 +84,14 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 			return vault.Errorf(vault.Invalid, "--site-away needs more than %d nights", night.AwayNights)
 		}
 		options.NoCleanup = options.NoCleanup || options.SiteAway
+		if record != "" {
+			file, createErr := os.Create(record)
+			if createErr != nil {
+				return createErr
+			}
+			defer func() { err = errors.Join(err, file.Close()) }()
+			options.Record = file
+		}
 		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
 			paused := pauseLeader || pauseEntry
 			if cluster.Dev == nil && (killLeader || killEntry || paused || killNodes != 0 || options.SiteAway || profileNight != 0) {
@@ -151,6 +163,7 @@ func (a *app) printNight(f *night.Figures) {
 	}
 	human.Printf(w, "Night %d: window %.2f s for %s; p50 %.0f ms, p99 %.0f ms, slowest %.0f ms; %d retries\n",
 		f.Night, f.Window, human.Count(f.Backups, "backup"), 1000*f.P50, 1000*f.P99, 1000*f.Slowest, f.Retries)
+	human.Printf(w, "  half had ended after %.2f s, and nine tenths after %.2f s\n", f.HalfEnded, f.NineTenthsEnded)
 	human.Printf(w, "  %s logical, %s sent, %s between the sites; deduplication %.1fx; %d of %s are duplicates\n",
 		human.Bytes(f.LogicalBytes), human.Bytes(f.SentBytes), human.Bytes(f.LinkBytes), f.DedupRatio, f.DuplicateChunks, human.Count(f.Chunks, "chunk"))
 	human.Printf(w, "  nodes: %.1f CPU s, %s; load generator: %.1f CPU s, %s\n",

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +20,14 @@ func (n *node) serveMetrics(ctx context.Context, group *errgroup.Group) error {
 		return fmt.Errorf("serve metrics: %w", err)
 	}
 	group.Go(func() error {
-		return status.ServeHTTP(ctx, listener, status.Metrics(n.status, n.peers, n.logger), n.logger)
+		return status.ServeHTTP(ctx, listener, status.Metrics(n.status, n.waits, n.peers, n.logger), n.logger)
 	})
+	return nil
+}
+
+func (n *node) waits() map[string]time.Duration {
+	if door := n.gateway.Load(); door != nil {
+		return door.Committer.Waits()
+	}
 	return nil
 }

@@ -60,6 +60,7 @@ type Cleanup interface {
 type Committer struct {
 	Config
 	groups, loneGroups *groups
+	waits              waits
 }
 
 // New registers the calls that a commit makes to other nodes.

@@ -51,6 +51,7 @@ type groups struct {
 type waiter struct {
 	member *group.Member
 	done   chan struct{}
+	joined time.Time
 }
 
 func newGroups(c *Committer, alone bool) *groups {
@@ -61,7 +62,7 @@ func newGroups(c *Committer, alone bool) *groups {
 
 // join returns once the member's group is through. After an error the group may still be using the member.
 func (s *groups) join(ctx context.Context, member *group.Member, weight int) error {
-	w := waiter{member, make(chan struct{})}
+	w := waiter{member, make(chan struct{}), time.Now()}
 	if err := s.queue.Add(w, weight).Refusal(); err != nil {
 		return err
 	}
@@ -88,7 +89,8 @@ func (s *groups) run(waiters []waiter) ([]struct{}, error) {
 	}
 	self := s.Peers.Self()
 	id := vault.NewBackupID(self.CellID(), self.SiteID(), s.Twin.OwnDate(), rand.Uint64())
-	g := group.New(s.cluster(), self.NodeID(), id, members)
+	timed := s.timed(waiters)
+	g := group.New(timed, self.NodeID(), id, members)
 	inTouch, stop := s.UntilCutOff(context.Background())
 	ctx, cancel := context.WithTimeout(inTouch, twin.GroupLife)
 	prepared := make(chan struct{})
@@ -96,9 +98,9 @@ func (s *groups) run(waiters []waiter) ([]struct{}, error) {
 		defer stop()
 		defer cancel()
 		stack.Grow()
-		g.Prepare(ctx)
+		timed.run(ctx, "prepare", g.Prepare)
 		close(prepared)
-		g.Commit(ctx)
+		timed.run(ctx, "commit", g.Commit)
 		for _, w := range waiters {
 			close(w.done)
 		}

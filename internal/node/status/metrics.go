@@ -32,11 +32,11 @@ type Measured interface {
 
 // Metrics serves one node's report to Prometheus, at /metrics. It does nothing between
 // scrapes. The only text from users is the names of the few sources that their quotas refuse.
-func Metrics(node Measured, peers site.Peers, logger *slog.Logger) http.Handler {
+func Metrics(node Measured, waits func() map[string]time.Duration, peers site.Peers, logger *slog.Logger) http.Handler {
 	self := peers.Self()
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(&collector{
-		node: node, peers: peers, measure: rate.Sometimes{Interval: measureEvery},
+		node: node, waits: waits, peers: peers, measure: rate.Sometimes{Interval: measureEvery},
 		labels: prometheus.Labels{"node": self.Name, "site": peers.Map().Sites[self.SiteID()].Name, "cell": strconv.Itoa(int(self.Cell))},
 	})
 	routes := http.NewServeMux()
@@ -48,6 +48,7 @@ func Metrics(node Measured, peers site.Peers, logger *slog.Logger) http.Handler 
 
 type collector struct {
 	node    Measured
+	waits   func() map[string]time.Duration
 	peers   site.Peers
 	labels  prometheus.Labels
 	measure rate.Sometimes
@@ -63,6 +64,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	c.measure.Do(func() { request.Quick = false })
 	report, s := c.node.Node(ctx, request), scrape{out, c.labels}
 	s.node(report)
+	s.waits(c.waits())
 	s.cells(c.peers.Map(), c.peers.Self())
 	if report.Cell != nil {
 		s.cell(report.Cell, c.peers.Map().Settings)
@@ -100,6 +102,14 @@ func (s scrape) node(r *api.NodeReport) {
 	refused := prometheus.NewDesc("lockvault_quota_refused", "The node has refused the source's last backup for its quota.", []string{"source"}, s.labels)
 	for _, source := range r.RefusedSources {
 		s.out <- prometheus.MustNewConstMetric(refused, prometheus.GaugeValue, 1, source)
+	}
+}
+
+func (s scrape) waits(totals map[string]time.Duration) {
+	waited := prometheus.NewDesc("lockvault_node_backup_wait_seconds_total",
+		"Time that the backups which entered here spent in each step of their commits. A step with an underscore is a part of another.", []string{"step"}, s.labels)
+	for step, total := range totals {
+		s.out <- prometheus.MustNewConstMetric(waited, prometheus.CounterValue, total.Seconds(), step)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -23,7 +24,7 @@ func TestALeaderCountsTheCellsThatItCannotReach(t *testing.T) {
 			Stranded: func() bool { return false }, Report: func(r *api.NodeReport) { r.Cell = new(api.CellReport) },
 		})
 		require.NoError(t, err)
-		pages = append(pages, Metrics(s, node, slog.New(slog.DiscardHandler)))
+		pages = append(pages, Metrics(s, func() map[string]time.Duration { return nil }, node, slog.New(slog.DiscardHandler)))
 	}
 	requireUnreached := func(count string) {
 		page := httptest.NewRecorder()

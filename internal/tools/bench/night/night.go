@@ -6,9 +6,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +46,8 @@ type Options struct {
 	AtPeak func(context.Context) error
 	// Around, if set, is called just before and just after each window.
 	Around func(ctx context.Context, night int, starting bool) error
+	// Record, if set, gets each backup's Timing, after its night.
+	Record io.Writer
 	// Report gets each night's figures as they come.
 	Report func(*Figures)
 }
@@ -57,7 +59,11 @@ type Figures struct {
 	// Opened is when the first backup began.
 	Opened time.Time `json:"opened"`
 	// Window runs from the first begin to the last acknowledgement.
-	Window  float64 `json:"window_seconds"`
+	Window float64 `json:"window_seconds"`
+	// These are the times into the window at which so many backups had ended.
+	HalfEnded       float64 `json:"half_ended_seconds"`
+	NineTenthsEnded float64 `json:"nine_tenths_ended_seconds"`
+
 	P50     float64 `json:"p50_seconds"`
 	P99     float64 `json:"p99_seconds"`
 	Slowest float64 `json:"slowest_seconds"`
@@ -103,6 +109,7 @@ type run struct {
 	*stage.Stage
 	Options
 	saved                  [][]stage.Saved
+	timings                []Timing // of the last night played
 	logicalBytes, newBytes int64
 }
 
@@ -129,6 +136,11 @@ func Run(ctx context.Context, cluster *stage.Cluster, options Options) (*Result,
 			return nil, fmt.Errorf("night %d: %w", night, err)
 		}
 		options.Report(figures)
+		if r.Record != nil {
+			if err := record(r.Record, r.timings); err != nil {
+				return nil, fmt.Errorf("record night %d: %w", night, err)
+			}
+		}
 		result.Nights = append(result.Nights, figures)
 		if r.Keep > 0 && night > r.Keep {
 			if err := r.dropNight(ctx, night-r.Keep); err != nil {
@@ -198,7 +210,8 @@ func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fl
 		close(cleaned)
 	}
 	var logical, fresh, sent, retries atomic.Int64
-	saved, took := r.saved[figures.Night-1], make([]time.Duration, len(turns))
+	saved := r.saved[figures.Night-1]
+	r.timings = make([]Timing, len(turns))
 	figures.Opened = time.Now()
 	err := stage.Each(ctx, turns, r.AtOnce, func(ctx context.Context, i int, turn fleet.Turn) error {
 		if last && i == len(turns)/2 && r.AtPeak != nil {
@@ -220,7 +233,11 @@ func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fl
 		if err != nil {
 			return err
 		}
-		took[i], saved[i].ID = time.Since(began), result.ID
+		saved[i].ID = result.ID
+		r.timings[i] = Timing{
+			Night: figures.Night, Began: unixSeconds(began), Ended: unixSeconds(began) + time.Since(began).Seconds(),
+			Site: result.ID.Home(), Cell: result.ID.Cell(), SentBytes: result.SentBytes, Retries: result.Retries,
+		}
 		if result.Unusual {
 			atomic.AddInt64(&figures.FalseAlarms, 1)
 		}
@@ -232,8 +249,7 @@ func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fl
 	})
 	figures.Window = time.Since(figures.Opened).Seconds()
 
-	slices.Sort(took)
-	figures.P50, figures.P99, figures.Slowest = took[len(took)/2].Seconds(), took[len(took)*99/100].Seconds(), took[len(took)-1].Seconds()
+	figures.summarize(r.timings)
 	r.logicalBytes, r.newBytes = r.logicalBytes+logical.Load(), r.newBytes+fresh.Load()
 	figures.LogicalBytes, figures.SentBytes, figures.Retries = logical.Load(), sent.Load(), retries.Load()
 	figures.DedupRatio = float64(r.logicalBytes) / float64(max(1, r.newBytes))
