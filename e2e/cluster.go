@@ -66,7 +66,7 @@ func StartCluster(t testing.TB, flags ...string) *Cluster {
 // startSeated is StartCluster for a test that already has a seat.
 func startSeated(t testing.TB, program string, flags ...string) *Cluster {
 	t.Helper()
-	dir, err := os.MkdirTemp(scratch, "cluster-")
+	dir, err := os.MkdirTemp(clusters, "cluster-")
 	require.NoError(t, err)
 	c := &Cluster{NewUser(t, filepath.Join(dir, "client.json")), dir}
 	t.Cleanup(c.destroy)

@@ -18,19 +18,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
 // Patience bounds every command and every wait. It catches hangs, and measures nothing.
 const Patience = 3 * time.Minute
 
-// scratch holds the binary and every cluster of this run.
-var scratch string
+// scratch holds the programs of this run, and clusters its development clusters.
+var scratch, clusters string
 
 // janitor runs when its input ends, which is when the tests do, even by a panic or a kill.
 const janitor = `read -r _
-for cluster in "$1"/cluster-*; do "$1/lockvault" dev kill --dir "$cluster" all; done 2>/dev/null
-rm -rf "$1"`
+for cluster in "$2"/cluster-*; do "$1/lockvault" dev kill --dir "$cluster" all; done 2>/dev/null
+rm -rf "$1" "$2"`
 
 // Main is each package's TestMain.
 func Main(m *testing.M) {
@@ -48,7 +49,10 @@ func runSuite(m *testing.M) (err error) {
 	if scratch, err = os.MkdirTemp("", "lockvault-e2e-"); err != nil {
 		return err
 	}
-	cleaner := exec.Command("sh", "-c", janitor, "janitor", scratch)
+	if clusters, err = os.MkdirTemp(clusterRoot(), "lockvault-e2e-"); err != nil {
+		return err
+	}
+	cleaner := exec.Command("sh", "-c", janitor, "janitor", scratch, clusters)
 	cleaner.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	lifeline, err := cleaner.StdinPipe()
 	if err != nil {
@@ -59,6 +63,16 @@ func runSuite(m *testing.M) (err error) {
 	}
 	m.Run()
 	return errors.Join(lifeline.Close(), cleaner.Wait())
+}
+
+// clusterRoot returns a folder in memory, unless TMPDIR is set or memory is short. A node is meant to have a disk
+// to itself, and on many cores the suite would put hundreds on one. See journal/test-time.md.
+func clusterRoot() string {
+	const memory, leastRoom = "/dev/shm", 12 << 30
+	if space, err := vfs.Default.GetDiskUsage(memory); err == nil && space.AvailBytes >= leastRoom && os.Getenv("TMPDIR") == "" {
+		return memory
+	}
+	return os.TempDir()
 }
 
 var (
