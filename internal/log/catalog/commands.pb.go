@@ -1149,7 +1149,9 @@ type Parts struct {
 	Staged uint32                 `protobuf:"varint,2,opt,name=staged,proto3" json:"staged,omitempty"`
 	Last   []byte                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	// In their place, for a commit: a patch to the refset of the upload's parent.
-	Patch         []byte `protobuf:"bytes,4,opt,name=patch,proto3" json:"patch,omitempty"`
+	Patch []byte `protobuf:"bytes,4,opt,name=patch,proto3" json:"patch,omitempty"`
+	// Level 4: the parts that come between the staged ones and the last.
+	Ahead         [][]byte `protobuf:"bytes,2100,rep,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1210,13 @@ func (x *Parts) GetLast() []byte {
 func (x *Parts) GetPatch() []byte {
 	if x != nil {
 		return x.Patch
+	}
+	return nil
+}
+
+func (x *Parts) GetAhead() [][]byte {
+	if x != nil {
+		return x.Ahead
 	}
 	return nil
 }
@@ -3533,12 +3542,13 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05Touch\x12$\n" +
 	"\rparent_erased\x18\xc8\x01 \x01(\bR\fparentErased\"!\n" +
 	"\x05Abort\x12\x18\n" +
-	"\asilence\x18\x01 \x01(\x03R\asilence\"_\n" +
+	"\asilence\x18\x01 \x01(\x03R\asilence\"v\n" +
 	"\x05Parts\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06staged\x18\x02 \x01(\rR\x06staged\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\fR\x04last\x12\x14\n" +
-	"\x05patch\x18\x04 \x01(\fR\x05patch\"E\n" +
+	"\x05patch\x18\x04 \x01(\fR\x05patch\x12\x15\n" +
+	"\x05ahead\x18\xb4\x10 \x03(\fR\x05ahead\"E\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x12\n" +

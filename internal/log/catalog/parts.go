@@ -24,6 +24,14 @@ func Staged(id vault.BackupID, nonce uint64, parts [][]byte) (ahead []*Command, 
 	return ahead, refs
 }
 
+// Inline returns what names a refset that travels in its command. With several parts it needs level 4.
+func Inline(parts [][]byte) *Parts {
+	if len(parts) == 0 {
+		return new(Parts)
+	}
+	return &Parts{Ahead: parts[:len(parts)-1], Last: parts[len(parts)-1]}
+}
+
 func stageKey(id vault.BackupID, nonce uint64, part uint32) key {
 	return stageTable.key().id(id).u64(nonce).u32(part)
 }
@@ -55,6 +63,7 @@ func (m *machine) gather(id vault.BackupID, refs *Parts) (parts [][]byte, err er
 		}
 		parts = append(parts, part)
 	}
+	parts = append(parts, refs.GetAhead()...)
 	if len(refs.GetLast()) > 0 {
 		parts = append(parts, refs.Last)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -58,13 +59,45 @@ type Stored struct {
 // Unstored is what a group has yet to make durable for a candidate.
 type Unstored struct {
 	Chunks []pack.Chunk
-	// Draft is its tree, or nil if it keeps its parent's.
-	Draft *tree.Draft
+	// Tree is nil if it keeps its parent's.
+	Tree Drafts
 	// Bytes is the size of both, as they were sent.
 	Bytes int
 	// These are as in a group.Member.
 	NoParent bool
 	CutOff   uint64
+}
+
+// Drafts are the new nodes of a tree, in which the new chunks and nodes have no refs yet.
+type Drafts interface {
+	// Len counts the nodes. The root is the last.
+	Len() int
+	// Complete fills the refs in. It may be called again with others.
+	Complete(chunks, nodes []vault.Ref) (Completed, error)
+}
+
+// Completed is a tree whose new nodes are ready to be stored.
+type Completed struct {
+	Nodes []pack.Chunk
+	Root  vault.Pointer
+	// Repeats is nil if they are not to be stored.
+	Repeats refset.Repeats
+}
+
+// OneNode is the Drafts of a tree that has only a root.
+type OneNode struct {
+	*tree.Draft
+	Codec *chunk.Codec
+}
+
+// Len implements Drafts.
+func (OneNode) Len() int { return 1 }
+
+// Complete implements Drafts.
+func (d OneNode) Complete(chunks, nodes []vault.Ref) (Completed, error) {
+	plain := d.Draft.Complete(chunks)
+	root := vault.Pointer{Ref: nodes[0], Key: d.Codec.Key(plain), Size: uint32(len(plain))}
+	return Completed{Nodes: []pack.Chunk{{Sealed: d.Codec.SealRoot(&root.Key, plain)}}, Root: root}, nil
 }
 
 // Compare finds the candidate's line, and holds its tree against the earlier backups there (R17, R30). It comes before Commit.

@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,13 +24,15 @@ import (
 )
 
 // A group leaves when the one ahead is prepared, or when it is full. See also gather.
-var groupLimits = batch.Limits{InFlight: 16, BatchWeight: 4 << 20, QueueWeight: 512 << 20, FullBeside: true}
+var groupLimits = batch.Limits{InFlight: 4, BatchWeight: groupBytes, QueueWeight: 512 << 20, FullBeside: true}
 
 const (
 	// groupClaimTimeout is how long a whole group waits for the cell of a chunk that one member could store again.
 	groupClaimTimeout = time.Second
-	// membersPerWorker is how many members' trees or records one goroutine works out.
-	membersPerWorker = 24
+	// membersPerWorker is how many members' trees or records one goroutine works out, at least.
+	membersPerWorker = 2
+	// membersPerWaiter bounds that where processors are few, since a record may wait for a call.
+	membersPerWaiter = 24
 	// A round of the log that takes over slowRound shows that the cell is short of processors or disks.
 	slowRound        = 10 * time.Millisecond
 	longestGathering = 500 * time.Millisecond
@@ -133,7 +136,7 @@ func (s *groups) Each(count int, do func(int)) {
 		for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
 			do(i)
 		}
-	}}, 1+count/membersPerWorker)...)
+	}}, min(1+count/membersPerWorker, max(runtime.GOMAXPROCS(0), 1+count/membersPerWaiter)))...)
 }
 
 func (s *groups) Today(ctx context.Context) (int64, error) { return s.Twin.Today(ctx) }

@@ -5,24 +5,45 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/compare"
 	"github.com/lockvault/lockvault/internal/node/group"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// FitsAGroup reports whether an unstored candidate is small enough for one.
-func (b *Candidate) FitsAGroup() bool { return b.weight() <= groupLimits.BatchWeight }
+// A group is full at groupBytes, at groupSlots, or when its records fill a command of the log.
+const groupBytes, groupSlots = 2 * group.PackBytes, 4 * vault.MaxSlots
 
-// weight is a member's share of whichever fills first: the pack's slots, its bytes, or half a log command.
+// FitsAGroup reports whether an unstored candidate is small enough for one.
+func (b *Candidate) FitsAGroup() bool { return b.weight() <= groupBytes }
+
+// weight is a member's share of whichever fills first, in bytes. The size of its record is an estimate, which the group checks.
 func (b *Candidate) weight() int {
-	const recordBytes, packBytes, slotBytes = 1 << 10, 24, 4 // the most that each adds to a record
-	chunks, inherited := len(b.Unstored.Chunks), b.Summary.Refs
-	record := recordBytes + b.Manifest.SizeVT() + (len(inherited)+chunks)*packBytes + (inherited.Len()+chunks)*slotBytes
-	full := groupLimits.BatchWeight
-	return max((chunks+1)*(full/vault.MaxSlots), b.Unstored.Bytes, record*(2*full/rsm.MaxCommandBytes))
+	const recordBytes, refBytes = 448 + group.RecordGrowth, 8
+	slots, inherited := len(b.Unstored.Chunks)+b.Unstored.nodes(), len(b.Summary.Refs.Encode())
+	if b.Unstored.nodes() > 1 || b.Summary.Repeats != nil {
+		inherited += inherited / 2
+	}
+	record := recordBytes + 2*len(b.Upload.Source) + b.Manifest.SizeVT() + inherited + slots*refBytes
+	return max(slots*(groupBytes/groupSlots), b.Unstored.Bytes, record*(1+groupBytes/group.RecordBytes))
+}
+
+func (u *Unstored) nodes() int {
+	if u.Tree == nil {
+		return 0
+	}
+	return u.Tree.Len()
+}
+
+// treeBytes returns about what its tree's nodes take once they are sealed.
+func (u *Unstored) treeBytes() int {
+	bytes := u.Bytes
+	for i := range u.Chunks {
+		bytes -= len(u.Chunks[i].Sealed)
+	}
+	return max(bytes, 0)
 }
 
 // member is a candidate in its groups. It is a group.Content.
@@ -38,7 +59,7 @@ func (c *Committer) commitInGroup(ctx context.Context, b *Candidate) (*api.Commi
 	m := &member{committer: c, candidate: b}
 	m.Member = group.Member{
 		ID: b.Upload.ID(), Source: b.Upload.Source, NoParent: b.Unstored.NoParent, CutOff: b.Unstored.CutOff, Ticket: b.Ticket(),
-		Inherited: b.Summary.Refs, Chunks: b.Unstored.Chunks, Content: m,
+		Inherited: b.Summary.Refs, Chunks: b.Unstored.Chunks, TreeNodes: b.Unstored.nodes(), TreeBytes: b.Unstored.treeBytes(), Content: m,
 	}
 	copy(m.Parent[:], b.Upload.Parent)
 	groups, weight := c.groupsIf(b.Alone), b.weight()
@@ -70,22 +91,22 @@ func winnerPatience(took time.Duration) time.Duration {
 	return min(max(LeastPatience-took, took), MostPatience)
 }
 
-// Root implements group.Content.
-func (m *member) Root(refs []vault.Ref) []byte {
-	if b, codec := m.candidate, m.committer.Codec; b.Unstored.Draft != nil {
-		plain := b.Unstored.Draft.Complete(refs)
-		b.Root = vault.Pointer{Key: codec.Key(plain), Size: uint32(len(plain))}
-		m.sealedRoot = codec.SealRoot(&b.Root.Key, plain)
+// Tree implements group.Content.
+func (m *member) Tree(chunks, nodes []vault.Ref) ([]pack.Chunk, error) {
+	b := m.candidate
+	completed, err := b.Unstored.Tree.Complete(chunks, nodes)
+	if err != nil {
+		return nil, err
 	}
-	return m.sealedRoot
+	b.Root, b.Summary.Repeats, m.sealedRoot = completed.Root, completed.Repeats, completed.Nodes[len(nodes)-1].Sealed
+	return completed.Nodes, nil
 }
 
 // Commit implements group.Content.
-func (m *member) Commit(ctx context.Context, root vault.Ref, refs refset.Set, key *vault.BackupKey, date int64) (*catalog.Commit, error) {
+func (m *member) Commit(ctx context.Context, refs refset.Set, key *vault.BackupKey, date int64) (*catalog.Commit, error) {
 	b, c := m.candidate, m.committer
-	if b.Unstored.Draft != nil {
-		b.Root.Ref = root
-		compare.Recount(&b.compared, b.Unstored.Draft)
+	if root, ok := b.Unstored.Tree.(OneNode); ok {
+		compare.Recount(&b.compared, root.Draft)
 	}
 	chargeFor := c.Quotas.Charge
 	var parking *catalog.Parking
@@ -109,5 +130,14 @@ func (m *member) Commit(ctx context.Context, root vault.Ref, refs refset.Set, ke
 	}
 	record.Charge, record.Terms, record.Caller, record.Parking = charge, b.Terms, b.From, parking
 	record.Waived = catalog.AnyName | catalog.QuotaWaiver(charge) // a name that is saved once takes an upload
-	return c.Twin.Record(ctx, b.Upload, date, &record)
+	commit, err := c.Twin.Record(ctx, b.Upload, date, &record)
+	if err != nil {
+		return nil, err
+	}
+	parts := [][]byte{refs.Encode()}
+	if b.Summary.Repeats != nil && c.Peers.Map().Level() >= vault.LineLevel {
+		parts = append(parts, b.Summary.Repeats.EncodeParts(catalog.PartBytes)...)
+	}
+	commit.Refs = catalog.Inline(parts)
+	return commit, nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/node/group"
@@ -32,6 +33,14 @@ func (*homeAndTwin) Join(_ context.Context, _ *catalog.Command, keys []vault.Bac
 	return &catalog.Upload{Group: &catalog.Group{Parents: make([]byte, len(keys)*len(vault.BackupID{}))}}, make([]*catalog.Wrap, len(keys)), nil
 }
 
+func (*homeAndTwin) Store(context.Context, vault.PackID, []pack.Chunk) (cycles vault.Cycles, _ error) {
+	return cycles, nil
+}
+
+func (*homeAndTwin) Publish(_ context.Context, _ []vault.ChunkID, refs, _ []vault.Ref) []vault.Ref {
+	return refs
+}
+
 func (h *homeAndTwin) Propose(ctx context.Context, command *catalog.Command) ([]byte, error) {
 	if commit := command.GetCommitGroup(); commit != nil {
 		h.committed = commit.Members
@@ -43,14 +52,14 @@ func (h *homeAndTwin) Propose(ctx context.Context, command *catalog.Command) ([]
 // panicsIn is content that panics in the method of that name.
 type panicsIn string
 
-func (p panicsIn) Root([]vault.Ref) []byte {
-	if p == "Root" {
+func (p panicsIn) Tree(_, nodes []vault.Ref) ([]pack.Chunk, error) {
+	if p == "Tree" {
 		panic(p)
 	}
-	return nil
+	return make([]pack.Chunk, len(nodes)), nil
 }
 
-func (p panicsIn) Commit(context.Context, vault.Ref, refset.Set, *vault.BackupKey, int64) (*catalog.Commit, error) {
+func (p panicsIn) Commit(context.Context, refset.Set, *vault.BackupKey, int64) (*catalog.Commit, error) {
 	if p == "Commit" {
 		panic(p)
 	}
@@ -59,8 +68,8 @@ func (p panicsIn) Commit(context.Context, vault.Ref, refset.Set, *vault.BackupKe
 
 func TestAPanicOverOneMemberFailsNoOther(t *testing.T) {
 	var members []*group.Member
-	for i, name := range []string{"Root", "nothing", "Commit"} {
-		members = append(members, &group.Member{ID: vault.NewBackupID(0, 0, 1, uint64(2+i)), Source: name, Content: panicsIn(name)})
+	for i, name := range []string{"Tree", "nothing", "Commit"} {
+		members = append(members, &group.Member{ID: vault.NewBackupID(0, 0, 1, uint64(2+i)), Source: name, TreeNodes: 1, Content: panicsIn(name)})
 	}
 	cluster := new(homeAndTwin)
 	g := group.New(cluster, 1, vault.NewBackupID(0, 0, 1, 1), members)
