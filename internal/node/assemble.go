@@ -130,6 +130,7 @@ func (n *node) openCell() (err error) {
 			rsm.Settings: settings.Apply, rsm.Catalog: catalog.Apply, rsm.Packdir: packdir.Apply, rsm.Cleanup: cleanup.Apply,
 			rsm.Enrol: enrol.Apply, rsm.Cases: cases.Apply, rsm.Rebuild: rebuild.Apply, rsm.Rehearse: status.ApplyRehearsal,
 			rsm.Requests: requests.Apply, rsm.Escrow: escrow.Apply, rsm.Records: records.Apply, rsm.Approve: approvals.Apply,
+			rsm.Check: check.Apply,
 		},
 	})
 	if err == nil {
@@ -456,6 +457,7 @@ func (n *node) openGateway() error {
 	check.Register(check.Config{
 		Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,
 		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background), ScrubKeys: n.keys.ScrubCell,
+		Clock: &n.clock, Pace: n.host.CheckPace, Level: func() vault.Level { return n.peers.Map().Level() }, AfterCatchingUp: n.rebuild.AfterCatchingUp,
 	})
 	return nil
 }

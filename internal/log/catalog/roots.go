@@ -92,6 +92,32 @@ func Roots(r rsm.Reader, generation uint32, after uint64) iter.Seq2[uint64, []by
 	}
 }
 
+// FiledBetween yields the backups whose refs the log filed after one index and up to another, each with a place from which
+// a later call can go on. Nil is the start. A backup is filed again if its lock moves it to another generation.
+func FiledBetween(r rsm.Reader, after, upTo uint64, place []byte) iter.Seq2[[]byte, vault.BackupID] {
+	const placeSize = 4 + 8 + idSize
+	return func(yield func([]byte, vault.BackupID) bool) {
+		for _, generation := range Generations(r) {
+			from, end := rootTable.key().u32(generation.ID).u64(after+1), rootTable.key().u32(generation.ID).u64(upTo+1)
+			if resumed := append(rootTable.key(), place...); slices.Compare(resumed, from) > 0 {
+				from = resumed
+			}
+			if slices.Compare(from, end) >= 0 {
+				continue
+			}
+			last := place
+			for k := range r.Scan(from, end) {
+				if at := k[prefixSize:][:placeSize]; !slices.Equal(at, last) {
+					last = slices.Clone(at)
+					if !yield(last, idAtEnd(last)) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
 // LastFiledSince returns the last backup that the log has filed, of some and those after them that both sites have.
 // It passes over any that has been changed, since that may have filed its refs anew.
 func LastFiledSince(r rsm.Reader, ids []vault.BackupID) vault.BackupID {

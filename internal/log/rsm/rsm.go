@@ -28,6 +28,7 @@ const (
 	Escrow   Machine = 'd'
 	Records  Machine = 'k'
 	Approve  Machine = 'v'
+	Check    Machine = 'j'
 )
 
 // MaxCommandBytes bounds a command.

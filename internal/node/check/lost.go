@@ -9,8 +9,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
-	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 )
@@ -22,8 +20,14 @@ var errUnderRepair = vault.Errorf(vault.Unavailable, "packs are being repaired, 
 
 // verify is Repair.Verify, but waits until a repair has brought back, or given up on, what the site
 // lacks. A backup must not be marked damaged for chunks that are on their way.
-func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (lost, suspect refset.Set, err error) {
-	if lost, suspect, err = s.Repair.Verify(ctx, refs, readData); err != nil || len(lost) == 0 {
+func (s *service) verify(ctx context.Context, b *batch, how depth) (lost, suspect refset.Set, err error) {
+	readData := how == data
+	if how == directory {
+		lost, suspect, err = s.Repair.LookUp(ctx, b.refs)
+	} else {
+		lost, suspect, err = s.Repair.Verify(ctx, b.refs, readData)
+	}
+	if err != nil || len(lost) == 0 {
 		return lost, suspect, err
 	}
 	err = pace.Retry(ctx, repairPatience, func() error {
@@ -32,7 +36,7 @@ func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (l
 			return err
 		}
 		state, release := s.Log.Snapshot()
-		lost.Subtract(lost.Without(reachedBy(state)))
+		lost.Subtract(lost.Without(b.stillReached(state)))
 		release()
 		if err := s.Repair.Account(ctx, lost); err != nil {
 			return err
@@ -45,17 +49,6 @@ func (s *service) verify(ctx context.Context, refs refset.Set, readData bool) (l
 		return s.goneForGood(ctx, lost.Without(suspect))
 	})
 	return lost, suspect, err
-}
-
-// reachedBy returns the refs of all the cell's backups.
-func reachedBy(state rsm.Reader) refset.Set {
-	all := refset.Set{}
-	for b := range catalog.Readable(state) {
-		for _, part := range b.EncodedRefs(state) {
-			_ = all.MergeEncoded(part) // an unreadable refset is reported with its backup
-		}
-	}
-	return all
 }
 
 // goneForGood asks for the chunks as a client would, which fails while a repair is due.

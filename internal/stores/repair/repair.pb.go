@@ -25,10 +25,12 @@ const (
 type VerifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded refset, as is the reply's.
-	Refs          []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
-	ReadData      bool   `protobuf:"varint,2,opt,name=read_data,json=readData,proto3" json:"read_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refs     []byte `protobuf:"bytes,1,opt,name=refs,proto3" json:"refs,omitempty"`
+	ReadData bool   `protobuf:"varint,2,opt,name=read_data,json=readData,proto3" json:"read_data,omitempty"`
+	// Level 4. The directory's word will do for a pack that has never lacked a slot.
+	TrustDirectory bool `protobuf:"varint,2400,opt,name=trust_directory,json=trustDirectory,proto3" json:"trust_directory,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
@@ -71,6 +73,13 @@ func (x *VerifyRequest) GetRefs() []byte {
 func (x *VerifyRequest) GetReadData() bool {
 	if x != nil {
 		return x.ReadData
+	}
+	return false
+}
+
+func (x *VerifyRequest) GetTrustDirectory() bool {
+	if x != nil {
+		return x.TrustDirectory
 	}
 	return false
 }
@@ -638,10 +647,11 @@ var File_internal_stores_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_stores_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"#internal/stores/repair/repair.proto\x12\x10lockvault.repair\"@\n" +
+	"#internal/stores/repair/repair.proto\x12\x10lockvault.repair\"j\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x1b\n" +
-	"\tread_data\x18\x02 \x01(\bR\breadData\";\n" +
+	"\tread_data\x18\x02 \x01(\bR\breadData\x12(\n" +
+	"\x0ftrust_directory\x18\xe0\x12 \x01(\bR\x0etrustDirectory\";\n" +
 	"\vVerifyReply\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\fR\x04lost\x12\x18\n" +
 	"\asuspect\x18\x02 \x01(\fR\asuspect\"s\n" +

@@ -26,6 +26,7 @@ func (m *VerifyRequest) CloneVT() *VerifyRequest {
 	}
 	r := new(VerifyRequest)
 	r.ReadData = m.ReadData
+	r.TrustDirectory = m.TrustDirectory
 	if rhs := m.Refs; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -296,6 +297,20 @@ func (m *VerifyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrustDirectory {
+		i--
+		if m.TrustDirectory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x96
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ReadData {
 		i--
@@ -816,6 +831,9 @@ func (m *VerifyRequest) SizeVT() (n int) {
 	if m.ReadData {
 		n += 2
 	}
+	if m.TrustDirectory {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1085,6 +1103,26 @@ func (m *VerifyRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadData = bool(v != 0)
+		case 2400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustDirectory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrustDirectory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2261,6 +2299,26 @@ func (m *VerifyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReadData = bool(v != 0)
+		case 2400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustDirectory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrustDirectory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

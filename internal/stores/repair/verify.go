@@ -27,10 +27,21 @@ var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("repair.verify", v
 // readData every piece of the refs on all shards; nodes repair the damage that this finds.
 // It also returns the refs that only Mend can put right: their bytes are known to be wrong, or their pieces disagree.
 func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (lost, suspect refset.Set, err error) {
+	return s.verify(ctx, refs, &VerifyRequest{ReadData: readData})
+}
+
+// LookUp is Verify by the directories alone, for a caller that leaves the shards to the scrub. It reads only the
+// tables of packs that have had missing or spoilt slots, of which a record does not tell all.
+func (s *Service) LookUp(ctx context.Context, refs refset.Set) (lost, suspect refset.Set, err error) {
+	return s.verify(ctx, refs, &VerifyRequest{TrustDirectory: s.config.Peers.Map().Level() >= vault.LineLevel})
+}
+
+func (s *Service) verify(ctx context.Context, refs refset.Set, how *VerifyRequest) (lost, suspect refset.Set, err error) {
 	var mu sync.Mutex
 	lost, suspect = refset.Set{}, refset.Set{}
 	strays, err := s.packs.InParts(ctx, refs, func(ctx context.Context, cell vault.CellID, part []byte) error {
-		reply, err := verifyMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), &VerifyRequest{Refs: part, ReadData: readData})
+		request := &VerifyRequest{Refs: part, ReadData: how.ReadData, TrustDirectory: how.TrustDirectory}
+		reply, err := verifyMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), request)
 		if err != nil {
 			return vault.Errorf(vault.Unavailable, "checking cell %d: %v", cell, err)
 		}
@@ -62,7 +73,11 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 	}
 	var known []*packdir.Pack
 	for _, id := range refs.Packs() {
-		if p := s.packs.Record(id); p != nil {
+		switch p := s.packs.Record(id); {
+		case p == nil:
+		case request.TrustDirectory && !p.Ragged && p.LostSlots().Empty():
+			lost.Subtract(refset.Set{id: p.KeptSlots()})
+		default:
 			known = append(known, p)
 		}
 	}

@@ -28,6 +28,7 @@ func (w *world) checkCalm(ctx context.Context) {
 		w.fail(history.WorkResumes, "after the faults: %v", err)
 	}
 	w.checkParked(ctx)
+	w.checkRoutine()
 	for limit, gap := time.Now().Add(patience), time.Second; ; gap *= 2 {
 		_, err := admin.GC(ctx)
 		time.Sleep(time.Nanosecond)
