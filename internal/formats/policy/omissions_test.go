@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // planOmissions plans one backup every 12 hours, and returns the places of those that stay and of those that are locked.
@@ -49,13 +47,37 @@ func TestR17_NoBackupGivesWayToOneThatLeavesOutMore(t *testing.T) {
 	}
 }
 
-func TestKnownBug_F330a_AnExcludeExpiresTheLastBackupThatHasNoSeries(t *testing.T) {
-	planner, err := NewPlanner([]*Rules{{Sources: []string{"pc"}, Zone: "UTC", Within: 1, Tiers: []*Tier{{Keep: 1}, {}, {}, {}}}})
+func TestF330a_ASeriesThatWasReadKeepsBackupsAndLocksNone(t *testing.T) {
+	planner, err := NewPlanner([]*Rules{{Sources: []string{"pc"}, Zone: "UTC", Within: 1, Tiers: []*Tier{{}, {}, {LockYears: 7}, {}}}})
 	require.NoError(t, err)
-	made := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	fates := planner.Plan("pc", []Backup{
-		{Created: made, Counted: 2 * day, OmitsUnknown: true},
-		{Created: made.Add(day), Counted: day, Series: 1, Omits: Omissions{1}},
-	})
-	knowntest.Expect(t, !fates[0].Expire, "no backup gives way to one that leaves out more")
+	read := func(series uint32, omits ...uint32) Backup {
+		return Backup{Series: series, SeriesWasRead: true, Omits: omits}
+	}
+	unread := Backup{OmitsUnknown: true, Unidentified: true}
+	for name, test := range map[string]struct {
+		backups      []Backup
+		kept, locked []int
+	}{
+		"not read yet":       {[]Backup{unread, unread, unread, {Series: 1}}, []int{0, 1, 2, 3}, []int{0}},
+		"an unchanged job":   {[]Backup{read(1, 7), read(1, 7), read(1, 7), {Series: 1, Omits: Omissions{7}}}, []int{0, 3}, []int{0}},
+		"an added exclude":   {[]Backup{read(1), read(1), read(1), {Series: 1, Omits: Omissions{7}}}, []int{0, 2, 3}, []int{0}},
+		"other paths":        {[]Backup{read(1), read(1), read(1), {Series: 2}}, []int{0, 2, 3}, []int{0}},
+		"a second job":       {[]Backup{read(1), read(2), read(2), read(2), read(1), {Series: 1}}, []int{0, 3, 5}, []int{0}},
+		"a fuller job later": {[]Backup{read(1, 7), read(1), read(1), {Series: 1}}, []int{0, 3}, []int{0}},
+	} {
+		for i := range test.backups {
+			test.backups[i].Created, test.backups[i].Counted = time.Date(2027, 1, 1+i, 0, 0, 0, 0, time.UTC), time.Duration(10-i)*day
+		}
+		var kept, locked []int
+		for i, fate := range planner.Plan("pc", test.backups) {
+			if !fate.Expire || len(fate.Locks) > 0 {
+				kept = append(kept, i)
+			}
+			if len(fate.Locks) > 0 {
+				locked = append(locked, i)
+			}
+		}
+		require.Equal(t, test.kept, kept, name)
+		require.Equal(t, test.locked, locked, name)
+	}
 }

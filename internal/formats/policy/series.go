@@ -43,6 +43,21 @@ func withSeriesApart(backups []Backup) []Backup {
 	return apart
 }
 
+// withoutReadSeries returns the backups as their records had them. A series that was read later only keeps backups, and locks
+// none: the first of a past period may have expired long ago, and a lock on another cannot be undone.
+func withoutReadSeries(backups []Backup) (recorded []Backup, differs bool) {
+	if !slices.ContainsFunc(backups, func(b Backup) bool { return b.SeriesWasRead }) {
+		return backups, false
+	}
+	recorded = slices.Clone(backups)
+	for i := range recorded {
+		if b := &recorded[i]; b.SeriesWasRead {
+			b.Series, b.Omits, b.OmitsUnknown = 0, nil, true
+		}
+	}
+	return recorded, true
+}
+
 // spareUnidentified expires nothing in a series that may mix several jobs, while a record of it does not name its job.
 // Two databases may have been dumped under one name, or one job's alarm may have been hidden by another job.
 func spareUnidentified(backups []Backup, fates []Fate) {
@@ -80,8 +95,8 @@ func Unthinned(backups []Backup) (alone, unidentified int) {
 	}
 	for i, b := range apart {
 		switch {
-		case !b.counts() || b.Series == 0:
-		case members[b.strand()] == 1 && (b.Previous.IsZero() || b.Strand != 0):
+		case !b.counts():
+		case b.Series != 0 && members[b.strand()] == 1 && (b.Previous.IsZero() || b.Strand != 0):
 			alone++
 		case mixed[backups[i].Series]:
 			unidentified++

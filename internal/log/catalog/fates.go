@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -110,8 +111,9 @@ func (b *Backup) facts(r rsm.Reader) policy.Backup {
 	return policy.Backup{
 		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil,
 		Unusual: b.Churn.GetUnusual(), Alarmed: dateIfAny(b.Churn.GetAlarmed()),
-		OwnRetention: b.ownRetention() || b.Independent, Series: b.Series, Unparked: dateIfAny(b.Unparked),
-		Strand: b.Strand, Site: b.ID().Home(), Leeway: time.Duration(b.Placing.GetLeeway()) * time.Millisecond,
+		OwnRetention: b.ownRetention() || b.Independent, Series: cmp.Or(b.Series, b.ReadSeries), SeriesWasRead: b.ReadSeries != 0,
+		Unparked: dateIfAny(b.Unparked),
+		Strand:   b.Strand, Site: b.ID().Home(), Leeway: time.Duration(b.Placing.GetLeeway()) * time.Millisecond,
 		Omits: append(b.Omits(), b.ReadFilters...), OmitsUnknown: !b.Tracked && !b.Identified,
 		Lacks: b.Lacks, ReplacedSince: dateIfAny(b.Churn.ReplacedSince()),
 		SeriesRest: b.SeriesRest, Unidentified: b.awaitsIdentity(), Stream: len(b.NameHash) > 0, NamedDay: b.NamedDay, Filters: b.Filters,

@@ -58,7 +58,10 @@ func TestR17_APeriodsBackupKeepsItsPlaceWhileItIsBeingRedacted(t *testing.T) {
 	require.NoError(t, err)
 	first := w.backup(east, &Upload{Source: "db"}, refsOf(1, 2))
 	w.pass(2 * time.Hour)
-	w.backup(east, &Upload{Source: "db"}, refsOf(3))
+	second := w.backup(east, &Upload{Source: "db"}, refsOf(3))
+	for _, id := range []vault.BackupID{first, second} {
+		w.do(east, ToIdentify(id, &Identity{Identified: true, Series: 1}))
+	}
 	orders, _ := Orders(w.at(east), planner, "db")
 	require.Len(t, orders, 1)
 	require.Nil(t, orders[0].Lock, "the first's lock is over")

@@ -26,7 +26,7 @@ func (m *machine) announceUnidentified(b *Backup) {
 	}
 }
 
-func (b *Backup) awaitsIdentity() bool { return !b.Identified && b.Series != 0 && !b.Independent }
+func (b *Backup) awaitsIdentity() bool { return !b.Identified && !b.Independent }
 
 // Unidentified returns those of a source's committed backups that await their identity, oldest first.
 func Unidentified(r rsm.Reader, source string) (waiting []*Backup) {
@@ -74,7 +74,11 @@ func (m *machine) identify(id vault.BackupID, x *Identity) error {
 		return nil
 	}
 	formerSeries := b.Series
-	b.SetIdentity(x)
+	if formerSeries == 0 { // later backups were never compared with it, and must not come to be
+		b.ReadSeries, b.ReadFilters, b.Identified = x.Series, x.ReadFilters, true
+	} else {
+		b.SetIdentity(x)
+	}
 	if b.Series != formerSeries {
 		m.correctShrinkage(b)
 	}

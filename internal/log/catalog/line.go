@@ -126,6 +126,16 @@ func RecentLines(r rsm.Reader, source string, next *Backup, most int) (heads []*
 	return heads
 }
 
+// RecentUntracked returns a source's recent backups whose records do not say what they leave out, the newest first.
+// With next set, only those before that one count.
+func RecentUntracked(r rsm.Reader, source string, next *Backup) []*Backup {
+	limit := bytes.Repeat([]byte{0xff}, positionSize)
+	if next != nil {
+		limit = next.Position()
+	}
+	return slices.DeleteFunc(newestBefore(r, source, limit), func(b *Backup) bool { return b.Tracked || !b.standsInSeries() })
+}
+
 func (b *Backup) isRecent(r rsm.Reader) bool { return Since(r, Now(r), b.Made) <= policy.AlarmWindow }
 
 // rowsBefore returns the newest few of the backups that a source's rows name.

@@ -27,6 +27,7 @@ import (
 // These are ordinary changes, which wait for a copy's locks and holds to end.
 //
 // While both copies are listed, they are compared. Once the other has gone, the positions that its redaction logged stand for it.
+// Without those it cannot go first (witness.go).
 //
 // A history that has removed its own copy too has removed the whole backup. But once both copies are listed, an officer may
 // erase one to keep the other. Each site tells these apart by the order of its own log, and the copy goes only if both agree.
@@ -216,7 +217,7 @@ func (s *service) surplus(ctx context.Context, own, other *catalog.Backup) ([][]
 	if err != nil {
 		return nil, err
 	}
-	return s.pathsWhere(ctx, own, func(path string) (bool, error) {
+	paths, err := s.pathsWhere(ctx, own, func(path string) (bool, error) {
 		if err := kept.Tree.Seek(path); err != nil {
 			return false, err
 		}
@@ -226,6 +227,10 @@ func (s *service) surplus(ctx context.Context, own, other *catalog.Backup) ([][]
 		}
 		return err == nil && next.Path != path, err
 	})
+	if err == nil {
+		s.surpluses.note(own, other, len(paths) > 0)
+	}
+	return paths, err
 }
 
 // owed is surplus once the other copy has gone.

@@ -45,6 +45,10 @@ func (s *Service) relatives(
 ) (found []*relative, failure error) {
 	own := manifest.Origin()
 	heads := s.otherLines(source, line, own.Named != nil, next)
+	known := len(heads)
+	if own.Named != nil {
+		heads, failure = s.withHiddenLines(ctx, source, heads, next)
+	}
 	readings := make([]keys.Reading, len(heads))
 	for i, b := range heads {
 		if !b.Line().SameSeries(line) {
@@ -54,7 +58,7 @@ func (s *Service) relatives(
 	ctx, cancel := context.WithTimeout(ctx, comparePatience)
 	defer cancel()
 	for i, b := range heads {
-		r := &relative{Backup: b, covered: b.LeavesOutAll(line.Filters)}
+		r := &relative{Backup: b, covered: b.LeavesOutAll(line.Filters) && (i < known || line.Filters.Within(b.ReadFilters))}
 		if b.Line().SameSeries(line) {
 			found = append(found, r)
 			continue
@@ -93,6 +97,49 @@ func (s *Service) otherLines(source string, line policy.Line, hasPaths bool, nex
 		return append(heads, last)
 	}
 	return heads
+}
+
+// withHiddenLines adds the last backup of each job that has only records of 0.6.0. Those do not say what they leave out,
+// so the catalog takes a series of them for one line. Their manifests tell the jobs apart.
+func (s *Service) withHiddenLines(
+	ctx context.Context, source string, heads []*catalog.Backup, next *catalog.Backup,
+) (_ []*catalog.Backup, failure error) {
+	if len(heads) == 0 || s.Peers.Map().Level() < vault.GuardLevel {
+		return heads, nil
+	}
+	state, release := s.Log.Snapshot()
+	untracked := catalog.RecentUntracked(state, source, next)
+	release()
+	readings := make([]keys.Reading, len(untracked))
+	for i, b := range untracked {
+		if !b.Identified {
+			readings[i] = s.Keys.StartRead(b)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, comparePatience)
+	defer cancel()
+	var met []policy.Line
+	for _, head := range heads {
+		if head.HasLine() {
+			met = append(met, head.Line())
+		}
+	}
+	for i, b := range untracked {
+		if !b.Identified {
+			manifest, err := readings[i].Manifest(ctx)
+			if failure = cmp.Or(failure, unlessLost(b, err)); err != nil {
+				continue
+			}
+			b.ReadFilters = s.Keys.IdentifyStored(b, manifest).ReadFilters
+		}
+		line := policy.Line{Series: b.Series, SeriesRest: b.SeriesRest, Filters: b.ReadFilters}
+		isHead := slices.ContainsFunc(heads, func(head *catalog.Backup) bool { return head.ID() == b.ID() })
+		if !isHead && !slices.ContainsFunc(met, line.Same) && len(heads) < 2*mostRelatives {
+			heads = append(heads, b)
+		}
+		met = append(met, line)
+	}
+	return heads, failure
 }
 
 // unlessLost drops the error of a backup that is past reading for good.

@@ -151,7 +151,9 @@ type Backup struct {
 	// Absent from backups that were made below level 4.
 	Place *LinePlace `protobuf:"bytes,1100,opt,name=place,proto3" json:"place,omitempty"`
 	// It may be bad, although it raised no alarm (R30).
-	Doubtful      bool `protobuf:"varint,1101,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful bool `protobuf:"varint,1101,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// Level 4: the filters that its manifest names, if it has no line.
+	ReadFilters   []uint32 `protobuf:"fixed32,2600,rep,packed,name=read_filters,json=readFilters,proto3" json:"read_filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *Backup) GetDoubtful() bool {
 		return x.Doubtful
 	}
 	return false
+}
+
+func (x *Backup) GetReadFilters() []uint32 {
+	if x != nil {
+		return x.ReadFilters
+	}
+	return nil
 }
 
 // Line identifies a source's backups of the same paths and filters. Compare two with policy.Line.
@@ -1471,7 +1480,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
 	"monthNanos\x12\x15\n" +
-	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xe3\x06\n" +
+	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\x87\a\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1504,7 +1513,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x04line\x18\xe9\a \x01(\v2\x13.lockvault.api.LineR\x04line\x12$\n" +
 	"\rdelete_marker\x18\xea\a \x01(\bR\fdeleteMarker\x12/\n" +
 	"\x05place\x18\xcc\b \x01(\v2\x18.lockvault.api.LinePlaceR\x05place\x12\x1b\n" +
-	"\bdoubtful\x18\xcd\b \x01(\bR\bdoubtful\"Y\n" +
+	"\bdoubtful\x18\xcd\b \x01(\bR\bdoubtful\x12\"\n" +
+	"\fread_filters\x18\xa8\x14 \x03(\aR\vreadFilters\"Y\n" +
 	"\x04Line\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\aR\x06series\x12\x1f\n" +
 	"\vseries_rest\x18\x02 \x01(\fR\n" +

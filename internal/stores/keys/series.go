@@ -62,9 +62,13 @@ func (s *Service) identifyAt(level vault.Level, source string, manifest *api.Man
 // IdentifyStored is Identify for a backup that was recorded below level 4. It leaves the strand, so that no backup
 // which policies kept by its time of day expires by an upgrade.
 func (s *Service) IdentifyStored(b *catalog.Backup, manifest *api.Manifest) *catalog.Identity {
-	x := s.identity(b.Source, manifest, time.UnixMilli(b.Created), b.Series, b.Strand)
+	created, series := time.UnixMilli(b.Created), b.Series
+	if series == 0 { // its strand's tag takes no number for a time of day unless that is sure
+		series = s.seriesTag(b.Source, policy.StrandName(manifest.Paths, created, startOf(manifest)))
+	}
+	x := s.identity(b.Source, manifest, created, series, b.Strand)
 	if !b.Tracked {
-		x.ReadFilters = s.Filters(b.Source, manifest, time.UnixMilli(b.Created))
+		x.ReadFilters = s.Filters(b.Source, manifest, created)
 	}
 	return x
 }

@@ -48,6 +48,11 @@ func (s *Service) Drive(ctx context.Context, id vault.BackupID, in *catalog.Inte
 				refusal = catalog.Check(r, progress.Backup, in)
 			}
 		})
+		if refusal == nil && progress.Step == catalog.StepIntend {
+			if refusal, err = s.checkCopy(ctx, progress.Backup, in); err != nil {
+				return nil, err
+			}
+		}
 		switch {
 		case in.Lock != nil && progress.Backup.GetLock().GetUntil() >= in.Lock.Until:
 			return nil, nil

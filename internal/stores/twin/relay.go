@@ -78,6 +78,7 @@ func twinFailed(err error) error { return fmt.Errorf("the other site does not an
 
 func (s *Service) serveRelay(ctx context.Context, _ *vault.Identity, commands *catalog.Command) (*catalog.Results, error) {
 	s.cancelBrokenCopies(ctx, commands.GetBatch().GetCommands())
+	s.cancelNeededRemovals(ctx, commands.GetBatch().GetCommands())
 	raw, err := s.ProposeRelayed(ctx, commands)
 	if err != nil {
 		return nil, err

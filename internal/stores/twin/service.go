@@ -115,10 +115,11 @@ type Config struct {
 
 // Service is one node's driver of its cell's catalog.
 type Service struct {
-	config Config
-	site   vault.Site
-	cell   vault.CellID
-	began  time.Time
+	copyGuard atomic.Pointer[CopyGuard]
+	config    Config
+	site      vault.Site
+	cell      vault.CellID
+	began     time.Time
 
 	relays      *batch.Batcher[*catalog.Command, *catalog.Result]
 	decisions   *batch.Batcher[*catalog.Command, *catalog.Result]

@@ -3,6 +3,7 @@ package histories_test
 import (
 	"io/fs"
 	"os"
+	"slices"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -172,7 +172,13 @@ func TestF221_AHeldCopyLosesAFileThoughTheOtherCopyGoesFirst(t *testing.T) {
 	}
 }
 
-func TestKnownBug_F221_AHeldCopyKeepsAFileThatWasRedactedBelowLevel4(t *testing.T) {
+func TestF221_ACopyFromBelowLevel4StaysUntilTheHeldOneHasLostItsFiles(t *testing.T) {
+	for name, upgraded := range map[string]bool{"at level 3": false, "after the upgrade": true} {
+		t.Run(name, func(t *testing.T) { outliveUntracedCopy(t, upgraded) })
+	}
+}
+
+func outliveUntracedCopy(t *testing.T, upgraded bool) {
 	atLevel3 := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel) }
 	nodetest.WithSteeredMap(t, 1, atLevel3, func(t *testing.T, s *nodetest.Steered) {
 		ctx, top := t.Context(), t.TempDir()
@@ -188,21 +194,90 @@ func TestKnownBug_F221_AHeldCopyKeepsAFileThatWasRedactedBelowLevel4(t *testing.
 			_, _, err := s.Client("").Redact(ctx, saved.ID, []string{"ann"})
 			require.NoError(t, err)
 		})
-		time.Sleep(time.Minute)
-		for _, b := range nodetest.Collect(t, s.Client("").List(ctx, "ward")) {
-			if b.ID != held {
-				_, err = s.Client("").Erase(ctx, b.ID)
-				require.NoError(t, err)
-			}
+		if upgraded {
+			_, err = s.Client("").FinishUpgrade(ctx)
+			require.NoError(t, err)
 		}
+		time.Sleep(time.Minute)
+		both := nodetest.Collect(t, s.Client("").List(ctx, "ward"))
+		require.Len(t, both, 2)
+		other := both[slices.IndexFunc(both, func(b *client.Listing) bool { return b.ID != held })].ID
+		_, err = s.Client("").Erase(ctx, other)
+		require.ErrorIs(t, err, client.Locked)
+		require.ErrorContains(t, err, held.String())
+
 		_, err = s.Client("").Release(ctx, held, "court", "settled")
 		require.NoError(t, err)
 		time.Sleep(3 * time.Minute)
+		_, err = s.Client("").Erase(ctx, other)
+		require.NoError(t, err)
 		listed, dest := nodetest.Collect(t, s.Client("").List(ctx, "ward")), t.TempDir()
 		require.Len(t, listed, 1)
 		_, err = s.Client("").Restore(ctx, listed[0].ID, dest, client.RestoreOptions{})
 		require.NoError(t, err)
 		_, err = fs.Stat(os.DirFS(dest), "ann")
-		knowntest.Expect(t, err != nil, "a copy loses the files that another history redacted")
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	})
+}
+
+func TestF221_ACopyFromBelowLevel4DoesNotExpireBeforeTheHeldOneHasLostItsFiles(t *testing.T) {
+	atLevel3 := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel) }
+	nodetest.WithSteeredMap(t, 1, atLevel3, func(t *testing.T, s *nodetest.Steered) {
+		ctx, top := t.Context(), t.TempDir()
+		require.NoError(t, os.CopyFS(top, fstest.MapFS{"ann": {}, "chart": {}, "rota": {}}))
+		saved, err := s.Client("east").Backup(ctx, client.Paths(top), client.BackupOptions{Source: "ward", Keep: client.Span{Duration: 15 * time.Minute}})
+		require.NoError(t, err)
+		var held client.BackupID
+		partHistories(s, func() {
+			held = redactChart(s, saved.ID)
+			_, err := s.Client("").Hold(ctx, held, "court", "an order")
+			require.NoError(t, err)
+		}, func() {
+			_, _, err := s.Client("").Redact(ctx, saved.ID, []string{"ann"})
+			require.NoError(t, err)
+		})
+		left := func() int { return len(nodetest.Collect(t, s.Client("").List(ctx, "ward"))) }
+		time.Sleep(20 * time.Minute)
+		require.Equal(t, 2, left())
+		_, err = s.Client("").Release(ctx, held, "court", "settled")
+		require.NoError(t, err)
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, left())
+	})
+}
+
+func TestF221_ACopyFromBelowLevel4StaysWhileOnlyTheTwinListsTheHeldOne(t *testing.T) {
+	atLevel3 := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel) }
+	nodetest.WithSteeredMap(t, 1, atLevel3, func(t *testing.T, s *nodetest.Steered) {
+		ctx, top, west := t.Context(), t.TempDir(), s.Site(1)
+		require.NoError(t, os.CopyFS(top, fstest.MapFS{"ann": {}, "chart": {}, "rota": {}}))
+		saved, err := s.Client("east").Backup(ctx, client.Paths(top), client.BackupOptions{Source: "ward"})
+		require.NoError(t, err)
+		old := s.CopyDisks(s.Machines)
+		held := redactChart(s, saved.ID)
+		_, err = s.Client("").Hold(ctx, held, "court", "an order")
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		later := s.CopyDisks(west)
+		s.PutBack(s.Machines, old)
+		s.Boot(s.Machines)
+		s.Healthy()
+		other, _, err := s.Client("").Redact(ctx, saved.ID, []string{"ann"})
+		require.NoError(t, err)
+
+		s.Steer(func(call *nodetest.HeldCall) error {
+			if call.Method == "rebuild.summaries" && call.FromSite(nodetest.East) {
+				return vault.Errorf(vault.Unavailable, "refused by the test")
+			}
+			return call.Send()
+		})
+		s.PutBack(west, later)
+		s.Boot(west)
+		time.Sleep(time.Minute)
+		require.Len(t, nodetest.Collect(t, s.Client("east").List(ctx, "ward")), 1)
+		_, err = s.Client("east").Erase(ctx, other.ID)
+		require.Error(t, err)
+		_, err = s.Client("east").Describe(ctx, other.ID)
+		require.NoError(t, err)
 	})
 }

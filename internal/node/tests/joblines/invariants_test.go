@@ -130,11 +130,8 @@ func (p *player) checkAlarm(s *source, b *backup) {
 	if before == nil || !isFarAbove(b.replacedSinceEdit, len(before.files), before.baseline) {
 		return
 	}
-	// A record that does not say what it leaves out has no line of its own.
-	if before.level >= filtersLevel || !slices.ContainsFunc(s.backups[before.number+1:b.number], (*backup).replacedMuch) {
-		p.expect(s, editHidesNone, s.isNoticed(before, b), "%s replaced %d of the %d files of %s, at a baseline of at most %.1f%%",
-			b, b.replacedSinceEdit, len(before.files), before, 100*before.baseline)
-	}
+	p.expect(s, editHidesNone, s.isNoticed(before, b), "%s replaced %d of the %d files of %s, at a baseline of at most %.1f%%",
+		b, b.replacedSinceEdit, len(before.files), before, 100*before.baseline)
 }
 
 // isNoticed reports whether a backup after one, up to another, is marked for what it has replaced.
