@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -85,10 +86,18 @@ func (c *Client) revokeAlone(ctx context.Context, first vault.Site, match string
 	sites, other := c.cluster.Map().Sites, first.Other()
 	if c.anywhere(0).Reaches(other) && len(c.inReach(ctx, other)) > 0 {
 		if _, err := revokeAt(other); err == nil {
-			return list, vault.Errorf(OneSite, "the sites are cut apart, and each has taken the revocation by itself")
+			return list, vault.Errorf(OneSite, "the sites are cut apart, and each has taken the revocation by itself%s", keysLeft(list))
 		}
 	}
-	return list, vault.Errorf(OneSite, "the revocation is in force at %s, and %s gets it when it is back", sites[first].Name, sites[other].Name)
+	return list, vault.Errorf(OneSite, "the revocation is in force at %s, and %s gets it when it is back%s", sites[first].Name, sites[other].Name, keysLeft(list))
+}
+
+// keysLeft ends the message of a revocation at one site. Only both together can end an S3 key.
+func keysLeft(revoked *api.CredentialList) string {
+	if !slices.ContainsFunc(revoked.Credentials, func(r *api.Credential) bool { return vault.Roles(r.Roles)&vault.RoleAdmin != 0 }) {
+		return ""
+	}
+	return "; any S3 keys that it has issued go on working, so revoke it again once both sites are up, and until then stop the S3 endpoints if that matters"
 }
 
 // Resume lets a suspended credential work again. It takes the name or the serial that Revoke was given, and needs RoleAdmin and both sites.

@@ -203,7 +203,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 	result := &BackupResult{ID: made.ID, Counts: made.Counts, NewBytes: made.NewBytes, SentBytes: made.SentBytes, Retries: made.Retries}
 	result.KeepUntil, result.LockedUntil = dateOf(made.Listing.GetKeepUntil()), dateOf(made.Listing.GetLockedUntil())
 	result.Unusual, result.Doubtful = made.Listing.GetChurn().GetUnusual(), made.Listing.GetDoubtful()
-	result.ShrunkFrom, result.ReadBytes = made.Listing.GetShrunkFrom(), made.ReadBytes
+	result.ShrunkFrom, result.ReadBytes = c.shrunkFrom(ctx, made.Listing), made.ReadBytes
 	if made.Listing.GetParked() {
 		result.Parked = true
 		return result, c.errParked(result)

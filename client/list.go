@@ -59,6 +59,8 @@ type Listing struct {
 	Series uint32
 	// omits has a tag for each thing that it is known to leave out of those paths.
 	omits policy.Omissions
+	// readFilters are the filters of one that has no line, once the nodes have read them from its manifest.
+	readFilters policy.Omissions
 	// Independent means that no backup of another name takes its place: it was saved once, or is an S3 object.
 	Independent bool
 	// JobUnknown means that some job may have made it, although Job is empty. Records say so only after "upgrade finish".
@@ -120,7 +122,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		Churn: churnOf(b.Churn), Unusual: b.Churn.GetUnusual(), Alarmed: dateOf(b.Churn.GetAlarmed()), replacedSince: dateOf(b.Churn.ReplacedSince()),
 		Independent: b.Independent || api.IsBucket(b.Source),
 		Parked:      b.Parked, AwaitsOfficer: b.AwaitsOfficer, Unparked: dateOf(b.Unparked), Clashes: b.Clashes,
-		Job: b.Job, Doubtful: b.Doubtful, DeleteMarker: b.DeleteMarker, line: b.Line, place: b.Place,
+		Job: b.Job, Doubtful: b.Doubtful, DeleteMarker: b.DeleteMarker, line: b.Line, place: b.Place, readFilters: b.ReadFilters,
 	}
 	l.JobUnknown = l.Job == "" && !l.Independent && len(b.Line.GetSeriesRest()) == 0
 	// A node of 0.7.0 lists no line. Its omissions also have the unread folders, so at worst they show a job too many.

@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 	"time"
+
+	"github.com/lockvault/lockvault/internal/formats/policy"
 )
 
 // rivals returns the lines that a user may mean in place of one, the newest first. Those are the other running lines,
@@ -31,16 +33,27 @@ func (ls *Lines) isJob(line *Line, now time.Time) bool {
 	})
 }
 
-// mayOutlive reports whether a line that seems replaced may be a full job which has yet to run again. That is so if it has
-// run in turn with another job of the same paths: an edit of the quick job looks just like an edit of the full one.
+// mayOutlive reports whether a line that seems replaced may be a full job which has yet to run again. Unless names tell,
+// a new or edited quick job looks just like an edit of the full one. That matters only if own lacks something of it.
 func (ls *Lines) mayOutlive(line, own *Line) bool {
 	namesTell := line.Job != "" && own.Job != "" && (line.Job != own.Job || !line.resumed)
-	if namesTell || line.Previous.IsZero() || !line.Last.SameSeries(own.Last) || own.Last.hasAllOf(line.Last) {
+	isOneOff := line.Previous.IsZero() && !own.beganAfter(line)
+	if namesTell || isOneOff || line.Last.Independent || own.Last.Independent {
 		return false
 	}
-	return slices.ContainsFunc(ls.bySeries[line.Last.lineSeries()], func(other *Line) bool {
-		return other != line && !other.Previous.IsZero() && !other.beganAfter(line) && !line.beganAfter(other)
-	})
+	overlap, _ := own.overlap(line.Last)
+	return (overlap || own.Overlaps(line)) && !own.Last.covers(line.Last)
+}
+
+// covers reports whether a backup is known to name all the paths of another, and has no filter which that one lacks.
+func (l *Listing) covers(other *Listing) bool {
+	namesAll := l.SameSeries(other) ||
+		l.Details != nil && other.Details != nil && !slices.ContainsFunc(other.Details.Paths, func(path string) bool { return !l.Details.takesIn(path) })
+	return namesAll && l.filters().Within(other.filters())
+}
+
+func (l *Listing) filters() policy.Omissions {
+	return slices.Concat(l.line.GetFilters(), l.readFilters)
 }
 
 // fullest returns the line that leaves out least among one and its rivals of the same paths. It returns nil if each of them

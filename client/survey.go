@@ -78,16 +78,50 @@ func (s *survey) read(ctx context.Context, newest *Listing) (err error) {
 // nameOlderJobs reads the jobs' names from the labels of records below level 4, where the choice may rest on them.
 // The series of such a stream does not yet depend on its job.
 func (s *survey) nameOlderJobs(ctx context.Context) {
-	older := slices.DeleteFunc(slices.Clone(s.backups), func(l *Listing) bool {
-		isIdentified := l.Job != "" || len(l.line.GetSeriesRest()) > 0
-		return isIdentified || l.Independent || s.options.Job == "" && l.Files > 1
-	})
+	older := slices.DeleteFunc(slices.Clone(s.backups), func(l *Listing) bool { return !l.JobUnknown || s.options.Job == "" && l.Files > 1 })
 	s.c.addDetails(ctx, older)
 	for _, l := range older {
 		if l.Details != nil && l.Details.isStream() {
 			l.streamJob = l.Job
 		}
 	}
+	correctShrinkage(s.backups)
+}
+
+// correctShrinkage is for dumps that were marked as shrunk from another job's of the same name. Each is held against its own job's.
+func correctShrinkage(backups []*Listing) {
+	for i, l := range backups {
+		isBaseOfAnother := func(b *Listing) bool {
+			return b.Series == l.Series && b.Details != nil && b.streamJob != l.streamJob && b.LogicalBytes == l.ShrunkFrom
+		}
+		if l.ShrunkFrom == 0 || l.Details == nil || !slices.ContainsFunc(backups[:i], isBaseOfAnother) {
+			continue
+		}
+		l.ShrunkFrom = 0
+		for _, b := range slices.Backward(backups[:i]) {
+			if b.SameSeries(l) && b.ShrunkFrom == 0 {
+				if l.LogicalBytes < (b.LogicalBytes+1)/2 && l.Created.Sub(b.Created) <= policy.ShrinkWindow {
+					l.ShrunkFrom = b.LogicalBytes
+				}
+				break
+			}
+		}
+	}
+}
+
+// shrunkFrom returns a new backup's mark, corrected if the nodes could not yet tell its job from others of the same name.
+func (c *Client) shrunkFrom(ctx context.Context, saved *api.Backup) uint64 {
+	l, err := listingOf(saved)
+	if err != nil || l.ShrunkFrom == 0 || !l.JobUnknown || l.Files != 1 || l.Parked {
+		return saved.GetShrunkFrom()
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	s := &survey{c: c}
+	if s.read(ctx, l) != nil {
+		return saved.ShrunkFrom
+	}
+	return s.chosen.ShrunkFrom
 }
 
 // describeLines adds details to the last backups of the recent lines, if there are several.
@@ -287,7 +321,21 @@ func (s *survey) checkOneJob(ctx context.Context, alarms alarms) error {
 			return s.errJobs(rival, alarms)
 		}
 	}
-	return nil
+	return s.checkToldApart()
+}
+
+// checkToldApart fails if the chosen line may hold several jobs' dumps of one name, since their labels could not be read.
+func (s *survey) checkToldApart() error {
+	recent := slices.DeleteFunc(slices.Clone(s.backups), func(l *Listing) bool {
+		return !l.SameLine(s.chosen) || s.chosen.Created.Sub(l.Created) > RunningWindow || l.Damaged && l.ID != s.chosen.ID
+	})
+	isUntold := func(l *Listing) bool { return l.JobUnknown && l.Files == 1 && l.Details == nil }
+	if len(recent) < 2 || !slices.ContainsFunc(recent, isUntold) {
+		return nil
+	}
+	slices.Reverse(recent)
+	return vault.Errorf(Invalid, `source %q may have several jobs that save one name, so give one of these IDs: %s; the jobs of backups `+
+		`from before "upgrade finish" are in their labels, which only a credential that may restore can read`, s.chosen.Source, DescribeAll(recent))
 }
 
 // errJobs names the chosen line, a rival, and the other current lines that the options may take in.

@@ -33,7 +33,11 @@ func (a *app) jobCommand() *cobra.Command {
 		func(ctx context.Context, c *client.Client, args []string) error {
 			return a.jobsAfter(ctx, c, c.RemoveJob(ctx, args[0]))
 		})
-	add("retire BACKUP", "Have the report no longer expect a job from cron, given its newest backup", "retire 5f3a9c01", 1, a.retireJob)
+	var of *choice
+	of = sourceFlag(add("retire BACKUP", "Have the report no longer expect a job from cron, given its newest backup", "retire 5f3a9c01", 1,
+		func(ctx context.Context, c *client.Client, args []string) error {
+			return a.retireJob(ctx, c, args[0], *of)
+		}))
 	add("list", "List the jobs", "list", 0, a.listJobs)
 	add("run SOURCE", "Have a machine, or all that match a pattern, run their jobs now", "run 'db-*'", 1, a.runJobs)
 	add("status", "Show what each machine's agent last said", "status --source 'laptop-*'", 0,
@@ -76,8 +80,9 @@ func (a *app) noteOldAgents(ctx context.Context, c *client.Client, job *client.J
 	}
 }
 
-func (a *app) retireJob(ctx context.Context, c *client.Client, args []string) error {
-	id, err := c.Resolve(ctx, args[0], "")
+func (a *app) retireJob(ctx context.Context, c *client.Client, backup string, of choice) error {
+	of.OneJob = true
+	_, id, err := a.chosenBackup(ctx, backup, of)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func TestZ7_LatestOfTwoJobsNamesBoth(t *testing.T) {
 
 	for _, args := range [][]string{
 		{"hold", "latest", "--name", "n", "--reason", "r"}, {"lock", "latest", "--for", "1d"}, {"erase", "latest", "--yes"},
-		{"redact", "latest", "--path", "dump.sql", "--yes"}, {"ls", "last-normal"},
+		{"redact", "latest", "--path", "dump.sql", "--yes"}, {"ls", "last-normal"}, {"job", "retire", "latest"},
 	} {
 		refusal := c.Fails(2, of(args...)...)
 		require.Contains(t, refusal, files, args)

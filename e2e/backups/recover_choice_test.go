@@ -121,13 +121,16 @@ func TestF347_ARecoveryOfAQuickBackupNamesTheFullOne(t *testing.T) {
 		return result.Stderr
 	}
 	full := c.Backup(live, "ward", "--exclude", "core").ID
-	c.Backup(live, "ward", "--exclude", "scans")
-	require.Contains(t, recovered(), full)
-	require.Contains(t, recovered("--rehearse"), full)
-	require.Contains(t, recovered("--last-normal"), full)
+	quick := c.Backup(live, "ward", "--exclude", "scans").ID
+	for _, flags := range [][]string{nil, {"--rehearse"}, {"--last-normal"}} {
+		result := c.Run(append([]string{"recover", writePlan(t, "{sources: ward, to: %s}", t.TempDir())}, flags...)...)
+		require.Equal(t, 2, result.Code, result.Stderr)
+		require.Contains(t, result.Stderr, full)
+		require.Contains(t, recovered(append(flags, "--job", quick)...), full)
+	}
 
 	out := folders(t, "in-the-way")
-	plan := writePlan(t, "{sources: ward, to: %s}", out)
+	plan := writePlan(t, "{sources: ward, job: '%s', to: %s}", quick, out)
 	require.Equal(t, 1, c.Run("recover", plan).Code)
 	require.NoError(t, os.RemoveAll(out))
 	require.Contains(t, c.Run("recover", plan).Stderr, full, "a repeat has the notes too")

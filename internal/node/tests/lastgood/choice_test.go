@@ -11,7 +11,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -70,9 +69,8 @@ func TestAnOfficerWhoCannotChooseByANameOrAPathIsOfferedIDs(t *testing.T) {
 	})
 }
 
-func TestKnownBug_Z7a_BeforeTheUpgradeAnOfficerTakesTwoDumpsOfOneNameForOneJob(t *testing.T) {
+func TestZ7a_AnOfficerIsAskedForAnIDUntilDumpsHaveTheirJobs(t *testing.T) {
 	t.Parallel()
-	var failure error
 	atLevel3 := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel) }
 	nodetest.WithSteeredMap(t, 1, atLevel3, func(t *testing.T, s *nodetest.Steered) {
 		o := nodetest.Office{T: t, Client: s.Client(""), Cluster: s.Cluster, Ctx: t.Context()}
@@ -80,8 +78,44 @@ func TestKnownBug_Z7a_BeforeTheUpgradeAnOfficerTakesTwoDumpsOfOneNameForOneJob(t
 			_, err := o.Backup(o.Ctx, client.Stream("dump.sql", strings.NewReader(job)), client.BackupOptions{Source: "db", Job: job})
 			require.NoError(t, err)
 		}
+		for range 2 {
+			_, err := o.Backup(o.Ctx, nodetest.Text("rows"), client.BackupOptions{Source: "single"})
+			require.NoError(t, err)
+		}
 		officer := o.As(vault.Identity{Name: "olga", Roles: vault.RoleCompliance})
-		_, failure = officer.Newest(o.Ctx, client.NewestOptions{Source: "db", OneJob: true})
+		choose := func(as *client.Client, source string) error {
+			_, err := as.Newest(o.Ctx, client.NewestOptions{Source: source, OneJob: true})
+			return err
+		}
+		require.ErrorIs(t, choose(officer.Client, "db"), client.Invalid)
+		require.ErrorIs(t, choose(officer.Client, "single"), client.Invalid)
+		require.NoError(t, choose(o.Client, "single"))
+
+		_, err := o.FinishUpgrade(o.Ctx)
+		require.NoError(t, err)
+		time.Sleep(time.Minute) // for the stored records to get their jobs
+		require.ErrorAs(t, choose(officer.Client, "db"), new(*client.JobsError))
+		require.NoError(t, choose(officer.Client, "single"))
 	})
-	knowntest.Expect(t, errors.Is(failure, client.Invalid), "no command that holds, locks or erases picks one of two jobs")
+}
+
+func TestASmallerDumpHasNotShrunkFromAnotherJobsThatAwaitsItsName(t *testing.T) {
+	t.Parallel()
+	atLevel3 := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.GuardLevel) }
+	nodetest.WithSteeredMap(t, 1, atLevel3, func(t *testing.T, s *nodetest.Steered) {
+		c := s.Client("east")
+		dump := func(job string, size int) *client.BackupResult {
+			saved, err := c.Backup(t.Context(), client.Stream("dump.sql", strings.NewReader(strings.Repeat("x", size))), client.BackupOptions{Source: "db", Job: job})
+			require.NoError(t, err)
+			return saved
+		}
+		dump("payroll", 1000)
+		dump("orders", 9000)
+		whole := dump("payroll", 1000)
+		require.Zero(t, whole.ShrunkFrom)
+		require.EqualValues(t, 1000, dump("payroll", 400).ShrunkFrom)
+		normal, err := c.Newest(t.Context(), client.NewestOptions{Source: "db", Job: "payroll", Normal: true})
+		require.NoError(t, err)
+		require.Equal(t, whole.ID, normal.ID)
+	})
 }

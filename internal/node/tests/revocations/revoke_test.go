@@ -1,6 +1,7 @@
 package revocations_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,7 @@ func TestR26_APersonWhoIsRevokedAtOneSiteIsOnlySuspended(t *testing.T) {
 		for _, name := range []string{"carol", "dave"} {
 			_, err := admin.Revoke(c.Ctx, name)
 			require.ErrorIs(t, err, client.OneSite)
+			require.Equal(t, name == "dave", strings.Contains(err.Error(), "S3 keys"), "only an administrator can have issued any")
 			require.Equal(t, "suspended", stateOf(c, name))
 		}
 		require.ErrorIs(t, c.ListAs(carol[nodetest.West]), client.Denied)
