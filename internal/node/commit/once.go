@@ -43,7 +43,7 @@ func (c *Committer) judgeOnce(ctx context.Context, from *vault.Identity, u *cata
 			return vault.NoEffect(err)
 		}
 		if u.Lock != nil {
-			if err := c.Quotas.AdmitLock(ctx, verdict.same); err != nil {
+			if err := c.Quotas.AdmitLock(ctx, verdict.same, catalog.NewPeriod(c.Twin.OwnDate(), u.Lock)); err != nil {
 				return vault.NoEffect(err)
 			}
 		}

@@ -74,7 +74,7 @@ func (s *Service) complete(ctx context.Context, from *vault.Identity, request *a
 		if err := s.Twin.CheckLockOf(from, change.Lock); err != nil {
 			return err
 		}
-		return s.AdmitLock(ctx, b)
+		return s.AdmitLock(ctx, b, catalog.NewPeriod(s.Twin.OwnDate(), change.Lock))
 	case api.ObjectChange_TAG:
 		sealed, err := s.sealTags(ctx, b, request.Tags)
 		in.Amendment = &catalog.ObjectState{SealedTags: sealed}

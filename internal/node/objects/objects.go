@@ -47,7 +47,7 @@ type Config struct {
 	Keys    *keys.Service
 	Buckets *buckets.Reader
 	// AdmitLock fails as Full if a bucket may lock no more of its objects.
-	AdmitLock func(context.Context, *catalog.Backup) error
+	AdmitLock func(ctx context.Context, b *catalog.Backup, asked *catalog.Period) error
 	// ConfirmWhole returns once both sites have said that they can read a committed backup (R19).
 	ConfirmWhole func(context.Context, vault.BackupID) error
 	// Compared reports whether the cell has caught up with its twin.

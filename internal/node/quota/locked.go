@@ -56,9 +56,9 @@ func (s *Service) chargeWithin(ctx context.Context, b Backup, charge func(limit 
 	return charged, s.asLockRefusal(b.Source, limit, err)
 }
 
-// AdmitLock fails as Full if a source may not put a first lock on a backup that it has saved already.
-func (s *Service) AdmitLock(ctx context.Context, b *catalog.Backup) error {
-	if b.Lock != nil || s.config.Limits.Of(b.Source) != 0 {
+// AdmitLock fails as Full if a source may not lock a backup that it has saved already, or lock it for longer than before.
+func (s *Service) AdmitLock(ctx context.Context, b *catalog.Backup, asked *catalog.Period) error {
+	if b.Lock != nil && asked.GetLength() <= b.Lock.Length || s.config.Limits.Of(b.Source) != 0 {
 		return nil
 	}
 	limit := s.lockLimit(ctx)

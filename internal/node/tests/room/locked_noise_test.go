@@ -28,6 +28,13 @@ func TestY3_OneMachineCannotLockAwayTheLastOfTheSpace(t *testing.T) {
 					_, err := o.As(nodetest.MachineNamed(source)).Backup(ctx, nodetest.Noise(seed, bytes), options)
 					return err
 				}
+				saveOnce := func(name string, lock client.Span) error {
+					options := client.BackupOptions{Source: "greedy", Once: true, Lock: lock}
+					_, err := o.As(nodetest.MachineNamed("greedy")).Backup(ctx, client.Stream(name, strings.NewReader("bytes")), options)
+					return err
+				}
+				anHour := client.Span{Duration: time.Hour}
+				require.NoError(t, saveOnce("short", anHour))
 				sevenYears, locked := client.Span{Years: 7}, 0
 				var err error
 				for ; err == nil; locked += sizes.backup {
@@ -44,13 +51,10 @@ func TestY3_OneMachineCannotLockAwayTheLastOfTheSpace(t *testing.T) {
 				time.Sleep(time.Minute) // until then, a node whose own disk has not grown goes by older figures
 				require.NoError(t, backUp("greedy", 100<<10, client.Span{}))
 				require.ErrorIs(t, backUp("greedy", 100<<10, sevenYears), client.Full)
-				saveOnce := func(lock client.Span) error {
-					options := client.BackupOptions{Source: "greedy", Once: true, Lock: lock}
-					_, err := o.As(nodetest.MachineNamed("greedy")).Backup(ctx, client.Stream("name", strings.NewReader("bytes")), options)
-					return err
-				}
-				require.NoError(t, saveOnce(client.Span{}))
-				require.ErrorIs(t, saveOnce(sevenYears), client.Full, "a repeat adds no lock either")
+				require.NoError(t, saveOnce("name", client.Span{}))
+				require.ErrorIs(t, saveOnce("name", sevenYears), client.Full, "a repeat adds no lock either")
+				require.ErrorIs(t, saveOnce("short", sevenYears), client.Full, "nor does it lengthen one")
+				require.NoError(t, saveOnce("short", anHour))
 				require.NoError(t, o.SetQuota(ctx, client.Quota{Sources: "greedy", Bytes: 1 << 30}))
 				require.NoError(t, backUp("greedy", 100<<10, sevenYears))
 			})
