@@ -23,7 +23,10 @@ The first rule was: two backups, the last within 65 days, and no overlapping lin
 | A job beside a dump was edited yesterday | The old line has stopped, and the new one has one backup, so `recover` takes the dump. | A line that carries on from another counts at once. |
 | A full job and a quick one run in turn, and the quick one is edited | The new line replaces both until the full job runs again. | The full line stays a rival of any line that leaves out more. |
 
-One case stays a note: a new quick job without a name looks like an added exclude until the full job has run again. Refusing there would refuse every recovery for 65 days after any added exclude.
+A new quick job without a name looks like an added exclude until the full job has run again. That was first only a note, since refusing there refuses each recovery for 65 days after any added exclude. But the note came with exit 0 and fewer files.
+So a line now stays a rival of any later one that overlaps it and is not known to save all that it did, unless names tell. That replaced the rule for jobs that had run in turn. A single full backup between another job's runs is still no rival.
+Ending the doubt once the full job has missed two of its intervals was weighed. It would give the quick backup in silence just when the full job has been failing.
+A job that was upgraded from 0.6.0 would have looked edited if it had any exclude, so listings carry the excludes that the nodes have read from those manifests.
 
 ## Options that were not taken
 

@@ -16,7 +16,7 @@ Those manifests lack `--one-file-system` and `--exclude-caches`. They count as h
 
 `exclude-added-to-a-job-of-0.6.0.jsonl` is the test, and the property test no longer excuses such records.
 
-**What is left.** A record of 0.5.0 or earlier has no series, and any later backup of its source can take its place as the newest ([F330a](bugs/F330a-backups-without-a-series.md)).
+A record of 0.5.0 or earlier has no series either, and gets one in the same pass ([F330a](bugs/F330a-backups-without-a-series.md)).
 
 ## Another command or disk under the same name
 

@@ -35,7 +35,7 @@ A tester (a model) upgraded real clusters of 0.7.0, and found three faults in th
 
 - A dump that came just after `upgrade finish` began the new series with no predecessor, so one that was cut off passed unmarked. It now joins the stored series, and moves with it. Refusing it meanwhile would have let one unreadable key stop a job.
 - A site on old disks had the stored dumps unidentified and the adopted ones identified, and locked the first of those too. A stream now gets no lock by its series while an earlier one is in the other state.
-- The smaller of two dumps kept its false mark of having shrunk. That mark is now worked out again within its own job.
+- The smaller of two dumps kept its false mark of having shrunk. That mark is now worked out again within its own job. Until then the client does the same from the labels, for what `backup` prints and for `last-normal`, which otherwise passed over each of the smaller job's dumps.
 
 ## What is left
 

@@ -45,13 +45,15 @@ All four were fixed before the release, and have a history in `testdata`.
 
 The four invariants alone allowed the first, since a line's first backup has no threshold of its own. So the test also demands that an edit hides no attack which the job would have marked without it.
 
+The test at first excused one case: after records of 0.6.0, a job's first backup could miss an attack that another job had saved without an alarm. Such records were one line for each series, so the job's own last backup was no donor.
+They are now told apart by the excludes in their manifests when donors are sought, and the excuse is gone.
+
 ## Where an invariant is read more narrowly than its words
 
 | Invariant | Reading | Why |
 | --- | --- | --- |
 | 1 | It holds while the line's last backup is kept. | A fuller job can make that one expire, and the next is then compared with an earlier one. |
 | 2 | A line's first backup needs no mark if another job has marked that attack. | The alarm counts for the whole source. |
-| 2 | The first backup after a record of 0.6.0 may miss an attack that another job has saved without an alarm. | Such records have one line for each series, so the job's own last backup may be no donor. |
 | 2 | A larger line's further files start at 20%, and its second backup may go by that if it comes late. | Nothing is known of them. The model first lacked this, and called two such attacks missed. |
 | 4 | A line is not running once its named job has run it for one stretch and gone back to another. | That is an edit which was taken back, and there is no second job to choose. |
 | 4 | If the only running line has no whole backup up to the cut, an earlier line's may stand for it. | Its donor is then the last good backup. |

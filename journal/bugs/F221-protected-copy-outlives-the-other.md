@@ -1,6 +1,6 @@
 # F221: A protected copy keeps a file if the other history's copy goes first
 
-Fixed, for redactions that are made at format level 4.
+Fixed in 0.8.0.
 
 **Found by** the developer of [F122a](F122a-other-historys-copy-has-gone.md)'s fix (a model).
 
@@ -17,6 +17,8 @@ The other design was to log the owed paths under the held copy's key when the hi
 
 **Cost.** A few bytes in each redaction's tombstone. A redaction now reads the entries below a removed folder, to count them.
 
-**What is left.** A redaction from before level 4 has no runs, and neither has one that removes over 8,000 separate stretches of a tree. Those leave the warning, as before. This is no limit: once the histories have met, removing the other copy could be refused while a protected one still has its files. That rule belongs in the two-site removal and in expiry, and has not been built.
+**Without runs.** A redaction from before level 4 has none, and neither has one that removes over 8,000 separate stretches of a tree. Such a copy is neither erased nor expired while another history's copy still has files that it lacks (`cases/witness.go`). That keeps no file for longer, since it is itself redacted down to what the other has.
+The two are found by their original's date and order, which every copy keeps. The log cannot judge this, since it reads no trees, so the home compares them before it logs the removal. The twin does the same, and cancels the removal: a site that returns lists both up to two minutes before the running one does.
+A first version asked the twin by a new call, which left those two minutes open below level 4. If an earlier release has removed the other copy already, nothing tells what that lacked, and the nodes log a warning.
 
-**Tests.** `TestF221_AHeldCopyLosesAFileThoughTheOtherCopyGoesFirst`, which restarts every node before the release, and `TestF221_PositionsTellWhatTheOtherCopyLacked`. `TestKnownBug_F221_AHeldCopyKeepsAFileThatWasRedactedBelowLevel4` shows what is left.
+**Tests.** `TestF221_AHeldCopyLosesAFileThoughTheOtherCopyGoesFirst`, which restarts every node before the release, and `TestF221_PositionsTellWhatTheOtherCopyLacked`. `TestF221_ACopyFromBelowLevel4*` try an erasure and an expiry without runs, and an erasure in those two minutes.

@@ -1,6 +1,6 @@
 # F330a: An edit of a job can expire the last backup that 0.5.0 stored
 
-Open.
+Fixed in 0.8.0.
 
 **Found by** a developer (a model), while [fixing the same for 0.6.0](../edits-that-expired-backups.md).
 
@@ -8,6 +8,13 @@ Open.
 
 **Cause.** Such a record has no series, so it counts only in its source, where any later backup takes its place as the newest.
 
-**A likely fix.** Give it a series from its manifest, in the pass that gives stored records their jobs. That must not lock further backups of past periods by mistake, and has not been built. Keeping each source's last such record would not do, since that may be another job's.
+**Fix.** The pass that gives stored records their jobs reads such a record's series and excludes from its manifest, and none expires until then. A source with such records is planned twice: as before, and by the series that were read. The second plan only keeps backups, so no past period gets a new lock.
 
-**Test.** `TestKnownBug_F330a_AnExcludeExpiresTheLastBackupThatHasNoSeries`.
+| Other option | Why not |
+| --- | --- |
+| Put the series in the record's own field | Later backups would get a predecessor that they were never compared with, and each job's oldest survivor of a past month would be locked. |
+| Keep each source's last such record | That may be another job's. |
+
+**Cost.** A backup that names paths which no later one does, such as a WAL file of 0.5.0, stays until it is erased. A manifest that lists no excludes counts as having none.
+
+**Tests.** `TestF330a_ASeriesThatWasReadKeepsBackupsAndLocksNone`, and `TestF330a_ABackupOf050GivesWayOnlyToOneOfTheSameName` on a store that 0.5.0 wrote.

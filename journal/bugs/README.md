@@ -15,7 +15,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | Z5 | [Three attacks raised no alarm, and `last-normal` gave their result](Z5-attacks-that-raised-no-alarm.md) | Fixed |
 | Z6 | [`recover` exited 0 with a quick job's files](Z6-recover-took-the-quick-backup.md) | Fixed |
 | Z7 | [`latest` took one of two jobs in silence](Z7-latest-of-two-jobs.md) | Fixed |
-| Z7a | [Before `upgrade finish`, an officer's `latest` takes two dumps of one name for one job](Z7a-officer-cannot-tell-stored-dumps-apart.md) | Open until `upgrade finish` |
+| Z7a | [Before `upgrade finish`, an officer's `latest` takes two dumps of one name for one job](Z7a-officer-cannot-tell-stored-dumps-apart.md) | Fixed in 0.8.0 |
 | Z8 | [A rebuilt machine carried out an old `job run`](Z8-rebuilt-machine-carried-out-an-old-request.md) | Fixed |
 | Z9 | [Dumps that were named by the time of day never expired, and nothing said why](Z9-timed-names-were-never-thinned.md) | Fixed |
 | Z10 | [A case on a Windows path closed while the file still restored](Z10-case-on-a-windows-path.md) | Fixed |
@@ -34,7 +34,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | M5 | [One laptop's rehearsal cleared the failed rehearsal of all servers](M5-small-rehearsal-hid-a-failed-one.md) | Fixed |
 | M6 to M9 | [The morning rewrote the night, and an outage looked well](M6-the-morning-rewrote-the-night.md) | Fixed |
 | M10 | [`find` and `quota show` answered "nothing" where they had not looked](M10-silent-misses.md) | Fixed |
-| F330a | [An edit of a job can expire the last backup that 0.5.0 stored](F330a-backups-without-a-series.md) | Open |
+| F330a | [An edit of a job can expire the last backup that 0.5.0 stored](F330a-backups-without-a-series.md) | Fixed in 0.8.0 |
 
 ## Found in 0.6.0, and in its fixes
 
@@ -199,7 +199,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | F212 | [A second loss hid files that came back encrypted](F212-second-loss-hid-returning-files.md) | Fixed |
 | F213 | [`last-normal` takes a quick backup if other files were added](F213-last-normal-takes-a-quick-backup.md) | Fixed in 0.8.0 |
 | F220 | [A release that was held up ended a hold that was placed meanwhile](F220-moved-release-ended-a-later-hold.md) | Fixed in 0.8.0 |
-| F221 | [A protected copy keeps a file if the other history's copy goes first](F221-protected-copy-outlives-the-other.md) | Fixed for redactions at format level 4 |
+| F221 | [A protected copy keeps a file if the other history's copy goes first](F221-protected-copy-outlives-the-other.md) | Fixed in 0.8.0 |
 | F222 | [A node that had lost its copies of holds passed for one that had none](F222-emptied-state-folder-vouched-for-holds.md) | Fixed |
 | F223 | [A case stayed retained although a reinstated backup held its paths](F223-retained-over-a-reinstated-backup.md) | Fixed |
 | F224 | [Erased bytes that were gone were called overdue](F224-erased-bytes-called-overdue.md) | Fixed |

@@ -10,7 +10,7 @@ Fixed at format level 4. 0.7.0 has it.
 
 **Fix.** Only locked noise cannot be undone. Once a site is over 80% full, a locked backup of a source without a quota is charged as if the source had a quota of a tenth of that site's space. The log enforces it as it does any quota. One machine can so still lock 80% of an empty cluster, and the last tenth of one that others have filled to 90%.
 
-A tester (a model) got round the first version by saving a name with `--once` and repeating it with `--lock`. A first lock that a repeat or an S3 client adds later is now judged too.
+A tester (a model) got round the first version by saving a name with `--once` and repeating it with `--lock`. A first lock that a repeat or an S3 client adds later is now judged too, and so is a lock that is longer than the one which the backup has. A day's slack for leap years was dropped, since repeats could add it again and again.
 
 | Other option | Why not |
 | --- | --- |

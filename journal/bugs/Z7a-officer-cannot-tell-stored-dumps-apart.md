@@ -1,6 +1,6 @@
 # Z7a: Before `upgrade finish`, an officer's `latest` takes two dumps of one name for one job
 
-Open until `upgrade finish`. 0.7.0 has it at all times.
+Fixed in 0.8.0. 0.7.0 has it at all times.
 
 **Found by** a tester (a model), on a cluster that 0.7.0 had filled.
 
@@ -8,11 +8,8 @@ Open until `upgrade finish`. 0.7.0 has it at all times.
 
 **Cause.** Below format level 4 a job's name is only a label in the sealed manifest, which an officer may not read. The two jobs' records are alike. It ends for each source once the nodes have [given its stored dumps their jobs](../jobs-of-stored-dumps.md), which begins at `upgrade finish`.
 
-| Option | Why not yet |
-| --- | --- |
-| Refuse an officer's `latest` for any line of single files whose job is not recorded | It would also refuse every source with one dump, until the upgrade is finished. |
-| Let an officer read the label `job` | It needs a new call, and nodes of 0.7.0 would still not answer it. |
+**Fix.** Such a command exits 2 and prints the IDs, if the chosen line has several recent backups and the job of one of its single files can be had neither from the record nor from the label. That also holds for a reader whose keys are out of reach.
 
-**Meanwhile.** Give an ID, or hold the whole source with `hold --source`.
+**Cost.** Until the upgrade is finished, an officer must give an ID for a source with only one dump too. Letting an officer read the label would need a new call, which nodes of 0.7.0 would not answer.
 
-**Test.** `TestKnownBug_Z7a_BeforeTheUpgradeAnOfficerTakesTwoDumpsOfOneNameForOneJob`.
+**Test.** `TestZ7a_AnOfficerIsAskedForAnIDUntilDumpsHaveTheirJobs`.
