@@ -81,6 +81,24 @@ func (b *Batcher[In, Out]) Do(ctx context.Context, in In, weight int) (Out, erro
 func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	defer b.start()
+	return b.enqueue(in, weight)
+}
+
+// AddAll is Add for several requests, which share as few batches as their weights allow.
+func (b *Batcher[In, Out]) AddAll(ins []In, weigh func(In) int) []Ticket[In, Out] {
+	tickets := make([]Ticket[In, Out], len(ins))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i, in := range ins {
+		tickets[i] = b.enqueue(in, weigh(in))
+	}
+	b.start()
+	return tickets
+}
+
+// enqueue starts nothing. The caller holds mu.
+func (b *Batcher[In, Out]) enqueue(in In, weight int) Ticket[In, Out] {
 	if b.queued > 0 && b.queued+weight > b.limits.QueueWeight {
 		return Ticket[In, Out]{err: vault.Errorf(vault.Busy, "the node is overloaded")}
 	}
@@ -96,9 +114,7 @@ func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
 	g.ins = append(g.ins, in)
 	g.weight += weight
 	b.queued += weight
-	ticket := Ticket[In, Out]{group: g, at: len(g.ins) - 1}
-	b.start()
-	return ticket
+	return Ticket[In, Out]{group: g, at: len(g.ins) - 1}
 }
 
 // Refusal says why the request was not queued, if it was not.

@@ -32,6 +32,23 @@ func Inline(parts [][]byte) *Parts {
 	return &Parts{Ahead: parts[:len(parts)-1], Last: parts[len(parts)-1]}
 }
 
+// TakeIn puts the parts that some commands would stage into the refset itself, unless that would make it too large.
+// It then needs level 4, and none of those commands.
+func (p *Parts) TakeIn(ahead []*Command) bool {
+	var parts [][]byte
+	size := len(p.Last)
+	for _, command := range ahead {
+		if stage := command.GetStage(); stage != nil {
+			parts, size = append(parts, stage.Refs), size+len(stage.Refs)
+		}
+	}
+	if size > PartBytes {
+		return false
+	}
+	p.Nonce, p.Staged, p.Ahead = 0, 0, parts
+	return true
+}
+
 func stageKey(id vault.BackupID, nonce uint64, part uint32) key {
 	return stageTable.key().id(id).u64(nonce).u32(part)
 }

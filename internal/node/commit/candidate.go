@@ -146,5 +146,25 @@ func (c *Committer) describe(b *Candidate, key *vault.BackupKey) (twin.Commit, e
 // charged returns the candidate as its source's quota sees it.
 func (b *Candidate) charged() quota.Backup {
 	locked := b.Upload.Lock != nil || b.Terms != nil && b.Terms.Lock != nil
-	return quota.Backup{Upload: b.Upload, Refs: b.Summary.Refs, ParentRefs: b.ParentRefs, ManifestBytes: b.Manifest.SizeVT(), Locked: locked}
+	return quota.Backup{
+		Upload: b.Upload, Refs: b.Summary.Refs, ParentRefs: b.ParentRefs, ManifestBytes: b.Manifest.SizeVT(), Locked: locked,
+		Completes: b.Manifest.Object.Completes(),
+	}
+}
+
+// setConditions charges a candidate, and puts in its record all that the log is to hold it against, but for its name.
+func (c *Committer) setConditions(ctx context.Context, b *Candidate, charged quota.Backup, record *twin.Commit) (err error) {
+	charge := c.Quotas.Charge
+	if b.Alone {
+		charge = c.Quotas.ChargeParked
+		record.Parking = &catalog.Parking{Once: b.Once, Caller: api.CallerOf(b.From), Keep: b.Upload.Keep, Lock: b.Upload.Lock}
+	}
+	if record.Charge, err = charge(ctx, charged); err != nil {
+		return err
+	}
+	record.Waived, record.Caller, record.Terms = catalog.QuotaWaiver(record.Charge), b.From, b.Terms
+	if !b.Once && !b.Manifest.Object.HasRivals() {
+		record.Waived |= catalog.AnyName
+	}
+	return nil
 }

@@ -1,6 +1,6 @@
 // Package commit turns a candidate, which a gateway has checked, into a backup.
 //
-// Every backup's record is built here, in one place. It is logged only once its chunks and its key are durable at both sites,
+// Every backup's record is built here, in one place, and joins a group. A lone one waits for nobody. It is logged only once its chunks and its key are durable at both sites,
 // or at this one if it is parked (R5, R24), and acknowledged only after the sites have confirmed that they can read them (R19).
 package commit
 
@@ -61,12 +61,14 @@ type Committer struct {
 	Config
 	groups, loneGroups *groups
 	waits              waits
+	uploads            *queue // of stored candidates
 }
 
 // New registers the calls that a commit makes to other nodes.
 func New(config Config) *Committer {
 	c := &Committer{Config: config}
 	c.groups, c.loneGroups = newGroups(c, false), newGroups(c, true)
+	c.uploads = newQueue(c, c.commitUploads)
 	joinGroupCall.Handle(c.Server, c.groups.serveJoin)
 	nameCall.Handle(c.Server, c.serveName)
 	return c
@@ -76,7 +78,7 @@ func New(config Config) *Committer {
 // beside a reply, the backup is logged but must not be acknowledged.
 func (c *Committer) Commit(ctx context.Context, b *Candidate) (*api.CommitReply, error) {
 	if b.Unstored != nil {
-		return c.commitInGroup(ctx, b)
+		return c.commitUnstored(ctx, b)
 	}
-	return c.commitUpload(ctx, b)
+	return c.commitStored(ctx, b)
 }

@@ -9,9 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lockvault/lockvault/internal/base/batch"
-	"github.com/lockvault/lockvault/internal/base/pace"
-	"github.com/lockvault/lockvault/internal/base/stack"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -23,9 +20,6 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
-// A group leaves when the one ahead is prepared, or when it is full. See also gather.
-var groupLimits = batch.Limits{InFlight: 4, BatchWeight: groupBytes, QueueWeight: 512 << 20, FullBeside: true}
-
 const (
 	// groupClaimTimeout is how long a whole group waits for the cell of a chunk that one member could store again.
 	groupClaimTimeout = time.Second
@@ -33,91 +27,41 @@ const (
 	membersPerWorker = 2
 	// membersPerWaiter bounds that where processors are few, since a record may wait for a call.
 	membersPerWaiter = 24
-	// A round of the log that takes over slowRound shows that the cell is short of processors or disks.
-	slowRound        = 10 * time.Millisecond
-	longestGathering = 500 * time.Millisecond
-	// A group that takes longestPreparation has outlasted all its deadlines, and must not hold up the later ones.
-	longestPreparation = 2 * time.Minute
 )
 
 var joinGroupCall = wire.NewMethod[JoinGroup, JoinedGroup]("gateway.joinGroup", vault.RoleNode, wire.NeedsLeader)
 
-// groups gathers small backups, and is the group.Cluster in which they are committed.
+// groups commits unstored candidates, and is the group.Cluster in which they are.
 type groups struct {
 	*Committer
-	alone     bool // its groups are parked
-	queue     *batch.Batcher[waiter, struct{}]
+	*queue
+	alone     bool          // its groups are parked
 	twinEpoch atomic.Uint64 // as of the last group
-	roundTime atomic.Int64  // how long the last proposal took
-}
-
-type waiter struct {
-	member *group.Member
-	done   chan struct{}
-	joined time.Time
 }
 
 func newGroups(c *Committer, alone bool) *groups {
 	s := &groups{Committer: c, alone: alone}
-	s.queue = batch.New(groupLimits, s.run)
+	s.queue = newQueue(c, s.commitGroup)
 	return s
 }
 
-// join returns once the member's group is through. After an error the group may still be using the member.
-func (s *groups) join(ctx context.Context, member *group.Member, weight int) error {
-	w := waiter{member, make(chan struct{}), time.Now()}
-	if err := s.queue.Add(w, weight).Refusal(); err != nil {
-		return err
-	}
-	select {
-	case <-w.done:
-		return nil
-	case <-ctx.Done():
-	}
-	if WasCutOff(ctx) { // the group stops too, and knows whether it got as far as its commit
-		select {
-		case <-w.done:
-			return nil
-		case <-time.After(twin.GroupLife):
-		}
-	}
-	return vault.Errorf(vault.Unknown, "backup %s may or may not be committed: %w", member.ID, context.Cause(ctx))
-}
-
-// run returns when the group is prepared, so that the next one's chunks are stored while this one is logged.
-func (s *groups) run(waiters []waiter) ([]struct{}, error) {
-	members := make([]*group.Member, len(waiters))
-	for i, w := range waiters {
-		members[i] = w.member
+// commitGroup is the commit of its queue.
+func (s *groups) commitGroup(ctx context.Context, members []*member, prepared func()) {
+	all := make([]*group.Member, len(members))
+	for i, m := range members {
+		all[i] = &m.Member
 	}
 	self := s.Peers.Self()
 	id := vault.NewBackupID(self.CellID(), self.SiteID(), s.Twin.OwnDate(), rand.Uint64())
-	timed := s.timed(waiters)
-	g := group.New(timed, self.NodeID(), id, members)
-	inTouch, stop := s.UntilCutOff(context.Background())
-	ctx, cancel := context.WithTimeout(inTouch, twin.GroupLife)
-	prepared := make(chan struct{})
-	go func() {
-		defer stop()
-		defer cancel()
-		stack.Grow()
-		timed.run(ctx, "prepare", g.Prepare)
-		close(prepared)
-		timed.run(ctx, "commit", g.Commit)
-		for _, w := range waiters {
-			close(w.done)
-		}
-	}()
-	pace.Await(context.Background(), prepared, longestPreparation)
-	s.gather(ctx)
-	return make([]struct{}, len(waiters)), nil
-}
-
-// gather holds the next group back until this one has ended, if the log is slow. A group costs much the same whatever
-// its size, so a cell that is short of processors would otherwise spend them on ever more and smaller groups.
-func (s *groups) gather(life context.Context) {
-	if time.Duration(s.roundTime.Load()) > slowRound {
-		pace.Sleep(life, longestGathering)
+	cluster := timedCluster{s.cluster(), &s.waits, len(members), new(time.Time)}
+	g := group.New(cluster, self.NodeID(), id, all)
+	ctx, cancel := context.WithTimeout(ctx, twin.GroupLife)
+	defer cancel()
+	cluster.run(ctx, "prepare", g.Prepare)
+	prepared()
+	cluster.run(ctx, "commit", g.Commit)
+	for _, m := range members {
+		m.asked = *cluster.asked
 	}
 }
 
@@ -147,8 +91,7 @@ func (s *groups) Propose(ctx context.Context, command *catalog.Command) ([]byte,
 	if open := command.GetOpenGroup(); open != nil {
 		open.ByLine = s.Peers.Map().Level() >= vault.LineLevel
 	}
-	began := time.Now()
-	defer func() { s.roundTime.Store(int64(time.Since(began))) }()
+	defer s.timeRound(time.Now())
 	return s.Log.Propose(ctx, rsm.Catalog, command.Encode())
 }
 

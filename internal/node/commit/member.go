@@ -52,10 +52,15 @@ type member struct {
 	committer  *Committer
 	candidate  *Candidate
 	sealedRoot []byte
+	// command is set for a stored candidate.
+	command *catalog.Command
+	// asked is a time before the sites were first asked about it, and reconfirmed says that its group has asked again (R19).
+	asked       time.Time
+	reconfirmed bool
 }
 
-// commitInGroup returns no reply unless a group has logged the candidate.
-func (c *Committer) commitInGroup(ctx context.Context, b *Candidate) (*api.CommitReply, error) {
+// commitUnstored returns no reply unless a group has logged the candidate.
+func (c *Committer) commitUnstored(ctx context.Context, b *Candidate) (*api.CommitReply, error) {
 	m := &member{committer: c, candidate: b}
 	m.Member = group.Member{
 		ID: b.Upload.ID(), Source: b.Upload.Source, NoParent: b.Unstored.NoParent, CutOff: b.Unstored.CutOff, Ticket: b.Ticket(),
@@ -67,7 +72,7 @@ func (c *Committer) commitInGroup(ctx context.Context, b *Candidate) (*api.Commi
 	err := m.Save(
 		func(*group.Member) error {
 			joined = time.Now()
-			return groups.join(ctx, &m.Member, weight)
+			return groups.join(ctx, m, weight)
 		},
 		func(refs refset.Set) refset.Set {
 			return c.TryClaim(ctx, c.ClaimsIf(b.Alone), refs, groups.Epochs(), winnerPatience(time.Since(joined)))
@@ -82,7 +87,7 @@ func (c *Committer) commitInGroup(ctx context.Context, b *Candidate) (*api.Commi
 		reply.Backup = answer.GetBackup()
 		return reply, err
 	}
-	return reply, c.confirmAgain(ctx, m.ID, joined)
+	return reply, m.confirm(ctx)
 }
 
 // winnerPatience returns how long a member waits for the pack that has won a race, after its own group has taken so long.
@@ -108,18 +113,6 @@ func (m *member) Commit(ctx context.Context, refs refset.Set, key *vault.BackupK
 	if root, ok := b.Unstored.Tree.(OneNode); ok {
 		compare.Recount(&b.compared, root.Draft)
 	}
-	chargeFor := c.Quotas.Charge
-	var parking *catalog.Parking
-	if b.Alone {
-		chargeFor = c.Quotas.ChargeParked
-		parking = &catalog.Parking{Caller: api.CallerOf(b.From), Keep: b.Upload.Keep, Lock: b.Upload.Lock}
-	}
-	charged := b.charged()
-	charged.Group, charged.Refs = m.Group, refs
-	charge, err := chargeFor(ctx, charged)
-	if err != nil {
-		return nil, err
-	}
 	b.identity = c.identify(b, time.UnixMilli(date))
 	if b.compared.Series != b.identity.Series { // this node's clock is wrong by days
 		b.compared = catalog.Comparison{}
@@ -128,8 +121,11 @@ func (m *member) Commit(ctx context.Context, refs refset.Set, key *vault.BackupK
 	if err != nil {
 		return nil, err
 	}
-	record.Charge, record.Terms, record.Caller, record.Parking = charge, b.Terms, b.From, parking
-	record.Waived = catalog.AnyName | catalog.QuotaWaiver(charge) // a name that is saved once takes an upload
+	charged := b.charged()
+	charged.Group, charged.Refs = m.Group, refs
+	if err := c.setConditions(ctx, b, charged, &record); err != nil {
+		return nil, err
+	}
 	commit, err := c.Twin.Record(ctx, b.Upload, date, &record)
 	if err != nil {
 		return nil, err

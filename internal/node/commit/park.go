@@ -8,41 +8,11 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
 // A backup that is parked after the twin has come back waits commitPatience to be committed.
 const commitPatience, commitPoll = 5 * time.Second, 20 * time.Millisecond
-
-// park takes the place of the commit, once all is durable at this site (R24).
-func (c *Committer) park(ctx context.Context, b *Candidate, record twin.Commit, charged quota.Backup) (_ *api.CommitReply, err error) {
-	if b.Manifest.Object != nil {
-		return nil, vault.Errorf(vault.Invalid, "an object of a bucket cannot be parked")
-	}
-	if b.Once {
-		verdict, err := c.judgeOnceAlone(ctx, b.From, b.Upload, b.Manifest)
-		if err != nil {
-			return nil, vault.NoEffect(err)
-		}
-		if verdict.parked != nil {
-			return c.answerParked(ctx, b.From, verdict.parked)
-		}
-		record.Once = verdict.condition
-	} else {
-		record.Waived |= catalog.AnyName
-	}
-	if record.Charge, err = c.Quotas.ChargeParked(ctx, charged); err != nil {
-		return nil, vault.NoEffect(err)
-	}
-	record.Waived |= catalog.QuotaWaiver(record.Charge)
-	record.Parking = &catalog.Parking{Once: b.Once, Caller: api.CallerOf(b.From)}
-	if err := c.Twin.Park(ctx, b.Upload, record); err != nil {
-		return nil, err
-	}
-	return c.Outcome(ctx, b.From, b.Upload.ID())
-}
 
 func (c *Committer) shownParked(id vault.BackupID) (b *catalog.Backup) {
 	c.Log.View(func(state rsm.Reader) { b = catalog.ShownParked(state, id) })

@@ -16,6 +16,52 @@ import (
 // confirmationTTL is how long a site's answer counts.
 const confirmationTTL = 2 * time.Second
 
+// confirmTogether asks once more about all of a group's backups whose confirmation has grown old. It gives no verdict:
+// a member that does not get a yes here asks by itself, and so no other waits long for its cells.
+func (c *Committer) confirmTogether(ctx context.Context, members []*member) {
+	var (
+		overdue  []*member
+		own      []refset.Set
+		keysOpen []func(context.Context) error
+	)
+	all := refset.Set{}
+	for _, m := range members {
+		if m.Backup == nil || m.Err != nil || m.candidate.Alone || time.Since(m.asked) < confirmationTTL {
+			continue
+		}
+		if refs, err := c.Twin.Refs(m.ID); err == nil {
+			overdue, own = append(overdue, m), append(own, refs)
+			all.Merge(refs)
+		}
+	}
+	if len(overdue) < 2 {
+		return
+	}
+	chunks := c.Claims.Confirm(all, site.ElectionPatience)
+	for _, m := range overdue {
+		keysOpen = append(keysOpen, c.Keys.Confirm(m.Backup))
+	}
+	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
+	defer cancel()
+	unreadable, _ := chunks(ctx) // silence is among the misses
+	for i, m := range overdue {
+		m.reconfirmed = unreadable.Without(own[i]).Len() == unreadable.Len() && keysOpen[i](ctx) == nil
+	}
+	if ctx.Err() != nil { // the wait for some has aged the answers for the others
+		for _, m := range overdue {
+			m.reconfirmed = false
+		}
+	}
+}
+
+// confirm is the last step before a member is acknowledged.
+func (m *member) confirm(ctx context.Context) error {
+	if m.reconfirmed {
+		return nil
+	}
+	return m.committer.confirmAgain(ctx, m.ID, m.asked)
+}
+
 // confirmAgain asks anew about a committed backup, unless it was confirmed since a time that is recent. A commit
 // that was held up may have outlasted some disks.
 func (c *Committer) confirmAgain(ctx context.Context, id vault.BackupID, since time.Time) error {

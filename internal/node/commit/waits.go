@@ -28,7 +28,8 @@ func (w *waits) add(step string, took time.Duration) {
 	w.totals[step] += took
 }
 
-// Waits returns the totals by step. "queue", "prepare" and "commit" follow each other. The others are parts of those, and some overlap.
+// Waits returns the totals by step. "queue", "prepare" and "commit" follow each other, and an upload has no "prepare".
+// The others are parts of those, and some overlap.
 func (c *Committer) Waits() map[string]time.Duration {
 	c.waits.mu.Lock()
 	defer c.waits.mu.Unlock()
@@ -40,17 +41,8 @@ type timedCluster struct {
 	group.Cluster
 	waits   *waits
 	members int
-}
-
-// timed begins the count for a group whose members have left the queue.
-func (s *groups) timed(waiters []waiter) timedCluster {
-	var queued time.Duration
-	now := time.Now()
-	for _, w := range waiters {
-		queued += now.Sub(w.joined)
-	}
-	s.waits.add("queue", queued)
-	return timedCluster{s.cluster(), &s.waits, len(waiters)}
+	// asked is when the group asked the sites about its chunks (R19). It stores its packs and keys only after that.
+	asked *time.Time
 }
 
 func (c timedCluster) note(step string, began time.Time) {
@@ -103,6 +95,7 @@ func (c timedCluster) Claim(ctx context.Context, refs refset.Set, epochs vault.C
 }
 
 func (c timedCluster) Confirm(refs refset.Set) func(context.Context) (refset.Set, error) {
+	*c.asked = time.Now()
 	wait := c.Cluster.Confirm(refs)
 	return func(ctx context.Context) (refset.Set, error) {
 		defer c.note("commit_confirm", time.Now())

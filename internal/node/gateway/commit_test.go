@@ -114,7 +114,11 @@ func commitUnheard(t *testing.T, g *Gateway, request *api.CommitRequest, root va
 	require.NoError(t, err)
 	wraps, err := g.Keys.Write(u.id, new(keys.NewKey())).Wait(t.Context())
 	require.NoError(t, err)
-	_, err = g.Twin.Commit(t.Context(), u.Upload, twin.Commit{Refs: refset.Of(root), Wraps: wraps, Files: 1, Waived: catalog.AnyName | catalog.NoQuota})
+	record := twin.Commit{Refs: refset.Of(root), Wraps: wraps, Files: 1, Waived: catalog.AnyName | catalog.NoQuota}
+	command, err := g.Twin.ToCommit(t.Context(), u.Upload, record)
+	require.NoError(t, err)
+	require.NoError(t, g.Twin.LogCommits(t.Context(), []*catalog.Command{command})[0])
+	_, err = g.Twin.Committed(t.Context(), u.id)
 	require.NoError(t, err)
 }
 

@@ -78,15 +78,22 @@ type commitMarker struct {
 	marked int
 }
 
-// MarkCommit returns once all but two nodes at each site have synced a mark that covers a commit which this home has
-// settled, and all that were logged with it. With more of them down, half of them will do.
-func (s *Service) MarkCommit(ctx context.Context, id vault.BackupID) error {
-	here, atTwin := s.commits.here.Add(id, 1), s.commits.atTwin.Add(id, 1)
-	if _, err := here.Wait(ctx); err != nil {
-		return err
+// MarkCommit returns once all but two nodes at each site have synced a mark that covers commits which this home has
+// settled, and all that were logged with them. With more of them down, half of them will do.
+func (s *Service) MarkCommit(ctx context.Context, ids ...vault.BackupID) error {
+	here, atTwin := s.commits.here.AddAll(ids, oneEach), s.commits.atTwin.AddAll(ids, oneEach)
+	return awaitAll(ctx, append(here, atTwin...))
+}
+
+func oneEach(vault.BackupID) int { return 1 }
+
+func awaitAll(ctx context.Context, tickets []batch.Ticket[vault.BackupID, struct{}]) error {
+	for _, ticket := range tickets {
+		if _, err := ticket.Wait(ctx); err != nil {
+			return err
+		}
 	}
-	_, err := atTwin.Wait(ctx)
-	return err
+	return nil
 }
 
 func (s *Service) markAtTwin(ids []vault.BackupID) ([]struct{}, error) {
@@ -105,19 +112,15 @@ func (s *Service) serveMarkCommits(ctx context.Context, _ *vault.Identity, reque
 	if err != nil {
 		return nil, err
 	}
-	var tickets []batch.Ticket[vault.BackupID, struct{}]
 	for _, id := range ids {
 		if !view(s, func(r rsm.Reader) bool { return catalog.Ended(r, id) }) {
 			if err := s.Log.Barrier(ctx); err != nil {
 				return nil, vault.Rekind(vault.Unavailable, err)
 			}
 		}
-		tickets = append(tickets, s.commits.here.Add(id, 1))
 	}
-	for _, ticket := range tickets {
-		if _, err := ticket.Wait(ctx); err != nil {
-			return nil, err
-		}
+	if err := awaitAll(ctx, s.commits.here.AddAll(ids, oneEach)); err != nil {
+		return nil, err
 	}
 	return new(Nothing), nil
 }

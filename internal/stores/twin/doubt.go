@@ -28,6 +28,11 @@ var settledCall = wire.NewMethod[Subject, catalog.Settled]("twin.settled", vault
 // Confirm tells the twin of those commits that this home has settled, which must be of one intent. A commit is acknowledged
 // only afterwards, so that both sites list it as committed by then (R6), and have it in their high-water marks (R16).
 func (s *Service) Confirm(ctx context.Context, ids ...vault.BackupID) error {
+	return s.tell(ctx, ids, false)
+}
+
+// tell is Confirm. If the commits are of several intents, the twin may have filed them in any order, so the marks must cover each.
+func (s *Service) tell(ctx context.Context, ids []vault.BackupID, severalIntents bool) error {
 	var raw []byte
 	for _, id := range ids {
 		raw = append(raw, id[:]...)
@@ -37,15 +42,21 @@ func (s *Service) Confirm(ctx context.Context, ids ...vault.BackupID) error {
 	if word == nil {
 		return nil
 	}
+	var toMark []vault.BackupID
+	for id := range slices.Chunk(settled.Committed, len(vault.BackupID{})) {
+		if severalIntents || toMark == nil {
+			toMark = append(toMark, vault.BackupID(id))
+		}
+	}
 	tell := func() error {
 		_, err := s.relay(ctx, s.relays, word)
 		return err
 	}
 	mark := func() error {
-		if len(settled.Committed) == 0 || s.config.MarkCommit == nil {
+		if toMark == nil || s.config.MarkCommit == nil {
 			return nil
 		}
-		return s.config.MarkCommit(ctx, vault.BackupID(settled.Committed))
+		return s.config.MarkCommit(ctx, toMark...)
 	}
 	return pace.Retry(ctx, site.ElectionPatience, func() error { return both(tell, mark) })
 }

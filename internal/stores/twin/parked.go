@@ -22,20 +22,6 @@ func (s *Service) GoAlone(ctx context.Context, id vault.BackupID) (*catalog.Uplo
 	return s.Upload(ctx, id)
 }
 
-// Park is Commit for an upload that has gone on alone, whose packs and key are durable at this site.
-func (s *Service) Park(ctx context.Context, u *catalog.Upload, c Commit) error {
-	date, err := s.TodayAlone(ctx)
-	if err != nil {
-		return err
-	}
-	commit, err := s.Record(ctx, u, date, &c)
-	if err != nil {
-		return err
-	}
-	commit.Ticket = c.Ticket
-	return s.logWithRefs(ctx, &catalog.Command{Id: u.Id, Op: &catalog.Command_Park{Park: commit}}, commit, c.parts())
-}
-
 // Expect has the twin pin a parked backup's refs, and returns the epoch under which they must be claimed there.
 // It fails as NotFound only if the twin has logged the abort of its upload.
 func (s *Service) Expect(ctx context.Context, commands []*catalog.Command) (vault.Cycle, error) {

@@ -119,7 +119,7 @@ func (s *Service) relayIntent(ctx context.Context, id vault.BackupID, sequence u
 			}
 		}
 	}
-	commands := view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecide(r, id, sequence, cancel) })
+	commands := view(s, func(r rsm.Reader) []*catalog.Command { return s.toDecide(r, id, sequence, cancel) })
 	if len(commands) == 0 {
 		return nil, false, nil
 	}

@@ -99,8 +99,8 @@ type Config struct {
 	Compared func() bool
 	// RaiseMarks, if set, is told how many entries of this site's trail the twin has, before a change is acknowledged.
 	RaiseMarks func(ctx context.Context, copied uint64) error
-	// MarkCommit, if set, returns once the high-water marks of both sites cover a settled commit, and all of its group.
-	MarkCommit func(context.Context, vault.BackupID) error
+	// MarkCommit, if set, returns once the high-water marks of both sites cover some settled commits, and all of their groups.
+	MarkCommit func(context.Context, ...vault.BackupID) error
 	// MarkHold returns once this site's high-water marks cover a lone hold that this node has applied.
 	MarkHold func(context.Context, *catalog.LoneHold) error
 	// MayLackHolds, if set, reports whether too few nodes have shown their copies of lone holds for any backup to be removed.

@@ -136,31 +136,6 @@ func (s *Service) UnlessBehind(ctx context.Context, u *catalog.Upload, denial er
 	return denial
 }
 
-// LogCommit logs an upload's record with its encoded refset, and returns once both sites have.
-func (s *Service) LogCommit(ctx context.Context, id vault.BackupID, commit *catalog.Commit, parts [][]byte) (*api.Backup, error) {
-	command := &catalog.Command{Id: id[:], Op: &catalog.Command_Commit{Commit: commit}}
-	if err := s.logWithRefs(ctx, command, commit, parts); err != nil {
-		return nil, err
-	}
-	return s.Committed(ctx, id)
-}
-
-// logWithRefs logs a command at this site, once the commit in it has its refset.
-func (s *Service) logWithRefs(ctx context.Context, command *catalog.Command, commit *catalog.Commit, parts [][]byte) error {
-	id := vault.BackupID(command.Id)
-	pins := view(s, func(r rsm.Reader) *catalog.Pins { return catalog.Pinned(r, id) })
-	ahead, refs := catalog.StagedOrPatched(pins, id, rand.Uint64(), parts)
-	if _, err := s.proposeInOrder(ctx, ahead); err != nil {
-		return vault.NoEffect(err)
-	}
-	commit.Refs = refs
-	_, err := s.propose(ctx, command)
-	if vault.KindOf(err) == vault.Unknown {
-		return unknownCommit(id, err)
-	}
-	return err
-}
-
 // Committed returns the backup that an upload became, once both sites have logged it. It rolls
 // an undecided commit forward (R5), and fails as NotFound if the upload became none.
 func (s *Service) Committed(ctx context.Context, id vault.BackupID) (*api.Backup, error) {

@@ -1,0 +1,36 @@
+package commit
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAGroupWaitsForCompanyOnlyInARush(t *testing.T) {
+	const gap = 10 * time.Millisecond
+	for name, c := range map[string]struct {
+		backups, sources int
+		gap, since       time.Duration
+		gone             int
+		waits            bool
+	}{
+		"a lone backup":                     {backups: 1, sources: 1},
+		"a few sources that save fast":      {backups: 50, sources: rushSources - 1, gap: time.Millisecond},
+		"many sources, far apart":           {backups: 50, sources: 50, gap: time.Second},
+		"a rush":                            {backups: 20, sources: 20, gap: gap, since: gap, waits: true},
+		"a rush that has paused":            {backups: 20, sources: 20, gap: gap, since: quietGaps * gap},
+		"a rush with enough waiting":        {backups: enoughMembers, sources: 100, gap: gap},
+		"a rush whose last group has left":  {backups: enoughMembers, sources: 100, gap: gap, gone: enoughMembers - 1, waits: true},
+		"a lone backup after a rush's last": {backups: 20, sources: 20, gap: gap, since: time.Minute},
+	} {
+		a, now := new(arrivals), time.Unix(1e9, 0)
+		for i := range c.backups {
+			now = now.Add(c.gap)
+			a.add(strconv.Itoa(i%c.sources), now)
+		}
+		a.leave(c.gone)
+		require.Equal(t, c.waits, a.worthWaiting(now.Add(c.since)) > 0, name)
+	}
+}

@@ -1,0 +1,114 @@
+package commit
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/stack"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/stores/twin"
+)
+
+// A group leaves when the one ahead is prepared, or when it is full. See also gather.
+var groupLimits = batch.Limits{InFlight: 4, BatchWeight: groupBytes, QueueWeight: 512 << 20, FullBeside: true}
+
+const (
+	// A round of the log that takes over slowRound shows that the cell is short of processors or disks.
+	slowRound = 10 * time.Millisecond
+	// longestGathering bounds how long a group is held back for company.
+	longestGathering = 500 * time.Millisecond
+	// A group that takes longestPreparation has outlasted all its deadlines, and must not hold up the later ones.
+	longestPreparation = 2 * time.Minute
+)
+
+// queue gathers members into groups.
+type queue struct {
+	committer *Committer
+	// commit gives each member of one group its outcome. It calls prepared once the next group may leave.
+	commit    func(ctx context.Context, members []*member, prepared func())
+	batches   *batch.Batcher[waiter, struct{}]
+	arrivals  arrivals
+	roundTime atomic.Int64 // how long the last proposal took
+}
+
+type waiter struct {
+	member *member
+	done   chan struct{}
+	joined time.Time
+}
+
+func newQueue(c *Committer, commit func(context.Context, []*member, func())) *queue {
+	q := &queue{committer: c, commit: commit}
+	q.batches = batch.New(groupLimits, q.run)
+	return q
+}
+
+// join returns once the member's group is through. After an error the group may still be using the member.
+func (q *queue) join(ctx context.Context, m *member, weight int) error {
+	w := waiter{m, make(chan struct{}), time.Now()}
+	q.arrivals.add(m.Source, w.joined)
+	if err := q.batches.Add(w, weight).Refusal(); err != nil {
+		q.arrivals.leave(1)
+		return err
+	}
+	select {
+	case <-w.done:
+		return nil
+	case <-ctx.Done():
+	}
+	if WasCutOff(ctx) { // the group stops too, and knows whether it got as far as its commit
+		select {
+		case <-w.done:
+			return nil
+		case <-time.After(twin.GroupLife):
+		}
+	}
+	return vault.Errorf(vault.Unknown, "backup %s may or may not be committed: %w", m.ID, context.Cause(ctx))
+}
+
+// run returns when the group is prepared, so that the next one's chunks are stored while this one is logged.
+func (q *queue) run(waiters []waiter) ([]struct{}, error) {
+	left := time.Now()
+	q.arrivals.leave(len(waiters))
+	members := make([]*member, len(waiters))
+	var queued time.Duration
+	for i, w := range waiters {
+		members[i], queued = w.member, queued+left.Sub(w.joined)
+	}
+	q.committer.waits.add("queue", queued)
+	ctx, stop := q.committer.UntilCutOff(context.Background())
+	prepared := make(chan struct{})
+	go func() {
+		defer stop()
+		stack.Grow()
+		q.commit(ctx, members, func() { close(prepared) })
+		q.committer.confirmTogether(ctx, members)
+		for _, w := range waiters {
+			close(w.done)
+		}
+	}()
+	pace.Await(context.Background(), prepared, longestPreparation)
+	q.gather(ctx, left)
+	return make([]struct{}, len(waiters)), nil
+}
+
+// gather holds the next group back, since a group costs much the same whatever its size. If the log is slow, that is
+// until this one has ended. In a rush, it is for as long as others keep coming.
+func (q *queue) gather(life context.Context, left time.Time) {
+	if time.Duration(q.roundTime.Load()) > slowRound {
+		pace.Sleep(life, longestGathering)
+	}
+	for {
+		wait := min(q.arrivals.worthWaiting(time.Now()), longestGathering-time.Since(left))
+		if wait <= 0 {
+			return
+		}
+		time.Sleep(wait)
+	}
+}
+
+// timeRound notes how long a proposal has taken.
+func (q *queue) timeRound(began time.Time) { q.roundTime.Store(int64(time.Since(began))) }
