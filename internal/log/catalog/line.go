@@ -38,18 +38,23 @@ func (b *Backup) listedLine() *api.Line {
 }
 
 // lineKey leaves out the rest of the series' tag, which older records lack.
-func lineKey(source string, line policy.Line) key {
-	var filters key
-	for _, tag := range slices.Compact(slices.Sorted(slices.Values(line.Filters))) {
-		filters = filters.u32(tag)
+func lineKey(r rsm.Reader, source string, line policy.Line) key {
+	digest := noFilters
+	if len(line.Filters) > 0 {
+		var filters key
+		for _, tag := range slices.Compact(slices.Sorted(slices.Values(line.Filters))) {
+			filters = filters.u32(tag)
+		}
+		digest = sha256.Sum256(filters)
 	}
-	digest := sha256.Sum256(filters)
-	return append(lineTable.key().name(source).u32(line.Series), digest[:lineDigestSize]...)
+	return append(keyFor(r, lineTable).name(source).u32(line.Series), digest[:lineDigestSize]...)
 }
+
+var noFilters = sha256.Sum256(nil)
 
 // lineHead returns the backup that a line's row names, if it lies before a position. It may be nil.
 func lineHead(r rsm.Reader, s Scope, before []byte) *Backup {
-	position := r.Get(lineKey(s.source, s.line))
+	position := r.Get(lineKey(r, s.source, s.line))
 	if position == nil || bytes.Compare(position, before) >= 0 {
 		return nil
 	}
@@ -59,12 +64,31 @@ func lineHead(r rsm.Reader, s Scope, before []byte) *Backup {
 	return nil
 }
 
+// extendLine indexes the usual backup, and reports whether b is that: its source's newest, which was compared with the one
+// that its line's row names. Nothing is misjudged then, so no replica need read another record.
+func (m *machine) extendLine(b *Backup) bool {
+	if b.Place == nil || !b.HasLine() || b.Replaces != nil || b.Placing != nil || b.Adopted() {
+		return false
+	}
+	row := lineKey(m, b.Source, b.Line())
+	if last := m.Get(row); last == nil || numberIn(last) != b.ComparedWith {
+		return false
+	}
+	if b.Order <= m.meta.order && b.Order <= numberIn(headOf(m, b.Source)) {
+		return false
+	}
+	indexed := b.positionAfter(m.key(seriesTable).name(b.Source).u32(b.Series))
+	m.Set(indexed, present)
+	m.Set(row, indexed[len(indexed)-positionSize:])
+	return true
+}
+
 // indexLine is for a backup that is in the series index. Only a record of level 4 starts a row.
 func (m *machine) indexLine(b *Backup) {
 	if !b.HasLine() {
 		return
 	}
-	row := lineKey(b.Source, b.Line())
+	row := lineKey(m, b.Source, b.Line())
 	if head := m.Get(row); head != nil {
 		if bytes.Compare(b.Position(), head) > 0 {
 			m.Set(row, b.Position())
@@ -78,7 +102,7 @@ func (m *machine) indexLine(b *Backup) {
 }
 
 func (m *machine) unindexLine(b *Backup, series uint32) {
-	row := lineKey(b.Source, policy.Line{Series: series, Filters: b.Filters})
+	row := lineKey(m, b.Source, policy.Line{Series: series, Filters: b.Filters})
 	if bytes.Equal(m.Get(row), b.Position()) {
 		m.Delete(row)
 	}

@@ -90,6 +90,28 @@ func TestR3_TheLastBackupOfALineIsFoundWhateverBecomesOfItsRow(t *testing.T) {
 	}
 }
 
+// Most are filed without a look at any other record, which must change no verdict.
+func TestR30_ANewBackupIsMisjudgedJustIfItWasNotComparedWithItsLinesLast(t *testing.T) {
+	verdicts := map[bool]int{}
+	for seed := range uint64(20) {
+		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 1))
+		for step := range 60 {
+			known := w.listed(east)
+			w.drawStep(random, step >= 15)
+			b := Newest(w.at(east), "db")
+			if b.GetPlace() == nil || b.Replaces != nil || slices.Contains(known, b.ID()) {
+				continue
+			}
+			for site := range vault.Site(vault.Sites) {
+				last := committedBefore(w.at(site), b.Kin(), b)
+				require.Equal(t, last != nil && b.misses(last), isMisjudged(w.at(site), b.ID()), "seed %d", seed)
+				verdicts[isMisjudged(w.at(site), b.ID())]++
+			}
+		}
+	}
+	require.Len(t, verdicts, 2)
+}
+
 // lastOfLine searches a list for what the index should give.
 func lastOfLine(backups []*Backup, like *Backup) *Backup {
 	for _, b := range slices.Backward(backups) {

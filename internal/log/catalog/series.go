@@ -129,7 +129,7 @@ func (b *Backup) nextIn(r rsm.Reader, s Scope) *Backup {
 
 // indexSeries comes after the backup is stored, and before it is listed.
 func (m *machine) indexSeries(b *Backup) {
-	if b.Object != nil {
+	if b.Object != nil || m.extendLine(b) {
 		return
 	}
 	if opened := m.key(seriesTable).name(b.Source); m.Get(opened) == nil {
