@@ -62,11 +62,12 @@ type Committer struct {
 	groups, loneGroups *groups
 	waits              waits
 	uploads            *queue // of stored candidates
+	cutOffWatch        cutOffWatch
 }
 
 // New registers the calls that a commit makes to other nodes.
 func New(config Config) *Committer {
-	c := &Committer{Config: config}
+	c := &Committer{Config: config, cutOffWatch: cutOffWatch{isCutOff: config.CutOff}}
 	c.groups, c.loneGroups = newGroups(c, false), newGroups(c, true)
 	c.uploads = newQueue(c, c.commitUploads)
 	joinGroupCall.Handle(c.Server, c.groups.serveJoin)
