@@ -22,7 +22,7 @@ const maxScale, maxNights = 16, 1000
 
 func (a *app) benchNightCommand() *cobra.Command {
 	options := night.Options{Report: a.printNight}
-	var killLeader, killEntry, pauseLeader, pauseEntry bool
+	var killLeader, killEntry, pauseLeader, pauseEntry, aged bool
 	var profileNight, killNodes int
 	var record string
 	cmd := &cobra.Command{
@@ -71,6 +71,9 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	// Gains the cost of full handshakes (a night of 8.2 s on 0.4.0: docs/figures.md). Off, since machines usually resume. Turn it on when
 	// sizing for the night after a whole site's restart. See journal/resumption.md.
 	cmd.Flags().BoolVar(&options.NoResume, "no-resume", false, "let no machine resume its TLS session in night 5")
+	// Gains the cost of R19 once chunks lie in every cell, which takes a real store months. Off, since earlier releases cannot do it.
+	// Turn it on with --nodes, when commits ask other cells differently. See journal/commit-path.md.
+	cmd.Flags().BoolVar(&aged, "aged", false, "spread the chunks of all nights but the last over every cell, as in an old store")
 	cmd.Flags().IntVar(&profileNight, "profile", 0, "write CPU profiles of this night into the cluster's --dir")
 	cmd.Flags().StringVar(&record, "record", "", "write when each backup began and ended to this `FILE`, as lines of JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -94,7 +97,7 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 		}
 		return a.onCluster(cmd, target, func(cluster *stage.Cluster) error {
 			paused := pauseLeader || pauseEntry
-			if cluster.Dev == nil && (killLeader || killEntry || paused || killNodes != 0 || options.SiteAway || profileNight != 0) {
+			if cluster.Dev == nil && (killLeader || killEntry || paused || killNodes != 0 || options.SiteAway || aged || profileNight != 0) {
 				return errNeedsDev
 			}
 			if killLeader || killEntry || paused {
@@ -121,6 +124,11 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 				options.AtPeak = func(ctx context.Context) error { return cluster.Dev.KillTogether(ctx, victims) }
 			}
 			options.Around = func(ctx context.Context, number int, starting bool) error {
+				if aged && number < options.Nights {
+					if err := cluster.Dev.SetShortStints(ctx, starting); err != nil {
+						return err
+					}
+				}
 				if killNodes != 0 && number == options.Nights && !starting {
 					if err := cluster.Dev.Start(ctx, dev.All); err != nil {
 						return err

@@ -25,12 +25,13 @@ const NewOrders = syscall.SIGUSR1
 const orphanCheck = 5 * time.Second
 
 type follower struct {
-	self     *site.Node
-	dir      string
-	controls Controls
-	presence int // a descriptor
-	profiler profiler
-	chills   uint64
+	self        *site.Node
+	dir         string
+	controls    Controls
+	presence    int // a descriptor
+	profiler    profiler
+	chills      uint64
+	shortStints bool
 }
 
 // Obey puts a development cluster's orders in force, now and whenever they change,
@@ -102,6 +103,10 @@ func (f *follower) follow() error {
 	f.controls.SetCut(orders.CutFrom[here], orders.CutFrom[here.Other()])
 	f.controls.SetLinkRTT(orders.LinkRTT)
 	f.controls.SetOffset(orders.Skew[f.self.NodeID()])
+	if orders.ShortStints != f.shortStints {
+		f.shortStints = orders.ShortStints
+		f.controls.SetShortStints(orders.ShortStints)
+	}
 	if orders.Chills != f.chills {
 		f.chills = orders.Chills
 		f.controls.DropCaches()

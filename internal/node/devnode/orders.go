@@ -34,6 +34,8 @@ type Orders struct {
 	Profile map[vault.NodeID]bool `json:"profile"`
 	// Chills grows each time that the nodes are to empty their caches.
 	Chills uint64 `json:"chills"`
+	// ShortStints has the running nodes send each pack of small backups to the next cell, which spreads a store as months would.
+	ShortStints bool `json:"short_stints,omitempty"`
 }
 
 // ReadOrders reads the orders of the cluster in a folder.
@@ -59,10 +61,11 @@ func ReadOrders(clusterDir string) (*Orders, error) {
 // Controls are the parts of a node that orders act on.
 type Controls struct {
 	// SetCut loses what the node sends to the other site, and what it gets from it.
-	SetCut     func(outbound, inbound bool)
-	SetLinkRTT func(time.Duration)
-	SetOffset  func(time.Duration)
-	DropCaches func()
+	SetCut         func(outbound, inbound bool)
+	SetLinkRTT     func(time.Duration)
+	SetOffset      func(time.Duration)
+	DropCaches     func()
+	SetShortStints func(bool)
 }
 
 // Presence is what a node's presence file says.

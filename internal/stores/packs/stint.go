@@ -25,6 +25,14 @@ type stint struct {
 	turn  vault.CellID // whose turn it is
 	cell  vault.CellID // that cell, or the one that stands in for it
 	bytes int          // sent there in this turn
+	short bool         // a turn ends with its first pack
+}
+
+// SetShortStints ends each stint with its first pack, so that a benchmark's young store has chunks in every cell.
+func (s *Service) SetShortStints(short bool) {
+	s.stint.mu.Lock()
+	defer s.stint.mu.Unlock()
+	s.stint.short = short
 }
 
 // cellAmong returns the cell for the next pack. The candidates are in order, and a turn ends early if its cell is not among them.
@@ -34,7 +42,7 @@ func (t *stint) cellAmong(candidates []vault.CellID, standIn func(vault.CellID) 
 	switch {
 	case !t.begun: // at random, so that neither a node's restarts nor other nodes favour one cell
 		t.begun, t.turn = true, candidates[rand.N(len(candidates))]
-	case t.bytes >= stintBytes || !slices.Contains(candidates, t.turn):
+	case t.short || t.bytes >= stintBytes || !slices.Contains(candidates, t.turn):
 		next, _ := slices.BinarySearch(candidates, t.turn+1)
 		t.turn, t.bytes = candidates[next%len(candidates)], 0
 	}

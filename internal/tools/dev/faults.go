@@ -54,6 +54,11 @@ func (c *Cluster) DropCaches(ctx context.Context) error {
 	return c.orderAll(ctx, func(o *devnode.Orders) { o.Chills++ })
 }
 
+// SetShortStints has the running nodes send each pack of small backups to the next cell, or stop doing so.
+func (c *Cluster) SetShortStints(ctx context.Context, short bool) error {
+	return c.orderAll(ctx, func(o *devnode.Orders) { o.ShortStints = short })
+}
+
 // Orders returns the faults that the cluster is under.
 func (c *Cluster) Orders() (*devnode.Orders, error) { return devnode.ReadOrders(c.Dir) }
 
