@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Sync makes a folder's entries durable.
@@ -23,15 +25,21 @@ func Sync[F File](disk Disk[F], dir string) error {
 }
 
 // Make makes a private folder if need be, and syncs those above it, which may be as new.
+// They are synced side by side, since a node makes eight folders as it starts and a busy disk takes long over each sync.
 func Make[F File](disk Disk[F], dir string) error {
-	err := disk.MkdirAll(dir, 0o700)
-	if err != nil {
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	for parent := filepath.Dir(dir); err == nil && parent != dir; dir, parent = parent, filepath.Dir(parent) {
-		err = Sync(disk, parent)
+	var above errgroup.Group
+	for parent := filepath.Dir(dir); parent != dir; dir, parent = parent, filepath.Dir(parent) {
+		above.Go(func() error { return syncIfOwn(disk, parent) })
 	}
-	// A folder that this user may not open, or that cannot be written, was not made by it.
+	return above.Wait()
+}
+
+// syncIfOwn passes over a folder that this user may not open, or that cannot be written. It has made nothing there.
+func syncIfOwn[F File](disk Disk[F], dir string) error {
+	err := Sync(disk, dir)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 		return nil
 	}
