@@ -82,3 +82,24 @@ A copy now goes on for up to a minute after its leader has gone, and the next le
 **The cost** is 1 to 5% more bytes on the link, for the padded answers and the smaller steps. While backups alone keep a queue on the link, the refill falls to 4 KiB for each round trip.
 
 Packs that a client needs at once, the repair of three or more lost shards, and the last copies onto nearly full disks do not go through the bound.
+
+## Jitter was taken for a queue
+
+**How it showed.** In a full suite, one wait for health in the short history took 218 s. The first guess was the busy disk, where a sync took 0.3 s.
+Beside 25 busy loops on five cores the same wait took 166 s, after "empty a whole cell". A trace showed the bound at its least for all that time, and one pack of 4 MiB that crossed in 152 s, 2 KiB at a time.
+Calls to the twin took 20 to 480 ms, and their mean was always over the target of 5 ms. The floor should have helped. But one slow padded answer uses up their allowance, and half a second without a quick call lowers the floor for two minutes.
+A twin that is busy with the night's backups has the same effect on real machines.
+
+These are in simulated time. The jitter was drawn at random with a mean of 30 ms, on a trip of 20 ms, for a refill of 8 MiB. The thin link has 5 Mbit/s, and its small backups may take 135 ms.
+
+| Option | Refill under jitter | Slowest small backup on the thin link |
+| --- | --- | --- |
+| As before | 131 and 133 s | 81 and 100 ms |
+| The least of the last eight delays is the queue, as in LEDBAT, and the rest is jitter | 4 s | Over 370 ms. The refill's own delays passed for jitter, which raised them further. |
+| Jitter is what calls show while the bound is near its floor | 7 to 29 s | Over 200 ms in two runs of six |
+| The same, and the bound grows only at a quick call | 11 to 27 s | 160 to 290 ms. A thin link has quick calls too, between two steps. |
+| **The copies are held while the jitter is measured** | 11 to 36 s | 78 to 93 ms, in six runs |
+
+Only a pause tells whose delay it is, which is why BBR has one too. The target is now at least eight times the jitter. The pauses make a refill over the thin link 3% longer.
+
+A node's start also made some 95 syncs in a row, which took 35 s at 0.3 s each. 56 of them were for the folders above its own, which are now synced side by side, in eight rounds.

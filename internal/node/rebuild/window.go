@@ -17,7 +17,8 @@ import (
 // While that call is about as quick as it has lately been, the bound grows. When it lags, the bound shrinks.
 //
 // A busy processor makes the call lag too. So the bound has a floor: the largest padded answer that has crossed the link
-// in no more than queueTarget. So few bytes cannot be what holds others up.
+// in no more than queueTarget. So few bytes cannot be what holds others up. And where calls vary by themselves, the
+// target grows with that jitter.
 //
 // The copies of packs share the bound, and each asks for no more than its share at once. For example, on a link of
 // 10 Mbit/s two packs are copied at a time, in steps of about 4 KiB. On a fast link the bound grows within a second
@@ -34,6 +35,8 @@ const (
 	manyCopies = 64
 	// queueTarget is the delay that a refill may add to each crossing of a short link.
 	queueTarget = 4 * time.Millisecond
+	// jitterFactor puts the mean of jittery calls, which a few slow ones pull up, well within the target.
+	jitterFactor = 8
 	// A link that lets bursts through gives a false floor. That shows as a queue which no call escapes for standingQueue.
 	standingQueue = 500 * time.Millisecond
 	// A wait for a silent cellmate must not excuse many delays.
@@ -72,6 +75,8 @@ type window struct {
 	narrowed             bool          // the link has shown a queue, so the bound grows slowly
 	queue                time.Duration // the mean of the latest delays
 	lastQuick, floorFell time.Time     // when a call last met no queue, and when the floor was last found too high
+	jitter               time.Duration
+	resumed              chan struct{} // closed unless the copies are held
 
 	// quickest has the quickest call to the twin of this period and of the last, so that a longer route is not taken for a queue.
 	quickest    [2]time.Duration
@@ -115,8 +120,14 @@ func (w *window) leave(copied int64) {
 	w.changed.Ring()
 }
 
-// share returns what each copy may now ask for at once.
+// share returns what each copy may now ask for at once. It waits while the copies are held.
 func (w *window) share() int64 {
+	w.mu.Lock()
+	resumed := w.resumed
+	w.mu.Unlock()
+	if resumed != nil {
+		<-resumed
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return max(w.bound/max(w.copies, 1), leastBound/leastCopies)
@@ -144,6 +155,7 @@ func (w *window) note(toTwin, toCellmate time.Duration) {
 	} else if time.Since(w.lastQuick) > standingQueue {
 		w.floor, w.floorFell = max(w.floor*7/8, leastBound), time.Now()
 	}
+	target = max(target, jitterFactor*w.jitter)
 	bindsCopies := w.bound < (w.copies+1)*mostShare && w.copies > 0
 	switch {
 	case w.queue > target:
@@ -235,6 +247,7 @@ func (s *Service) steerWindow(ctx context.Context, w *window) {
 	}
 	_, _ = cross(0) // it may have to connect
 	var floorDue time.Time
+	jitterDue := time.Now().Add(leastRun)
 	quickestCellmate := callTimeout
 	for floorPause, live := echoGap, true; live; live = pace.Sleep(ctx, echoGap) {
 		toCellmate, _ := timed(wire.Failover(cellmates...), 0)
@@ -244,6 +257,9 @@ func (s *Service) steerWindow(ctx context.Context, w *window) {
 		}
 		quickestCellmate = min(quickestCellmate, toCellmate)
 		w.note(toTwin, min(toCellmate-quickestCellmate, toTwin+mostExcused))
+		if time.Now().After(jitterDue) {
+			jitterDue = w.measureJitter(ctx, func() (time.Duration, error) { return cross(0) })
+		}
 		if time.Now().After(floorDue) && w.nextFloor() > 0 {
 			floorPause = min(2*floorPause, longestFloorPause)
 			for w.raiseFloor(cross) {
@@ -256,11 +272,12 @@ func (s *Service) steerWindow(ctx context.Context, w *window) {
 
 func (s *Service) serveShare(context.Context, *vault.Identity, *Nothing) (*Size, error) {
 	s.window.mu.Lock()
-	defer s.window.mu.Unlock()
-	if s.window.current == nil {
+	w := s.window.current
+	s.window.mu.Unlock()
+	if w == nil {
 		return nil, vault.Errorf(vault.NotFound, "%s paces no copies", s.Peers.Self().Name)
 	}
-	return &Size{Bytes: s.window.current.share()}, nil
+	return &Size{Bytes: w.share()}, nil
 }
 
 // following returns the steps of a copy that another node paces, from its first share on.

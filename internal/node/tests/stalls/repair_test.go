@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -281,5 +282,39 @@ func TestCopiesUnderWayOutlastTheRefillingCellsLeader(t *testing.T) {
 		for which, times := range begun {
 			assert.Equal(t, 1, times, "copies begun by %s", which)
 		}
+	})
+}
+
+// Busy processors at the twin delay most calls, by far more than a refill may. That is no queue, and no reason to go slowly.
+func TestARefillIsNotThrottledByJitter(t *testing.T) {
+	t.Parallel()
+	const stored, trip = 8 << 20, 20 * time.Millisecond
+	jitters := []int{25, 9, 115, 12, 15, 44, 0, 29, 19, 70, 11, 33, 24} // in milliseconds, as on an overloaded machine
+	nodetest.WithSteeredMap(t, 1, func(*site.Map) {}, func(t *testing.T, s *nodetest.Steered) {
+		_, err := s.Client("east").Backup(t.Context(), nodetest.Noise(1, stored), client.BackupOptions{Source: "archive"})
+		require.NoError(t, err)
+		var echoes, reads atomic.Int64
+		cross := func(calls *atomic.Int64) {
+			time.Sleep(trip + time.Duration(jitters[int(calls.Add(1))%len(jitters)])*time.Millisecond)
+		}
+		s.Steer(func(h *nodetest.HeldCall) error {
+			switch {
+			case h.Method == "rebuild.echo" && h.ToCell:
+				cross(&echoes)
+			case h.Method == "packs.read" || h.Method == "packs.slice":
+				cross(&reads)
+			}
+			return h.Send()
+		})
+		west := s.Site(1)
+		s.Halt(west)
+		for _, m := range west {
+			m.Disk = disktest.New()
+		}
+		began := time.Now()
+		s.Boot(west)
+		require.NoError(t, s.Client("east").WaitHealthy(t.Context(), 10*time.Minute))
+		t.Log("the refill took", time.Since(began))
+		require.Less(t, time.Since(began), time.Minute)
 	})
 }
