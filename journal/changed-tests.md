@@ -410,3 +410,10 @@ A tester (a model) who wrote none of them read each change since 0.7.0 to the te
 | `TestI8_...` | Without the proof's hooks, and also after a power cut | Stricter. |
 | Four `TestR28_` tests of ext4's proof, and the guest's steps | Replaced by one, in which `--trust-restarts` reads a thirtieth | **Less strict, on purpose.** [The proof is gone](trusting-restarts.md), and the default still reads everything. |
 | The checker's `find`, images and lone sites | "Nothing was searched" is judged as no match, bitmaps are trusted, and `job run` must work at one site | As strict, or stricter. |
+
+A second tester (a model) read these, which came later.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestY3_...` | It waits a minute before it demands a second refusal | The old demand was wrong, since nodes keep their figures by design. But **nothing bounded what could be locked in that minute.** The test now does, and fails if a node's figures only age. |
+| The rig of `e2e` | Clusters are in memory where there is room | No limit, seed or load has changed, and a kill never dropped unsynced writes. **The suite no longer meets a slow disk**, which had shown a start's 95 syncs in a row. CI still runs the short history and the recorded checks on a disk. The failure that prompted it [had another cause](refill-over-a-thin-link.md#jitter-was-taken-for-a-queue). |

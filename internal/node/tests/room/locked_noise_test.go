@@ -48,7 +48,11 @@ func TestY3_OneMachineCannotLockAwayTheLastOfTheSpace(t *testing.T) {
 				require.Contains(t, status.Warnings, `Source "greedy" is not being backed up: its quota, or the limit on locks in a nearly full cluster, refused its last backup. See lockvault quota show.`)
 
 				require.NoError(t, backUp("modest", 2<<20, sevenYears))
-				time.Sleep(time.Minute) // until then, a node whose own disk has not grown goes by older figures
+				// A node goes by older figures for a minute, or until its own disk has grown by a 64th. Shards fall at random, so allow thrice that.
+				for slipped := 0; backUp("greedy", 100<<10, sevenYears) == nil; slipped += 100 << 10 {
+					require.Less(t, slipped, sizes.node/4)
+				}
+				time.Sleep(time.Minute)
 				require.NoError(t, backUp("greedy", 100<<10, client.Span{}))
 				require.ErrorIs(t, backUp("greedy", 100<<10, sevenYears), client.Full)
 				require.NoError(t, saveOnce("name", client.Span{}))
