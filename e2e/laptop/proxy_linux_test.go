@@ -20,7 +20,7 @@ import (
 func TestMain(m *testing.M) { e2e.Main(m) }
 
 const (
-	nodeHost  = "10.77.0.1"
+	nodeHost  = "10.91.0.1"
 	proxyHost = "10.78.0.1"
 	proxyURL  = "http://ann:secret@" + proxyHost + ":3128"
 )
@@ -50,7 +50,7 @@ func startOffice(t *testing.T, admin *e2e.User, made string) (proxyLog string) {
 	for i, site := range []string{"north", "south"} {
 		plan += "  " + site + ":\n"
 		for host := range 2 {
-			plan += fmt.Sprintf("    - host: 10.77.0.%d\n      disks:\n", 1+2*i+host)
+			plan += fmt.Sprintf("    - host: 10.91.0.%d\n      disks:\n", 1+2*i+host)
 			for disk := range 9 {
 				plan += fmt.Sprintf("        - %s/%s/%d/%d\n", disks, site, host, disk)
 			}
@@ -105,7 +105,7 @@ func TestALaptopBacksUpAndRestoresThroughAProxy(t *testing.T) {
 	}
 	log, err := os.ReadFile(proxyLog)
 	require.NoError(t, err)
-	require.Contains(t, string(log), "CONNECT 10.77.0.")
+	require.Contains(t, string(log), "CONNECT 10.91.0.")
 
 	// The link goes away in the middle of a backup, for longer than a backup bears a failed cluster, and returns with another address.
 	stream := filepath.Join(t.TempDir(), "stream")
@@ -117,13 +117,13 @@ func TestALaptopBacksUpAndRestoresThroughAProxy(t *testing.T) {
 
 	for _, wrong := range [][2]string{
 		{"HTTPS_PROXY=", "unreachable"},
-		{"NO_PROXY=10.77.0.0/24", "unreachable"},
+		{"NO_PROXY=10.91.0.0/24", "unreachable"},
 		{"HTTPS_PROXY=" + strings.Replace(proxyURL, "secret", "stale", 1), "user and password"},
 	} {
 		laptop.Env = []string{wrong[0]}
 		require.Contains(t, laptop.Fails(5, "list"), wrong[1])
 	}
 	office.enter(t)
-	admin.Env = []string{"HTTPS_PROXY=http://127.0.0.1:9", "NO_PROXY=10.77.0.0/24"}
+	admin.Env = []string{"HTTPS_PROXY=http://127.0.0.1:9", "NO_PROXY=10.91.0.0/24"}
 	admin.WaitHealthy()
 }
