@@ -5,3 +5,67 @@
 Before the night is made faster: where does it spend its time at full size, and why are the last backups last?
 One machine cannot tell, since there the clients and all 1,000 nodes wait for the same cores.
 The smallest cluster that can has 64 hosts a site, where the number of catalog cells reaches its most, as in [the earlier runs](full-stand-in.md).
+
+## The method
+
+1,000 nodes ran on 128 four-core virtual machines, with 20 ms between the sites and eight catalog cells. Twenty eight-core machines each ran
+`lockvault bench night --config FILE --nights 3 --every 120s --record FILE` with a seed of its own. That is twenty hospitals: 1,040,000 machines, 40,960 at once.
+Their trees are small. Traffic goes through software tunnels, and processors differ by up to a factor of two, so only figures of one run compare.
+
+[`sample_host.py`](trials/sample_host.py) read each host's counters and its nodes' metrics every second, and [`where_time_goes.py`](trials/where_time_goes.py) joins those with the record.
+The nodes used 8 cores in all between nights, that reading included.
+
+**The limit** is the largest of three bounds, which are estimates. A backup's 0.6 ms is the sum of unit costs that were timed alone, with half as much again for cold caches: the handshake 112 µs, applying on all replicas 68, checking chunks 60,
+moving and writing bytes 55, syncs and calls 20, and the index, tree and keys 77. No bound counts the tunnels or the other tenants.
+
+| Bound | A later night | A first night |
+| --- | --- | --- |
+| The nodes' 512 cores, at 0.6 ms a backup, and 7 ms more for each new MB of a first night | 1.2 s | 1.5 s |
+| The generators' 160 cores, at 0.3 ms a backup, and 0.7 with a first night's bytes | **2 s** | **4 s** |
+| 25 backups in a row, of three crossings and three short round trips each | 1.7 s | 1.5 s |
+
+## Before the new commit path
+
+This is one run of 4d042949. Two generators played their first night ahead of the rest, so that column has 936,000 backups.
+
+| | Night 1, all new | Night 2 | Night 3, a patch day with 104,000 erasures and cleanup |
+| --- | --- | --- | --- |
+| **It took, s** | **110** | **99** | **149** |
+| The limit, s | 4 | 2 | 2 |
+| Half of the machines had finished, s | 59 | 33 | 54 |
+| 90% had, s | 101 | 74 | 107 |
+| The long tail, s | 10 | 25 | 42 |
+| A backup: the median, the p99 and the slowest, s | 3.1, 20, 51 | 1.6, 30, 65 | 1.9, 47, 119 |
+| Calls repeated | 8,203 | 58,326 | 90,830 |
+| *The hosts, up to the 90%* | | | |
+| Computing | 16% | 16% | 18% |
+| In the kernel, which sends through the tunnels and writes | 27% | 22% | 22% |
+| Waiting for a disk | 2% | 2% | 2% |
+| Taken by other tenants; on the worst host | 13%; 57% | 10%; 56% | 10%; 57% |
+| **Idle** | **42%** | **50%** | **48%** |
+| The disk was busy; a host sent, MB/s | 22%; 14 | 17%; 7 | 20%; 6 |
+| The nodes' CPU a backup, ms | 16 | 10 | 15 |
+| The generators were idle | 54% | 61% | 59% |
+| *A backup's mean wait up to the 90%, ms* | | | |
+| Outside its group: connecting, Hello, sending and checking | 294 | Lost in the sampling | 159 |
+| In the queue for a group | 244 | 549 | 637 |
+| Preparing | 792 | **1,575** | **2,202** |
+| Of that, side by side: the log; the index's lookup | 95; 364 | 627; 444 | 744; 353 |
+| And then: the pack; the twin; claims; keys | 294; 212; 202; 70 | 389; 378; 13; 58 | 660; 864; 169; 84 |
+| Committing | **2,849** | 734 | 1,088 |
+| Of that, in turn: R19's answers; the log; the decision | 156; 106; 344 | 188; 160; 358 | 289; 243; 524 |
+| And building the records | **2,243** | 28 | 32 |
+
+**The machines mostly waited, and for a few others.** The last backups were no larger than the rest: 0.9 to 1.1 times the mean.
+
+- **Night 2: two hosts of 128 held 34% of all the waiting.** Each had an entry node of two catalog cells, and was 6 to 8% idle. Those nodes' replicas fell over 10 s behind the log,
+  so each of their groups waited for its own opening to be applied. They went on taking backups. 71% of the slowest 1% had repeated a call. Those hosts had more work, and were not slower: other tenants took 13 and 15% of them.
+- **Night 3: the slowest 1% waited for others.** Three quarters of them were in two cells of one site, whose worst entry nodes stood on hosts that were a third idle, and waited for packs and for their twins.
+- **Night 1: over half of a backup's time went to building its record,** which should take microseconds. By reading, a source's first backup asks two or three other catalog cells for earlier ones,
+  in case release 0.3.0 had moved it, and a group asks for 24 members in turn. With two generators alone it was still a third.
+- 59% of the nodes' CPU in night 2 was on nodes that took no backups: they apply the logs, and hold the index and the packs.
+
+**The run failed at its end.** No backup failed, and three generators found their listings and 336,960 restores right. The other seventeen ended with exit 5 in one restore each.
+Under 40,960 restores at once, one catalog cell changed its leader three times and its members ten times in a minute, and a lease could not be renewed meanwhile. No restore gave a wrong byte.
+
+Issuing the 1,040,000 credentials took four minutes.
