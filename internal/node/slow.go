@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/peers"
 )
@@ -15,7 +16,7 @@ import (
 const probeFile = "probe"
 
 func (n *node) slowness() *peers.Slowness {
-	return &peers.Slowness{TryDisk: n.tryDisk, OnSlow: n.noteSlow}
+	return &peers.Slowness{TryDisk: n.tryDisk, ProcessorTime: status.ProcessorTime, OnSlow: n.noteSlow}
 }
 
 // tryDisk tries the disks that backups wait for.
@@ -44,7 +45,7 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 			n.cell.Depose(id)
 		}
 	case slow:
-		n.logger.Warn("demoted: this node's disk or link is far slower than its cellmates'")
+		n.logger.Warn("demoted: this node answers far later than its cellmates")
 		n.server.HangUpOnClients()
 	default:
 		n.logger.Info("no longer slow")

@@ -99,7 +99,7 @@ func (s *Service) Node(ctx context.Context, request *api.StatusRequest) *api.Nod
 		s.disk.measure(ctx)
 	}
 	report.DiskBytes = s.disk.bytes.Load()
-	report.CpuNanos, report.MemoryBytes = int64(cpuTime()), memoryBytes()
+	report.CpuNanos, report.MemoryBytes = int64(ProcessorTime()), memoryBytes()
 	report.Clock = s.config.Clock.Now().UnixMilli()
 	return report
 }

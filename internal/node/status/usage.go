@@ -51,7 +51,7 @@ func (d *diskMeter) walk(path string) (total uint64) {
 }
 
 // ProcessUsage returns this process's CPU time and memory, as a node reports its own.
-func ProcessUsage() (cpu time.Duration, memory uint64) { return cpuTime(), memoryBytes() }
+func ProcessUsage() (cpu time.Duration, memory uint64) { return ProcessorTime(), memoryBytes() }
 
 // memoryBytes is what the process has taken from the system and not given back.
 func memoryBytes() uint64 {

@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-func cpuTime() time.Duration {
+// ProcessorTime returns what this process has used so far.
+func ProcessorTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail for this process
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// cpuTime is not measured on Windows, where only clients are supported.
-func cpuTime() time.Duration { return 0 }
+// ProcessorTime is not measured on Windows, where only clients are supported.
+func ProcessorTime() time.Duration { return 0 }
 
 func heldBytes(info fs.FileInfo) uint64 { return uint64(info.Size()) }

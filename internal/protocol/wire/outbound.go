@@ -138,7 +138,9 @@ func (c *outbound) receive() ending {
 		case frameError:
 			c.settle(h.call, body{}, parseError(h, got.bytes))
 		case frameRefusal:
-			c.settle(h.call, body{}, unanswered{parseError(h, got.bytes)})
+			refusal := parseError(h, got.bytes)
+			c.remote.noteRefusal(refusal)
+			c.settle(h.call, body{}, unanswered{refusal})
 		case frameGoodbye:
 			if vault.Kind(h.detail) == vault.Unavailable {
 				return ending{cause: errStale, nothingRan: true}

@@ -50,6 +50,7 @@ type Remote struct {
 	lastHeard atomic.Int64  // by the pool's clock
 	leeway    leeway
 	slow      atomic.Bool
+	slowUntil atomic.Int64 // by its own word, and the pool's clock
 	apart     atomic.Uint64
 
 	mu         sync.Mutex

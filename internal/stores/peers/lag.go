@@ -8,17 +8,21 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// A node times the work that it does anyway: its log's writes, and its prompt calls to each cellmate. Each is the
-// yardstick for the others. Overload makes all of them late, so none stands out, and no probe adds to the load.
+// A node times the work that it does anyway: its log's writes, and its prompt calls to each cellmate. Work that lags
+// proves little, since it may be large, so it only starts a watch (see watch.go). The disk and the calls are each
+// other's yardstick. Overload makes both late, so neither stands out, and no probe adds to the load.
 const (
+	// lagAfter is the age at which work is first compared.
+	lagAfter = 50 * time.Millisecond
+	// Work stands out if it takes lagFactor times as long as its yardstick.
+	lagFactor = 2
 	// lagMemory is how long a time is evidence.
 	lagMemory = 3 * time.Second
-	// A node acts on suspicionBurst suspicions, and then on one in each voteLife.
-	suspicionBurst = 4
+	// A lag that has started a watch stops others like it from doing so for restFactor times its length.
+	restFactor = 20
 )
 
 // timing is how long one kind of work has taken lately.
@@ -42,12 +46,6 @@ func (t *timing) end(began time.Time) {
 	defer t.mu.Unlock()
 	t.running, t.moved = t.running-1, time.Now()
 	t.longest.note(t.moved, t.moved.Sub(began))
-}
-
-func (t *timing) note(took time.Duration) {
-	now := time.Now()
-	t.begin(now)
-	t.end(now.Add(-took))
 }
 
 // worst includes the work that is under way. It reports false if there has been none lately.
@@ -90,8 +88,16 @@ func (p *Peers) timed(id vault.NodeID, t *timing) (done func()) {
 	began := time.Now()
 	t.begin(began)
 	var ended atomic.Bool
-	lag := time.AfterFunc(site.LagAfter, func() {
-		for p.lateness.Woke(began.Add(site.LagAfter)); !ended.Load() && !p.judgeLag(id, time.Since(began)) && pace.Sleep(p.life, time.Since(began)); {
+	lag := time.AfterFunc(lagAfter, func() {
+		p.lateness.Woke(began.Add(lagAfter))
+		for !ended.Load() && !wire.Slow(p.Node(id)) {
+			took := time.Since(began)
+			if p.standsOut(id, took) && p.lagRation.allows(took) {
+				p.startWatch(true)
+			}
+			if !pace.Sleep(p.life, took) {
+				return
+			}
 		}
 	})
 	return func() {
@@ -101,57 +107,46 @@ func (p *Peers) timed(id vault.NodeID, t *timing) (done func()) {
 	}
 }
 
-// judgeLag reports whether there is no more to do about work of a node that has taken so long.
-func (p *Peers) judgeLag(id vault.NodeID, took time.Duration) bool {
-	if wire.Slow(p.Node(id)) || p.Demoted() {
-		return true
-	}
+// standsOut compares a call with this node's disk, and its disk with its calls.
+func (p *Peers) standsOut(id vault.NodeID, took time.Duration) bool {
 	now := time.Now()
-	mates := p.worstsBut(id, now)
-	if len(mates) < controls { // a mere follower calls only its leader, who times it in turn
-		return true
-	}
-	overload, _ := p.overload.worst(now)
-	late := max(overload, p.lateness.Worst())
-	standsOut := func(usual time.Duration) bool { return took > site.Allowance(usual, late)-site.LagAfter }
-	amongMates := standsOut(mates[len(mates)-maxSlow])
+	usual, _ := p.disk.worst(now)
 	if id == p.identity.Node {
-		if others := p.controlsFor(id); amongMates && len(others) > 0 && p.lateAlone(p.local, others[0]) {
-			p.askForProbe()
+		mates := p.matesWorsts(now)
+		if len(mates) < leastFellows { // a mere follower calls only its leader, who times it in turn
+			return false
 		}
-		return amongMates
+		usual = mates[len(mates)/2]
 	}
-	// If a second cellmate lags too, the fault may be in this node's link.
-	// When what it sends is lost, the others wait for nothing and notice nothing.
-	ownLink := mates[len(mates)-1] > site.LagAfter/2
-	if disk, _ := p.disk.worst(now); !standsOut(disk) || !amongMates && !ownLink {
-		return false
-	}
-	n := p.node(id)
-	if n == nil || !n.screening.CompareAndSwap(false, true) {
-		return true
-	}
-	defer n.screening.Store(false)
-	if !n.probing.Load() && p.lateAlone(n.caller, p.local) {
-		p.askForProbe()
-		if amongMates {
-			go p.watchSlowness(id, sync.OnceFunc(func() { p.askOthersToProbe(id) }))
-		}
-	}
-	return true
+	return took > lagFactor*max(usual, p.lateness.Worst())
 }
 
-// worstsBut returns, in order, the worst times of the other cellmates that have been called lately.
-func (p *Peers) worstsBut(id vault.NodeID, now time.Time) (worsts []time.Duration) {
+// matesWorsts returns, in order, the worst times of the cellmates that have been called lately.
+func (p *Peers) matesWorsts(now time.Time) (worsts []time.Duration) {
 	for _, member := range p.Members() {
-		if other := member.NodeID(); other != id && other != p.identity.Node {
-			if n := p.node(other); n != nil && !wire.Down(n.caller) && !wire.Slow(n.caller) {
-				if worst, known := n.calls.worst(now); known {
-					worsts = append(worsts, worst)
-				}
+		if mate := p.mate(member.NodeID()); mate != nil && !mate.Down() && !mate.Slow() {
+			if worst, known := mate.calls.worst(now); known {
+				worsts = append(worsts, worst)
 			}
 		}
 	}
 	slices.Sort(worsts)
 	return worsts
+}
+
+// lagRation lets lags start watches the more seldom, the longer they are. One that is far longer than the last always may.
+type lagRation struct {
+	mu   sync.Mutex
+	at   time.Time
+	took time.Duration
+}
+
+func (r *lagRation) allows(took time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if took < lagFactor*r.took && time.Since(r.at) < min(restFactor*r.took, voteLife) {
+		return false
+	}
+	r.at, r.took = time.Now(), took
+	return true
 }

@@ -102,8 +102,10 @@ func (x *Probe) GetDisk() bool {
 }
 
 type ProbeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Late          int64                  `protobuf:"varint,1,opt,name=late,proto3" json:"late,omitempty"` // the longest that it has lately waited for a processor, in nanoseconds
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Late  int64                  `protobuf:"varint,1,opt,name=late,proto3" json:"late,omitempty"` // the longest that it has lately waited for a processor, in nanoseconds
+	// The thousandths of a processor that it has lately used, plus one. It is 0 below format level 4.
+	Load          uint32 `protobuf:"varint,2200,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (*ProbeReply) Descriptor() ([]byte, []int) {
 func (x *ProbeReply) GetLate() int64 {
 	if x != nil {
 		return x.Late
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -344,10 +353,11 @@ const file_internal_stores_peers_peers_proto_rawDesc = "" +
 	"!internal/stores/peers/peers.proto\x12\x0flockvault.peers\"\x06\n" +
 	"\x04Ping\"\x1b\n" +
 	"\x05Probe\x12\x12\n" +
-	"\x04disk\x18\x01 \x01(\bR\x04disk\" \n" +
+	"\x04disk\x18\x01 \x01(\bR\x04disk\"5\n" +
 	"\n" +
 	"ProbeReply\x12\x12\n" +
-	"\x04late\x18\x01 \x01(\x03R\x04late\"8\n" +
+	"\x04late\x18\x01 \x01(\x03R\x04late\x12\x13\n" +
+	"\x04load\x18\x98\x11 \x01(\rR\x04load\"8\n" +
 	"\bSlowVote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\acarried\x18\x02 \x01(\bR\acarried\"\xad\x01\n" +

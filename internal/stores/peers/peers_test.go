@@ -128,7 +128,7 @@ func TestAnEvenlyOverloadedCellSendsNoProbes(t *testing.T) {
 	write := wire.NewMethod[peers.Ping, peers.Ping]("write", vault.RoleNode, wire.Prompt)
 	for _, syncTime := range []time.Duration{time.Millisecond, 200 * time.Millisecond, 700 * time.Millisecond} {
 		disk := func() { time.Sleep(syncTime) }
-		simulateCells(t, 1, 8, &peers.Slowness{TryDisk: disk}, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
+		simulateCells(t, 1, 8, &peers.Slowness{TryDisk: disk, ProcessorTime: func() time.Duration { return 0 }}, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
 			var others atomic.Int64
 			for _, n := range nodes {
 				write.Handle(n.server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {

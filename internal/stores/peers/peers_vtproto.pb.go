@@ -59,6 +59,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	}
 	r := new(ProbeReply)
 	r.Late = m.Late
+	r.Load = m.Load
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -241,6 +242,15 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Load != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Load))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Late != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Late))
@@ -445,6 +455,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	_ = l
 	if m.Late != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Late))
+	}
+	if m.Load != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Load))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -681,6 +694,25 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Late |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			m.Load = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Load |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1286,6 +1318,25 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Late |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			m.Load = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Load |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -14,8 +14,9 @@ import (
 // with a bad cable, to which all look slow, demotes nobody. Every node of the cell and of its
 // twin counts the votes for itself. The result only steers: no answer depends on it.
 const (
-	voteLife   = 10 * time.Second
-	reprobeGap = 2 * time.Second
+	voteLife = 10 * time.Second
+	// voteGap is the least time between a node's votes against one cellmate.
+	voteGap = 2 * time.Second
 	// maxSlow nodes of a cell can be demoted at once, which leaves enough for a pack.
 	maxSlow = vault.CellFailures
 )
@@ -25,7 +26,6 @@ var voteSlow = wire.NewMethod[SlowVote, Ping]("peers.voteSlow", vault.RoleNode, 
 // slowVotes holds what this node has seen and been told of slow nodes.
 type slowVotes struct {
 	mu       sync.Mutex
-	asked    recent
 	voters   map[vault.NodeID]recent
 	toldSlow time.Time // when this node was last told that it is demoted itself
 }
@@ -36,14 +36,6 @@ type recent map[vault.NodeID]time.Time
 func (r recent) within(life time.Duration) int {
 	maps.DeleteFunc(r, func(_ vault.NodeID, at time.Time) bool { return time.Since(at) >= life })
 	return len(r)
-}
-
-// fewAsk notes that a node has asked to be probed. If more than maxSlow do, they have a common cause.
-func (c *slowVotes) fewAsk(id vault.NodeID) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.asked[id] = time.Now()
-	return c.asked.within(lagMemory) <= maxSlow
 }
 
 func (p *Peers) voteSlow(id vault.NodeID) {
@@ -73,8 +65,8 @@ func (p *Peers) serveVote(_ context.Context, from *vault.Identity, request *Slow
 	p.slowVotes.mu.Unlock()
 	p.countVotes(id, at, needed)
 	time.AfterFunc(voteLife, func() { p.countVotes(id, at, needed) })
-	if at == v.self.SiteID() && id != p.identity.Node && from.Node != p.identity.Node {
-		go p.watchSlowness(id, func() {})
+	if at == v.self.SiteID() && from.Node != p.identity.Node && !wire.Slow(p.Node(id)) {
+		p.startWatch(false)
 	}
 	return &Ping{}, nil
 }
@@ -101,6 +93,7 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 		return
 	}
 	if p.slowness.OnSlow(id, slow); slow && id != p.identity.Node {
+		p.startWatch(false)
 		go func() { _, _ = voteSlow.Call(p.life, p.Node(id), &SlowVote{Node: uint32(id), Carried: true}) }()
 	}
 }

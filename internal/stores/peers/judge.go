@@ -1,0 +1,86 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// A node is slow if, in half of the last rounds, it took far longer over a probe than all but two of its fellows. Why
+// it did is not asked, with one exception. A node that does as much work as the busiest of them is busy, and its waits
+// for a processor do not count: its clients would only make the next node as busy.
+const (
+	judgedRounds = 8
+	lateRounds   = judgedRounds / 2
+	// leastRounds are needed for a verdict, so that a short hiccup is none.
+	leastRounds = lateRounds + 1
+	// leastFellows are needed as a yardstick.
+	leastFellows = 3
+	// leastLateness is how much later than its fellows a slow node is, however quick they are.
+	leastLateness = 15 * time.Millisecond
+	// A probe waits for a processor so many times at the node that answers it.
+	waitsPerProbe = 4
+)
+
+// reading is what the probes of one node show.
+type reading struct {
+	id    vault.NodeID
+	waits []time.Duration // one for each round, the latest last
+	reply *ProbeReply     // nil if it has yet to answer
+}
+
+func (r reading) latest() time.Duration { return r.waits[len(r.waits)-1] }
+
+func (r reading) late() time.Duration { return time.Duration(r.reply.GetLate()) }
+
+// usual is the wait that lateRounds of the rounds have reached.
+func (r reading) usual() time.Duration { return nthWorst(slices.Clone(r.waits), lateRounds) }
+
+// nthWorst returns the least of the times if they are fewer than n. It sorts them.
+func nthWorst(times []time.Duration, n int) time.Duration {
+	slices.Sort(times)
+	return times[max(len(times)-n, 0)]
+}
+
+func measure(readings []reading, of func(reading) time.Duration) []time.Duration {
+	times := make([]time.Duration, len(readings))
+	for i, r := range readings {
+		times[i] = of(r)
+	}
+	return times
+}
+
+// allowance is the longest wait that is not late beside the usual one. Where processors are short
+// all round, any node may be the one that waits longest, so the fellows' longest waits for one are added.
+func allowance(usual time.Duration, mates []reading) time.Duration {
+	late := nthWorst(measure(mates, reading.late), len(mates)/2+1)
+	return leastLateness + site.Allowance(usual, 0) - site.LagAfter + late
+}
+
+// someLag reports whether a node was late in the last round. It may be this one, or its link may make all the others so.
+func someLag(self reading, mates []reading) bool {
+	waits := measure(mates, reading.latest)
+	usual := min(self.latest(), nthWorst(waits, len(waits)/2+1))
+	return max(self.latest(), slices.Max(waits)) > allowance(usual, mates)
+}
+
+// slowAmong returns the cellmates that are slow.
+func slowAmong(self reading, mates []reading) (slow []reading) {
+	allowed := allowance(nthWorst(measure(mates, reading.usual), maxSlow+1), mates)
+	busiest := self.reply.GetLoad()
+	for _, r := range mates {
+		busiest = max(busiest, r.reply.GetLoad())
+	}
+	for _, r := range mates {
+		var excused time.Duration
+		if load := r.reply.GetLoad(); load == 0 || 3*load >= 2*busiest {
+			excused = waitsPerProbe * r.late()
+		}
+		if len(r.waits) >= leastRounds && r.usual() > allowed+excused {
+			slow = append(slow, r)
+		}
+	}
+	return slow
+}
