@@ -34,6 +34,8 @@ var remembered = [troubles]time.Duration{
 // Health is what a node's services, or a client's calls, have learnt of the others, so that each need not find
 // it out again. It only steers calls: no answer depends on it. Its subjects are vault.NodeID, vault.CellID and vault.Site.
 type Health struct {
+	Hedges Hedges
+
 	mu   sync.RWMutex
 	last map[troubleOf]time.Time
 	down map[vault.NodeID]time.Time // since when
@@ -107,8 +109,13 @@ func ConditionOf(p Peers, id vault.NodeID) Condition {
 	switch {
 	case !p.Alive(id):
 		return Down
-	case p.Health().Has(id, Lagging) || wire.Slow(p.Node(id)):
+	case Avoids(p, id):
 		return Slow
 	}
 	return Well
+}
+
+// Avoids reports whether a node of any cell should be asked last, since it has lagged lately or is demoted.
+func Avoids(p Peers, id vault.NodeID) bool {
+	return p.Health().Has(id, Lagging) || wire.Slow(p.Node(id))
 }

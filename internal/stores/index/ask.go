@@ -53,7 +53,7 @@ func better(a, b answers) answers {
 func (s *Service) find(ctx context.Context, o op, ids []byte) answers {
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()
-	got := s.askHubs(ctx, s.here(), o, ids)
+	got := s.lookUpNear(ctx, ids)
 	var again share
 	for i, id := range o.each(ids) {
 		if got.status(i) != sure {
@@ -76,7 +76,7 @@ func (s *Service) settle(_ context.Context, o op, rows []byte) answers {
 	// The pack is stored even if its caller gives up.
 	ctx, cancel := context.WithTimeout(s.life, site.CallTimeout)
 	defer cancel()
-	got := atBothSites(func(at vault.Site) answers { return s.askHubs(ctx, at, o, rows) })
+	got := s.offerAtBothSites(ctx, o, rows)
 	out := got[0]
 	for i, row := range o.each(rows) {
 		copy(out.at(i), better(got[0].at(i), got[1].at(i)))

@@ -19,6 +19,9 @@ var hubMethod = wire.NewMethod[Rows, Answers]("index.hub", vault.RoleNode, wire.
 type hub struct {
 	offers           *offers
 	lookups, records *rounds
+	// How long other hubs take to answer this node.
+	usualLookup usualTime
+	usualOffer  [vault.Sites]usualTime
 }
 
 func (s *Service) newHub() *hub {

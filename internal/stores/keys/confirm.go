@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -49,7 +50,7 @@ func (s *Service) collectAtTwin(ctx context.Context, wanted []wrapOf) ([]gathere
 	self := s.Peers.Self()
 	var well, rest []vault.NodeID
 	for _, member := range s.Peers.Map().Members(self.SiteID().Other(), self.CellID()) {
-		if node := s.Peers.Node(member.NodeID()); wire.Down(node) || wire.Slow(node) {
+		if node := s.Peers.Node(member.NodeID()); wire.Down(node) || site.Avoids(s.Peers, member.NodeID()) {
 			rest = append(rest, member.NodeID())
 		} else {
 			well = append(well, member.NodeID())

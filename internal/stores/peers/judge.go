@@ -53,9 +53,9 @@ func measure(readings []reading, of func(reading) time.Duration) []time.Duration
 }
 
 // allowance is the longest wait that is not late beside the usual one. Where processors are short
-// all round, any node may be the one that waits longest, so the fellows' longest waits for one are added.
-func allowance(usual time.Duration, mates []reading) time.Duration {
-	late := nthWorst(measure(mates, reading.late), len(mates)/2+1)
+// all round, any node may be the one that waits longest, so the longest wait for one is added: the fellows', or this node's own.
+func allowance(usual time.Duration, self reading, mates []reading) time.Duration {
+	late := max(self.late(), nthWorst(measure(mates, reading.late), len(mates)/2+1))
 	return leastLateness + site.Allowance(usual, 0) - site.LagAfter + late
 }
 
@@ -63,12 +63,12 @@ func allowance(usual time.Duration, mates []reading) time.Duration {
 func someLag(self reading, mates []reading) bool {
 	waits := measure(mates, reading.latest)
 	usual := min(self.latest(), nthWorst(waits, len(waits)/2+1))
-	return max(self.latest(), slices.Max(waits)) > allowance(usual, mates)
+	return max(self.latest(), slices.Max(waits)) > allowance(usual, self, mates)
 }
 
 // slowAmong returns the cellmates that are slow.
 func slowAmong(self reading, mates []reading) (slow []reading) {
-	allowed := allowance(nthWorst(measure(mates, reading.usual), maxSlow+1), mates)
+	allowed := allowance(nthWorst(measure(mates, reading.usual), maxSlow+1), self, mates)
 	busiest := self.reply.GetLoad()
 	for _, r := range mates {
 		busiest = max(busiest, r.reply.GetLoad())

@@ -2,9 +2,9 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -12,11 +12,6 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-)
-
-const (
-	// writeHedge is the least wait for a put before a spare node gets the shard too.
-	writeHedge = 300 * time.Millisecond
 )
 
 // Cell writes and reads the shards of this node's cell.
@@ -55,25 +50,12 @@ func (c *Cell) freeOn(node *site.Node) int64 {
 	return c.free[node.NodeID()]
 }
 
-type putOutcome struct {
-	index int
-	node  *site.Node
-	err   error
-}
-
-// spread is one pack's write in progress.
+// spread is how one pack is written.
 type spread struct {
-	cell     *Cell
 	geometry pack.Geometry
-	shards   [][]byte
 	begun    uint64
 	copied   bool
 	widened  bool
-	spares   []*site.Node
-	outcomes chan putOutcome
-	latest   [pack.MaxShards]vault.NodeID
-	running  [pack.MaxShards]int
-	sent     int
 }
 
 // Write codes the chunks, one for each slot, makes the shards durable on different nodes, and returns which.
@@ -98,96 +80,55 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 	if found != sum {
 		return nil, vault.Errorf(vault.Failed, "the chunks of pack %s changed in memory after they were checked, and were not stored", id)
 	}
-	w.cell, w.shards, w.spares = c, shards, site.Placement(c.peers, c.freeOn)
-	if len(w.spares) < len(shards) {
-		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(w.spares))
+	nodes := site.Placement(c.peers, c.freeOn)
+	if len(nodes) < len(shards) {
+		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(nodes))
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout(ctx))
 	defer cancel()
-	c.dataFirst(w.spares[:len(shards)], w.geometry, len(shards[0]))
-	w.outcomes = make(chan putOutcome, len(w.spares))
-	for index := range shards {
-		w.send(ctx, index)
-	}
-	var hedge <-chan time.Time
-	hedged := false
-	holders, start, full := make([]uint32, len(shards)), time.Now(), false
-	for done := 0; done < len(shards); {
-		select {
-		case <-hedge:
-			if w.geometry != pack.Narrow && hedged && len(w.spares) == 0 { // its writer can do with fewer nodes
-				return nil, vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes keep up", len(shards))
+	c.dataFirst(nodes[:len(shards)], w.geometry, len(shards[0]))
+	var full atomic.Bool
+	holders, spared, err := site.Spread{
+		Nodes: nodes, Pieces: len(shards), Fellows: min(w.geometry.Data(), pack.Narrow.Shards()), Reuse: true,
+		Impatient: w.geometry != pack.Narrow, // its writer can do with fewer nodes
+		Put: func(ctx context.Context, index int, to *site.Node) error {
+			cold := index >= w.geometry.Data() || ctx.Value(coldKey{}) != nil
+			err := c.put(ctx, to.NodeID(), &PutRequest{Shard: shards[index], Begun: w.begun, Copied: w.copied, Widened: w.widened, Cold: cold})
+			if vault.KindOf(err) == vault.Full {
+				full.Store(true)
 			}
-			hedged = true
-			w.replaceLaggards(ctx, holders)
-			hedge = time.After(writeHedge + time.Since(start))
-		case o := <-w.outcomes:
-			w.running[o.index]--
-			full = full || vault.KindOf(o.err) == vault.Full
-			switch {
-			case holders[o.index] != 0:
-				if o.err == nil {
-					w.spares = append(w.spares, o.node)
-				}
-			case o.err == nil:
-				holders[o.index] = o.node.Id
-				// Lagging means slower than its fellows: when all are slow, spares only add load.
-				if done++; done == min(w.geometry.Data(), pack.Narrow.Shards()) {
-					hedge = time.After(writeHedge + time.Since(start))
-				}
-			case !w.send(ctx, o.index) && w.running[o.index] == 0:
-				return nil, w.failure(o.err, full)
-			}
-		}
+			return err
+		},
+	}.Run(ctx, c.peers.Health())
+	if err != nil {
+		return nil, w.failure(err, full.Load())
 	}
-	// A call that failed or lags may still be using its shard.
-	if w.sent == len(shards) {
+	if !spared { // a call that failed or lags may still be using its shard
 		buffer.Release()
 	}
 	return holders, nil
 }
 
 func (w *spread) failure(last error, full bool) error {
-	if full {
+	switch {
+	case errors.Is(last, site.ErrLaggards):
+		return vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes keep up", w.geometry.Shards())
+	case full:
 		return CellFull(w.geometry)
-	}
-	if vault.KindOf(last) == vault.Busy {
+	case vault.KindOf(last) == vault.Busy:
 		return last
 	}
 	return vault.Errorf(vault.Unavailable, "fewer than %d of the cell's nodes take shards: %v", w.geometry.Shards(), last)
 }
 
-func (w *spread) replaceLaggards(ctx context.Context, holders []uint32) {
-	for index, holder := range holders {
-		if holder == 0 {
-			w.cell.peers.Health().Note(w.latest[index], site.Lagging)
-			w.send(ctx, index)
-		}
+func (c *Cell) put(ctx context.Context, node vault.NodeID, request *PutRequest) error {
+	reply, err := putMethod.Call(ctx, c.peers.Node(node), request)
+	if err == nil {
+		c.mu.Lock()
+		c.free[node] = max(reply.FreeBytes, 1)
+		c.mu.Unlock()
+	} else if ctx.Err() == nil {
+		c.peers.Health().Note(node, site.Lagging)
 	}
-}
-
-// send gives the shard to the next spare, if there is one.
-func (w *spread) send(ctx context.Context, index int) bool {
-	if len(w.spares) == 0 {
-		return false
-	}
-	spare := w.spares[0]
-	node := spare.NodeID()
-	w.spares, w.latest[index] = w.spares[1:], node
-	w.running[index]++
-	w.sent++
-	go func() {
-		cold := index >= w.geometry.Data() || ctx.Value(coldKey{}) != nil
-		request := &PutRequest{Shard: w.shards[index], Begun: w.begun, Copied: w.copied, Widened: w.widened, Cold: cold}
-		reply, err := putMethod.Call(ctx, w.cell.peers.Node(node), request)
-		if err == nil {
-			w.cell.mu.Lock()
-			w.cell.free[node] = max(reply.FreeBytes, 1)
-			w.cell.mu.Unlock()
-		} else if ctx.Err() == nil {
-			w.cell.peers.Health().Note(node, site.Lagging)
-		}
-		w.outcomes <- putOutcome{index, spare, err}
-	}()
-	return true
+	return err
 }

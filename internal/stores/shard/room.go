@@ -90,7 +90,7 @@ func (c *Cell) roomFor(ctx context.Context, g pack.Geometry, request *RoomReques
 			}
 			// A node that has more room than these may be slow to say so.
 			if enough == nil && len(rooms) >= g.Shards() && nthLargest(rooms, g.Shards()) >= ampleRoom {
-				enough = time.After(writeHedge)
+				enough = time.After(site.StuckHedge)
 			}
 		}
 	}
