@@ -9,8 +9,13 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// deposingTime is how long a slow leader goes unheard, so that the others can elect another.
-const deposingTime = time.Second
+const (
+	// deposingTime is how long a slow leader goes unheard, so that the others can elect another.
+	deposingTime = time.Second
+	// Where hosts are slow by turns, every leader would be deposed. So after depositionsAtOnce, one is in each depositionGap.
+	depositionsAtOnce = 2
+	depositionGap     = time.Minute
+)
 
 // deposing is a follower's refusal to hear a slow leader. To Raft its messages are merely lost.
 type deposing struct {
@@ -26,7 +31,7 @@ func (c *Cell) Depose(slow vault.NodeID) {
 		return
 	}
 	r.do(func() {
-		if r.lead != 0 && nodeOf(r.lead) == slow && !r.leading() {
+		if r.lead != 0 && nodeOf(r.lead) == slow && !r.leading() && r.depositions.Allow() {
 			r.deposing = deposing{r.term, time.Now().Add(deposingTime)}
 			_ = r.raft.ForgetLeader() // it cannot fail on a follower
 		}

@@ -47,6 +47,9 @@ type planner struct {
 	health map[uint64]health
 	slow   map[uint64]bool
 	unsure map[uint64]bool
+	// passing holds the members that are slow, or silent but not yet for long. While the log could lose one more voter, they keep their seats.
+	passing map[uint64]bool
+	excused []uint64
 	// latest holds the Raft ID that each node was last heard to use.
 	latest map[vault.NodeID]uint64
 }
@@ -67,8 +70,11 @@ func (p *planner) next(roster *Roster) (uint64, seat) {
 			return id, learner
 		}
 	}
-	worst, best := p.worstVoter(roster), p.bestLearner(roster)
 	surplus := len(roster.Voters) > vault.Voters
+	if !surplus && p.canLoseAVoter(roster) {
+		p.excused = slices.DeleteFunc(slices.Clone(roster.Voters), func(id uint64) bool { return !p.passing[id] })
+	}
+	worst, best := p.worstVoter(roster), p.bestLearner(roster)
 	if !surplus && best != 0 && (len(roster.Voters) < vault.Voters || p.improves(roster, best, worst)) {
 		return best, voter
 	}
@@ -95,10 +101,20 @@ func (p *planner) viable(roster *Roster) bool {
 	return live >= roster.quorum()
 }
 
+func (p *planner) canLoseAVoter(roster *Roster) bool {
+	well := 0
+	for _, id := range roster.Voters {
+		if p.health[id] != dead && !p.unsure[id] && !p.slow[id] {
+			well++
+		}
+	}
+	return well > roster.quorum()
+}
+
 // unfitness ranks the reasons not to have a member vote.
 func (p *planner) unfitness(id uint64) int {
-	node := p.node(id)
-	for rank, unfit := range []bool{p.health[id] == dead, node == nil, node.GetLeaving(), p.slow[id]} {
+	node, counts := p.node(id), !slices.Contains(p.excused, id)
+	for rank, unfit := range []bool{p.health[id] == dead && counts, node == nil, node.GetLeaving(), p.slow[id] && counts} {
 		if unfit {
 			return 4 - rank
 		}

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"golang.org/x/time/rate"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -59,8 +60,9 @@ type replica struct {
 	thrift
 	watch
 	steward
-	deposing deposing
-	tail     tail
+	deposing    deposing
+	depositions *rate.Limiter
+	tail        tail
 }
 
 func newReplica(c *Cell, life *Life) (*replica, error) {
@@ -83,7 +85,8 @@ func newReplica(c *Cell, life *Life) (*replica, error) {
 		term: d.hard.term, commit: d.hard.commit, lastIndex: d.lastIndex(), appliedTerm: applied.Term,
 		roster: charter.GetRoster(), rosterIndex: applied.Index, links: map[vault.NodeID]*link{},
 		appends: newWorkQueue(), applies: newWorkQueue(), lost: pace.NewBell(),
-		proposer: proposer{proposals: map[uint64]*proposal{}, reads: map[uint64]*read{}},
+		depositions: rate.NewLimiter(rate.Every(depositionGap), depositionsAtOnce),
+		proposer:    proposer{proposals: map[uint64]*proposal{}, reads: map[uint64]*read{}},
 	}
 	r.tickTimer = time.AfterFunc(idleTick, func() { r.do(r.tick) })
 	r.nextID.Store(rand.Uint64())

@@ -8,11 +8,14 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 const (
-	// deadAfter is how long a member leaves heartbeats unanswered before it is replaced.
+	// deadAfter is how long a member leaves heartbeats unanswered before the log counts without it.
 	deadAfter = 1500 * time.Millisecond
+	// seatKept is how long such a voter keeps its seat, unless it refuses calls or the log cannot lose another.
+	seatKept = 30 * time.Second
 	// maxLagEntries is how far behind a member may be and still count as current.
 	maxLagEntries = 2048
 )
@@ -21,12 +24,14 @@ const (
 type steward struct {
 	changeIndex uint64 // of the last change that it proposed
 	ownDisk     diskWatch
+	demoted     bool // it is handing the leadership on for that reason
 }
 
 // watchDisk hands the leadership on if this node's disk is far behind the majority's, or the node has been demoted.
 // The log would go on, but a leader that cannot apply it does none of a leader's jobs.
 func (r *replica) watchDisk() {
-	if r.ownDisk.lags(r.lastIndex, r.commit, r.disk.lastIndex()) || r.slow(r.id) {
+	r.demoted = r.slow(r.id) && (r.demoted || r.depositions.Allow())
+	if r.ownDisk.lags(r.lastIndex, r.commit, r.disk.lastIndex()) || r.demoted {
 		r.abdicate(nil)
 	}
 }
@@ -73,6 +78,18 @@ func (r *replica) healthOf(id uint64, p tracker.Progress) health {
 	return current
 }
 
+// isPassing reports whether a member's trouble, if it has any, may yet end by itself.
+func (r *replica) isPassing(id uint64) bool {
+	if id == r.id {
+		return true
+	}
+	l := r.linkTo(nodeOf(id))
+	if l.raftID != 0 && l.raftID != id || l.refused && !wire.Silent(r.config.Peers.Node(l.node)) {
+		return false
+	}
+	return l.silentSince.IsZero() || r.lastBeat.Sub(l.silentSince) <= seatKept
+}
+
 func (r *replica) unsure(id uint64) bool { return id != r.id && !r.linkTo(nodeOf(id)).sure }
 
 // welcome notes the Raft ID of a node that polls, which is how a new one asks for a seat.
@@ -99,10 +116,12 @@ func (r *replica) tend() {
 	}
 	plan := planner{
 		self: r.id, nodes: r.config.Peers.Members(),
-		health: map[uint64]health{}, slow: map[uint64]bool{}, unsure: map[uint64]bool{}, latest: map[vault.NodeID]uint64{},
+		health: map[uint64]health{}, slow: map[uint64]bool{}, unsure: map[uint64]bool{}, passing: map[uint64]bool{},
+		latest: map[vault.NodeID]uint64{},
 	}
 	for id, p := range r.progress() {
 		plan.health[id], plan.slow[id], plan.unsure[id] = r.healthOf(id, p), r.slow(id), r.unsure(id)
+		plan.passing[id] = r.isPassing(id)
 	}
 	for node, l := range r.links {
 		plan.latest[node] = l.raftID
