@@ -9,7 +9,7 @@ MODULES = (empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds
 
 # Each leaves a cell short of two nodes at most, so no client may see an error.
 MILD = """kill_one kill_two kill_leader kill_entry pause_leader pause_gateways stutter skew empty_two roll_back_node
-    rot_node replace_node add_and_remove_node""".split()
+    rot_node replace_node add_and_remove_node slow_starved slow_freezing""".split()
 SEVERE = """kill_cell kill_site pause_site kill_all cut cut_for_long cut_one_way flap kill_leaders kill_site_and_two
     add_cell
     empty_four empty_cell empty_site empty_in_turn empty_twice empty_site_and_two empty_cell_and_wait

@@ -84,6 +84,27 @@ def stutter(f: Fault) -> None:
             f.nap(0.4)
 
 
+def by_turns(f: Fault, node: Node, stopped: float, going: float) -> None:
+    """Stops a node again and again for ten seconds, which is long enough for its cell to demote it."""
+    with f.own([node]):
+        pid, first = f.cluster.pids().get(node, 0), now()
+        with contextlib.suppress(ProcessLookupError):
+            for _ in range(round(10 / (stopped + going)) if pid else 0):
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(stopped)
+                os.kill(pid, signal.SIGCONT)
+                time.sleep(going)
+        f.run.record.note("stutter", t0=first, nodes=[node.name])
+
+
+def slow_starved(f: Fault) -> None:
+    by_turns(f, f.rng.choice((f.members, f.entries, f.leader() or f.members))[0], stopped=0.09, going=0.01)
+
+
+def slow_freezing(f: Fault) -> None:
+    by_turns(f, f.rng.choice((f.members, f.entries, f.leader() or f.members))[0], stopped=1.5, going=1)
+
+
 def storm(f: Fault, how: str, longest: float) -> None:
     """Strikes a cell and its twin again before they have settled."""
     nodes = f.cell_at(f.cell)

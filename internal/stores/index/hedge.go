@@ -90,7 +90,11 @@ func (s *Service) offerAtBothSites(ctx context.Context, o op, rows []byte) (got 
 	}
 	if !got[1-last].all(unsure) {
 		got[last] = <-coming[last]
-	} else if got[last] = s.awaitOrHedge(coming[last], max(time.Since(began), usualAnswers*s.hub.usualOffer[last].get())); got[last] == nil {
+		return got
+	}
+	// A rival who hears both hubs may then choose otherwise, so a hub that is only a little late is waited for.
+	patience := site.LagAfter + max(time.Since(began), usualAnswers*s.hub.usualOffer[last].get())
+	if got[last] = s.awaitOrHedge(coming[last], patience); got[last] == nil {
 		got[last] = newAnswers(len(rows) / o.rowBytes())
 	}
 	return got

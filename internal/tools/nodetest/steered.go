@@ -37,8 +37,6 @@ type Steered struct {
 	*Cluster
 	hook atomic.Pointer[func(*HeldCall) error]
 	Rigs sync.Map // by machine
-	// NeverDemotes stands in for slowness that probes excuse, as they do any wait for a processor.
-	NeverDemotes bool
 	// Mounts, if set, is every host's table of mounts.
 	Mounts func(folder string) (mount.Place, error)
 
@@ -217,9 +215,6 @@ type SteeringRig struct {
 
 // NewPeers implements node.Rig.
 func (r *SteeringRig) NewPeers(config peers.Config) node.Peers {
-	if r.of.NeverDemotes {
-		config.Slowness = nil
-	}
 	made := peers.New(config)
 	r.peers.Store(made)
 	return steeredPeers{made, r}

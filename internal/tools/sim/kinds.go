@@ -26,6 +26,7 @@ var kinds map[string]kindOfFault
 func init() {
 	kinds = map[string]kindOfFault{
 		"mild":      {strike: (*striker).oneAtATime, adjust: calmWeather, mild: true},
+		"slow":      {strike: (*striker).slowNodes},
 		"split":     {strike: (*striker).splitCells},
 		"cuts":      {strike: (*striker).cutLinks, adjust: stewardsOfTwoCells, lasts: 2 * stormFor},
 		"late":      {strike: func(s *striker, _ vault.Site) { s.dealFor(time.Hour) }, adjust: everyCallMayBeLate, lasts: 2 * stormFor},
@@ -83,6 +84,23 @@ func (s *striker) oneAtATime(vault.Site) {
 		s.awaitHealth()
 	}
 	s.Record(history.Mild("one node at a time", began, time.Since(s.origin)))
+}
+
+// slowNodes keeps a node or two of a cell slow among the ordinary faults, so that spares take their shards and answer for them.
+func (s *striker) slowNodes(vault.Site) {
+	for s.stop.Err() == nil && !s.failed() {
+		slow := s.shuffled(pick(s.r, s.cells[s.r.IntN(vault.Sites)]...).machines)[:1+s.r.IntN(vault.CellFailures)]
+		by := pick(s.r, 100*time.Millisecond, 400*time.Millisecond, 900*time.Millisecond)
+		s.count("faults: nodes are slow")
+		s.note("slow by up to %v: %v", by, slow)
+		for _, m := range slow {
+			m.slowBy.Store(int64(by))
+		}
+		s.dealFor(time.Second + s.lasts())
+		for _, m := range slow {
+			m.slowBy.Store(0)
+		}
+	}
 }
 
 // loseCells switches a cell off, or most of one, and demands the backups that are saved without it.

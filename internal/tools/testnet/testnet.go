@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -27,6 +28,8 @@ type Net struct {
 type Node struct {
 	Log  rsm.Log
 	Down atomic.Bool
+	// Late is the time.Duration that calls from other nodes take to reach it, even if their callers give up.
+	Late atomic.Int64
 
 	net    *Net
 	self   *site.Node
@@ -105,6 +108,9 @@ func (c caller) Call(ctx context.Context, method wire.Spec, request, reply wire.
 		received := route.NewRequest()
 		if err := copyMessage(received, request); err != nil {
 			return err
+		}
+		if node != c.from {
+			time.Sleep(time.Duration(node.Late.Load()))
 		}
 		from := &vault.Identity{Name: self.Name, Roles: vault.RoleNode, Node: self.NodeID(), Site: self.SiteID()}
 		answer, err := route.Serve(ctx, from, received)

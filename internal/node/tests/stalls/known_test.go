@@ -21,27 +21,6 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// Each freeze is just short enough to be outwaited, and so earns the node more patience for the next.
-func TestKnownBug_N78_ANodeThatFreezesAgainAndAgainStallsBackups(t *testing.T) {
-	t.Parallel()
-	var slowest time.Duration
-	nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
-		s.NeverDemotes = true
-		s.CopyDisks(s.Machines)
-		s.Ail(&nodetest.Ailment{Delay: time.Millisecond}) // so that a backup takes more than one gap between freezes
-		defer s.Ail(nil)
-		load := startLoad(s.Cluster, 1)
-		for _, tenths := range []int{3, 3, 3, 5, 8, 8, 15, 19, 19, 19, 19, 19} {
-			resume := s.Site(0)[3].Process.Mute()
-			time.Sleep(time.Duration(tenths) * time.Second / 10)
-			resume()
-			time.Sleep(time.Millisecond)
-		}
-		slowest = load.finish()
-	})
-	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
-}
-
 // processor is one that work must queue for.
 type processor struct{ taken pace.Lock }
 

@@ -1,0 +1,64 @@
+package stalls_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// Each freeze is just short enough to be outwaited, and so earns the node more patience for the next.
+func TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		s.CopyDisks(s.Machines)
+		s.Ail(&nodetest.Ailment{Delay: time.Millisecond}) // so that a backup takes more than one gap between freezes
+		defer s.Ail(nil)
+		load := startLoad(s.Cluster, 1)
+		for _, tenths := range []int{3, 3, 3, 5, 8, 8, 15, 19, 19, 19, 19, 19} {
+			resume := s.Site(0)[3].Process.Mute()
+			time.Sleep(time.Duration(tenths) * time.Second / 10)
+			resume()
+			time.Sleep(time.Millisecond)
+		}
+		slowest := load.finish()
+		t.Log("the slowest backup took", slowest)
+		assert.LessOrEqual(t, slowest, nodetest.LongestStall)
+	})
+}
+
+// The node runs for a hundredth of every tenth of a second. It is never silent for long, and no call to it takes even 0.15 s.
+func TestV10_AStarvedNodeIsPassedOverAndNoSeatChanges(t *testing.T) {
+	for _, leads := range []bool{false, true} {
+		t.Run(fmt.Sprint("leader=", leads), func(t *testing.T) {
+			t.Parallel()
+			nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+				rig, _ := s.Rigs.Load(s.Site(0)[0])
+				log := *rig.(*nodetest.SteeringRig).Log.Load()
+				voters := log.Voters()
+				leader, _ := log.Leader()
+				victim := s.Site(0)[slices.IndexFunc(s.Site(0), func(m *nodetest.Machine) bool {
+					return slices.Contains(voters, m.Config.ID) && m.Config.ID == leader == leads
+				})]
+				load := startLoad(s.Cluster, 0)
+				for range nodetest.Outage / (100 * time.Millisecond) {
+					resume := victim.Process.Mute()
+					time.Sleep(90 * time.Millisecond)
+					resume()
+					time.Sleep(10 * time.Millisecond)
+				}
+				assert.LessOrEqual(t, load.finish(), nodetest.LongestStall)
+				status, err := s.Client("").Status(t.Context())
+				require.NoError(t, err)
+				assert.Equal(t, []string{name(victim)}, status.Sites[0].NodesSlow)
+				assert.NotContains(t, status.Sites[0].Leaders, name(victim))
+				assert.ElementsMatch(t, voters, log.Voters())
+			})
+		})
+	}
+}
