@@ -47,7 +47,7 @@ type planner struct {
 	health map[uint64]health
 	slow   map[uint64]bool
 	unsure map[uint64]bool
-	// passing holds the members that are slow, or silent but not yet for long. While the log could lose one more voter, they keep their seats.
+	// passing holds the members that are slow, or silent but not yet for long. While the log has voters to spare, they keep their seats.
 	passing map[uint64]bool
 	excused []uint64
 	// latest holds the Raft ID that each node was last heard to use.
@@ -71,7 +71,7 @@ func (p *planner) next(roster *Roster) (uint64, seat) {
 		}
 	}
 	surplus := len(roster.Voters) > vault.Voters
-	if !surplus && p.canLoseAVoter(roster) {
+	if !surplus && p.hasVotersToSpare(roster) {
 		p.excused = slices.DeleteFunc(slices.Clone(roster.Voters), func(id uint64) bool { return !p.passing[id] })
 	}
 	worst, best := p.worstVoter(roster), p.bestLearner(roster)
@@ -101,14 +101,15 @@ func (p *planner) viable(roster *Roster) bool {
 	return live >= roster.quorum()
 }
 
-func (p *planner) canLoseAVoter(roster *Roster) bool {
+// hasVotersToSpare reports whether the log would outlast as many further failures as a cell must.
+func (p *planner) hasVotersToSpare(roster *Roster) bool {
 	well := 0
 	for _, id := range roster.Voters {
 		if p.health[id] != dead && !p.unsure[id] && !p.slow[id] {
 			well++
 		}
 	}
-	return well > roster.quorum()
+	return well-vault.CellFailures >= roster.quorum()
 }
 
 // unfitness ranks the reasons not to have a member vote.

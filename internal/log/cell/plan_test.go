@@ -33,7 +33,7 @@ func TestASeatChangesOnlyAfterALongSilenceOrIfNoVoterIsToSpare(t *testing.T) {
 					p.health[id] = dead
 				}
 			}
-			id, _ := p.next(&Roster{Voters: ids[:5], Learners: ids[5:]})
+			id, _ := p.next(&Roster{Voters: ids[:7], Learners: ids[7:]})
 			require.Equal(t, c.changes, id != 0)
 		})
 	}

@@ -14,8 +14,10 @@ import (
 const (
 	// deadAfter is how long a member leaves heartbeats unanswered before the log counts without it.
 	deadAfter = 1500 * time.Millisecond
-	// seatKept is how long such a voter keeps its seat, unless it refuses calls or the log cannot lose another.
+	// seatKept is how long such a voter keeps its seat, unless it refuses calls or the log has no voter to spare.
 	seatKept = 30 * time.Second
+	// A demoted voter keeps its seat until mostOverdue calls to it were so late that an election which needed it might not end.
+	mostOverdue = 8
 	// maxLagEntries is how far behind a member may be and still count as current.
 	maxLagEntries = 2048
 )
@@ -87,7 +89,7 @@ func (r *replica) isPassing(id uint64) bool {
 	if l.raftID != 0 && l.raftID != id || l.refused && !wire.Silent(r.config.Peers.Node(l.node)) {
 		return false
 	}
-	return l.silentSince.IsZero() || r.lastBeat.Sub(l.silentSince) <= seatKept
+	return l.overdue < mostOverdue && (l.silentSince.IsZero() || r.lastBeat.Sub(l.silentSince) <= seatKept)
 }
 
 func (r *replica) unsure(id uint64) bool { return id != r.id && !r.linkTo(nodeOf(id)).sure }
