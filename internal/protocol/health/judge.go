@@ -274,7 +274,7 @@ func (j *judge) explainSite(s *Site) {
 		j.problem("%s has a cell that is short of voters or shards", s.Name)
 	}
 	if len(s.NodesSlow) > 0 {
-		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s demoted for a slow disk or link: %s", s.Name, human.Count(len(s.NodesSlow), "node"), list(s.NodesSlow)))
+		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s demoted for a slow disk, link or host: %s", s.Name, human.Count(len(s.NodesSlow), "node"), list(s.NodesSlow)))
 	}
 	if len(s.WrongClocks) > 0 {
 		j.Warnings = append(j.Warnings, fmt.Sprintf("%s has %s: %s", s.Name, human.Count(len(s.WrongClocks), "wrong clock"), list(s.WrongClocks)))
