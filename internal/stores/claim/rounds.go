@@ -42,7 +42,7 @@ const (
 	maxRoundBytes    = 4 << 20
 )
 
-var roundMethod = wire.NewMethod[Request, RoundReply]("claim.round", vault.RoleNode, wire.NeedsLeader)
+var roundMethod = wire.NewMethod[Request, RoundReply]("claim.round", vault.RoleNode, wire.AnyMember|wire.NeedsLeader)
 
 // suitsRound reports whether refs lie in many cells, and are not so many that they had better go in parts.
 func suitsRound(refs refset.Set) bool {
