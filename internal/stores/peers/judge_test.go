@@ -11,10 +11,10 @@ import (
 )
 
 // probed is a node that took so many milliseconds in each round, after waits for a processor of up to late.
-func probed(late time.Duration, load uint32, waits ...time.Duration) reading {
-	r := reading{reply: &ProbeReply{Late: int64(late * time.Millisecond), Load: load}}
+func probed(late int, load uint32, waits ...int) reading {
+	r := reading{reply: &ProbeReply{Late: int64(late) * int64(time.Millisecond), Load: load}}
 	for i := range judgedRounds {
-		r.waits = append(r.waits, waits[i%len(waits)]*time.Millisecond)
+		r.waits = append(r.waits, time.Duration(waits[i%len(waits)])*time.Millisecond)
 	}
 	return r
 }
