@@ -32,7 +32,8 @@ def kind_of_stall(e: Event, faults: list[Event], backups: list[Event]) -> str | 
     if all(f["mild"] for f in faults):
         if "net_" in names:
             return "stall-on-broken-link"
-        return "stall-on-slow-node" if any(slow in names for slow in ("stutter", "slow_", "limit_")) else "stall-on-node-failure"
+        slow = any(part in names for part in ("stutter", "slow_", "limit_"))
+        return "stall-on-slow-node" if slow else "stall-on-node-failure"
     if len(faults) == 1 and faults[0].get("forgets") and "mended" in faults[0]:
         resumed = any(faults[0]["mended"] < other["t0"] and other["t1"] < e["t0"] for other in backups)
         return "stall-in-refill" if resumed else None
